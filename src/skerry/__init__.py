@@ -1,0 +1,1 @@
+"""Skerry runs VMs across hundreds of edge sites as one cloud."""

@@ -1,0 +1,1 @@
+"""The HTTP interface: OpenStack's services and Skerry's own."""

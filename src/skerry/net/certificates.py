@@ -1,0 +1,101 @@
+"""The fleet's certificate authority. A certificate names a role, a site and a holder."""
+
+import datetime
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Invalid
+
+AUTHORITY_DAYS = 3650
+CERTIFICATE_DAYS = 365
+# A node whose clock is behind must still accept a new certificate.
+_BACKDATED = datetime.timedelta(days=2)
+_PEM = serialization.Encoding.PEM
+
+
+def key_to_pem(key: Ed25519PrivateKey) -> bytes:
+    return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+
+
+def key_from_pem(pem: bytes) -> Ed25519PrivateKey:
+    try:
+        key = serialization.load_pem_private_key(pem, password=None)
+    except (ValueError, TypeError) as error:
+        raise Invalid("Not a private key in unencrypted PEM form.") from error
+    if not isinstance(key, Ed25519PrivateKey):
+        raise Invalid("The private key is not an Ed25519 key.")
+    return key
+
+
+def identity_in(certificate: x509.Certificate) -> Identity:
+    fields = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    role = fields.get(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    if role not in ("site", "region", "agent", "operator"):
+        raise Invalid("The certificate names no role in the fleet.")
+    site = fields.get(NameOID.LOCALITY_NAME, "")
+    return Identity(role, site, fields.get(NameOID.COMMON_NAME, ""))  # type: ignore[arg-type]
+
+
+class Authority:
+    def __init__(self, key: Ed25519PrivateKey, certificate_pem: bytes) -> None:
+        self.key = key
+        self.certificate_pem = certificate_pem
+        self._subject = x509.load_pem_x509_certificate(certificate_pem).subject
+
+    @classmethod
+    def create(cls, days: float = AUTHORITY_DAYS) -> "Authority":
+        key = Ed25519PrivateKey.generate()
+        # Two authorities are trusted at once during a rotation, so their names must differ.
+        label = f"Skerry fleet {key.public_key().public_bytes_raw()[:6].hex()}"
+        name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, label)])
+        usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+        certificate = (
+            _draft(name, name, key.public_key(), key.public_key(), days)
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(usage, critical=True)
+            .sign(key, None)
+        )
+        return cls(key, certificate.public_bytes(_PEM))
+
+    def issue(
+        self, identity: Identity, public_key: Ed25519PublicKey, days: float = CERTIFICATE_DAYS
+    ) -> bytes:
+        fields = {
+            NameOID.ORGANIZATIONAL_UNIT_NAME: identity.role,
+            NameOID.LOCALITY_NAME: identity.site,
+            NameOID.COMMON_NAME: identity.name,
+        }
+        subject = x509.Name([x509.NameAttribute(oid, text) for oid, text in fields.items() if text])
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        return (
+            _draft(subject, self._subject, public_key, self.key.public_key(), days)
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .sign(self.key, None)
+            .public_bytes(_PEM)
+        )
+
+
+def _draft(
+    subject: x509.Name,
+    issuer: x509.Name,
+    public_key: Ed25519PublicKey,
+    issuer_key: Ed25519PublicKey,
+    days: float,
+) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - _BACKDATED)
+        .not_valid_after(now + datetime.timedelta(days=days))
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key), False)
+    )

@@ -1,0 +1,186 @@
+"""Calls and messages over one link, and the probing that notices its silent death.
+
+A call fails with Unavailable only if its frame was never handed to a link. After that, anything
+but an answer is OutcomeUnknown.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from skerry.net.link import MAX_FRAME_BYTES, Link
+from skerry.runtime import Clock
+from skerry.runtime.errors import OutcomeUnknown, Overloaded, PackedError, TooLarge, Unavailable
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
+
+CALL, REPLY, ERROR, MESSAGE, PING, PONG = range(6)
+MAX_BACKLOG_BYTES = 32 << 20
+PROBE_AFTER_S = 1.0
+# A long poll is silent by design, so it is probed less often.
+PROBE_LONG_WAIT_AFTER_S = 6.0
+LONG_WAIT_S = 10.0
+# Outlasts two retransmissions in a row on the slowest link.
+PROBE_TIMEOUT_S = 3.0
+IDLE_CLOSE_S = 300.0
+
+
+class Method(Generic[Request, Reply]):
+    """A typed name for a call. A one-way message has None as its reply type."""
+
+    def __init__(self, name: str, request: type[Request] | Any, reply: type[Reply] | Any) -> None:
+        self.name = name
+        self.decode_request: Callable[[Any], Request] = msgspec.msgpack.Decoder(request).decode
+        self.decode_reply: Callable[[Any], Reply] = msgspec.msgpack.Decoder(reply).decode
+
+
+class Envelope(msgspec.Struct, array_like=True, gc=False):
+    kind: int
+    call_id: int
+    method: str
+    body: msgspec.Raw
+
+
+encode = msgspec.msgpack.Encoder().encode
+_decode_envelope = msgspec.msgpack.Decoder(Envelope).decode
+_decode_error = msgspec.msgpack.Decoder(PackedError).decode
+MALFORMED = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+
+
+class Call(Generic[Reply]):
+    """One attempt. Cancelling `answer` withdraws it if it has not been sent."""
+
+    def __init__(
+        self, call_id: int, target: str, method: Method[Any, Reply], request: Any, timeout_s: float
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        self.id, self.target, self.method, self.request = call_id, target, method, request
+        self.timeout_s = timeout_s
+        self.is_sent = False
+        self.channel: Channel | None = None
+        self.answer: asyncio.Future[Reply] = loop.create_future()
+        self._timer = loop.call_later(timeout_s, self.give_up, "did not answer in time")
+
+    def give_up(self, reason: str) -> None:
+        kind = OutcomeUnknown if self.is_sent else Unavailable
+        self.fail(kind(f"{self.target} {reason}."))
+
+    def succeed(self, reply: Reply) -> None:
+        self.forget()
+        if not self.answer.done():
+            self.answer.set_result(reply)
+
+    def fail(self, error: Exception) -> None:
+        self.forget()
+        if not self.answer.done():
+            self.answer.set_exception(error)
+            self.answer.exception()  # An abandoned attempt's failure is no news.
+
+    def forget(self) -> None:
+        self._timer.cancel()
+        if self.channel:
+            self.channel.calls.pop(self.id, None)
+
+
+class Channel:
+    def __init__(
+        self,
+        link: Link,
+        clock: Clock,
+        on_request: Callable[["Channel", Envelope], None],
+        on_close: Callable[["Channel"], None],
+    ) -> None:
+        self.link = link
+        self.peer = link.peer
+        self.calls: dict[int, Call[Any]] = {}
+        self.serving = 0
+        self.closed = False
+        self._clock = clock
+        self._on_request, self._on_close = on_request, on_close
+        self._heard = False
+        self._quiet_since = clock.monotonic()
+        self._probe_at = math.inf
+        self._dead_at = math.inf
+
+    def start(self) -> None:
+        self.link.start(self._receive, self.close)
+
+    def call(self, call: Call[Any]) -> None:
+        frame = encode((CALL, call.id, call.method.name, call.request))
+        if len(frame) > MAX_FRAME_BYTES:
+            return call.fail(TooLarge(f"A request of {len(frame)} bytes is too large to send."))
+        if self.link.backlog_bytes > MAX_BACKLOG_BYTES:
+            return call.fail(Overloaded(f"The link to {call.target} is full. Try again later."))
+        call.channel, call.is_sent = self, True
+        self.calls[call.id] = call
+        self._expect(PROBE_AFTER_S if call.timeout_s <= LONG_WAIT_S else PROBE_LONG_WAIT_AFTER_S)
+        self.link.send(frame)
+
+    def message(self, name: str, body: Any) -> None:
+        if self.link.backlog_bytes <= MAX_BACKLOG_BYTES:
+            self._expect(PROBE_AFTER_S)
+            self.link.send(encode((MESSAGE, 0, name, body)))
+
+    def answer(self, call_id: int, kind: int, body: Any) -> None:
+        frame = encode((kind, call_id, "", body))
+        if len(frame) > MAX_FRAME_BYTES:
+            error = OutcomeUnknown(f"An answer of {len(frame)} bytes is too large to send.")
+            frame = encode((ERROR, call_id, "", PackedError.of(error)))
+        if self.link.backlog_bytes > 2 * MAX_BACKLOG_BYTES:
+            return self.close()
+        self.link.send(frame)
+
+    def check(self, now: float) -> None:
+        """Probe a link that should have spoken, and close one that is dead or long idle."""
+        if self._heard:
+            self._heard, self._quiet_since = False, now
+        if now >= self._dead_at or now - self._quiet_since > IDLE_CLOSE_S:
+            self.close()
+        elif self._dead_at == math.inf and (
+            now >= self._probe_at
+            or (self.calls and now - self._quiet_since >= PROBE_LONG_WAIT_AFTER_S)
+        ):
+            self._dead_at = now + PROBE_TIMEOUT_S
+            self.link.send(encode((PING, 0, "", None)))
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether a probe is waiting for its answer."""
+        return self._dead_at != math.inf
+
+    def close(self) -> None:
+        if not self.closed:
+            self.closed = True
+            self.link.close()
+            self._on_close(self)
+            for call in list(self.calls.values()):
+                call.give_up("lost its connection before it answered")
+
+    def _expect(self, within_s: float) -> None:
+        if self._probe_at == math.inf:
+            self._probe_at = self._clock.monotonic() + within_s
+
+    def _receive(self, frame: bytes) -> None:
+        self._heard = True
+        self._probe_at = self._dead_at = math.inf
+        try:
+            envelope = _decode_envelope(frame)
+        except MALFORMED:
+            return self.close()
+        kind = envelope.kind
+        if kind in (MESSAGE, CALL):
+            self._on_request(self, envelope)
+        elif kind == PING:
+            self.link.send(encode((PONG, 0, "", None)))
+        elif kind in (REPLY, ERROR) and (call := self.calls.get(envelope.call_id)):
+            try:
+                if kind == REPLY:
+                    call.succeed(call.method.decode_reply(envelope.body))
+                else:
+                    call.fail(_decode_error(envelope.body).unpack())
+            except (*MALFORMED, TypeError) as error:
+                call.give_up(f"sent an answer that this version cannot read ({error})")

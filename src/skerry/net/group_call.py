@@ -1,0 +1,87 @@
+"""One request to whichever member of a group can serve it.
+
+The request may reach several members, so it must be safe to repeat. Once any attempt has gone
+unanswered it may still land, so giving up is then OutcomeUnknown, and never Unavailable.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from skerry.net.channel import Call
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Elsewhere, OutcomeUnknown, Overloaded, SkerryError, Unavailable
+
+Reply = TypeVar("Reply")
+
+NEXT_ROUND_S = 0.08
+# Three round trips on the slowest link: a connection that takes longer is in trouble.
+SLOW_CONNECT_S = 1.0
+
+
+async def call_any(
+    runtime: Runtime,
+    group: str,
+    members: list[str],
+    attempt: Callable[[str, float], Call[Reply]],
+    timeout_s: float,
+    hedge_after_s: float | None,
+) -> tuple[str, Reply]:
+    """Try the members in order, following hints. Returns who answered, and the answer."""
+    clock = runtime.clock
+    deadline = clock.monotonic() + timeout_s
+    untried = list(members)
+    running: list[Call[Reply]] = []
+    may_land = worth_another_round = False
+    failure: SkerryError = Unavailable("It has no members.")
+    try:
+        while (left_s := deadline - clock.monotonic()) > 0 or running:
+            if untried and left_s > 0 and _may_start(running, hedge_after_s):
+                running.append(attempt(untried.pop(0), left_s))
+            if running:
+                await _first_done(running, hedge_after_s or SLOW_CONNECT_S)
+            for call in [call for call in running if call.answer.done()]:
+                running.remove(call)
+                try:
+                    return call.target, call.answer.result()
+                except (OutcomeUnknown, Unavailable, Overloaded) as error:
+                    if call.is_sent or not isinstance(failure, Elsewhere):
+                        failure = error
+                    may_land |= isinstance(error, OutcomeUnknown)
+                    worth_another_round |= isinstance(error, Elsewhere | OutcomeUnknown)
+                    if isinstance(error, Elsewhere) and error.hint in untried:
+                        untried.remove(error.hint)
+                        untried.insert(0, error.hint)
+                    elif isinstance(error, Overloaded):
+                        untried.clear()
+                        worth_another_round = False
+            if not untried and worth_another_round:
+                if not running:
+                    await asyncio.sleep(NEXT_ROUND_S * runtime.random.uniform(0.5, 1.5))
+                busy = [call.target for call in running]
+                untried = [member for member in members if member not in busy]
+                worth_another_round = False
+                if running:
+                    await _first_done(running, NEXT_ROUND_S)
+            elif not untried and not running:
+                break
+    finally:
+        for call in running:
+            call.forget()
+            call.answer.cancel()
+    if may_land:
+        raise OutcomeUnknown(f"{group} did not answer, so the outcome is unknown: {failure}")
+    if isinstance(failure, Overloaded):
+        raise failure
+    details = {name: value for name, value in failure.details.items() if name != "hint"}
+    raise Unavailable(f"{group} is unavailable: {failure}", **details)
+
+
+def _may_start(running: list[Call[Any]], hedge_after_s: float | None) -> bool:
+    return hedge_after_s is not None or not any(call.is_sent for call in running)
+
+
+async def _first_done(calls: list[Call[Any]], timeout_s: float) -> None:
+    if not any(call.answer.done() for call in calls):
+        answers = [call.answer for call in calls]
+        await asyncio.wait(answers, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)

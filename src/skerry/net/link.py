@@ -1,0 +1,37 @@
+"""Authenticated connections that carry whole frames, in order, until they close."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+from skerry.net.topology import Identity
+
+MAX_FRAME_BYTES = 16 << 20
+
+
+class Link(Protocol):
+    @property
+    def peer(self) -> Identity: ...
+
+    @property
+    def backlog_bytes(self) -> int:
+        """What was sent but has not left this process."""
+
+    def start(self, on_frame: Callable[[bytes], None], on_close: Callable[[], None]) -> None:
+        """Begin delivery. `on_close` follows once, whichever end closes."""
+
+    def send(self, frame: bytes) -> None:
+        """Queue a frame. On a closed link it is dropped."""
+
+    def close(self) -> None: ...
+
+
+class Network(Protocol):
+    """One process's access to the network, under its own certificate."""
+
+    @property
+    def identity(self) -> Identity: ...
+
+    async def listen(self, address: str, accept: Callable[[Link], None]) -> None: ...
+
+    async def connect(self, address: str) -> Link:
+        """Raises OSError. The caller bounds the wait."""

@@ -1,0 +1,219 @@
+"""Typed calls and one-way messages between the fleet's processes.
+
+Every handler says which certificates may use it. Unavailable means that a request was never sent
+or was turned away; OutcomeUnknown means that it was sent and not answered.
+"""
+
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple, TypeVar
+
+from skerry.net.channel import CALL, ERROR, MALFORMED, REPLY, Call, Channel, Envelope, Method
+from skerry.net.dialer import Dialer
+from skerry.net.group_call import call_any
+from skerry.net.link import Network
+from skerry.net.topology import Identity, Topology, group_of
+from skerry.runtime import Runtime
+from skerry.runtime.errors import (
+    Elsewhere,
+    Forbidden,
+    Invalid,
+    OutcomeUnknown,
+    Overloaded,
+    PackedError,
+    SkerryError,
+)
+
+__all__ = ["Allow", "Method", "Rpc", "any_node", "operators", "regions"]
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
+Allow = Callable[[Identity], bool]
+
+MAX_CALLS_PER_CONNECTION = 8192
+
+
+def any_node(peer: Identity) -> bool:
+    return peer.role in ("site", "region")
+
+
+def regions(peer: Identity) -> bool:
+    return peer.role == "region"
+
+
+def operators(peer: Identity) -> bool:
+    return peer.role == "operator"
+
+
+class _Handler(NamedTuple):
+    method: Method[Any, Any]
+    run: Callable[[Identity, Any], Any]
+    allow: Allow
+
+
+class Rpc:
+    def __init__(self, runtime: Runtime, network: Network, topology: Topology) -> None:
+        self.runtime, self.network, self.topology = runtime, network, topology
+        self.identity = network.identity
+        self.name, self.site = self.identity.name, self.identity.site
+        # The group that this process is a member of; empty for an agent or an operator.
+        self.group = group_of(self.name) if any_node(self.identity) else ""
+        self._calls: dict[str, _Handler] = {}
+        self._messages: dict[str, _Handler] = {}
+        self._dialer = Dialer(runtime, network, topology, self._dispatch)
+        self._last_answered: dict[tuple[str, str], str] = {}
+        self._last_call_id = 0
+
+    async def listen(self, address: str) -> None:
+        await self.network.listen(address, self._dialer.adopt)
+
+    def close(self) -> None:
+        self._dialer.close()
+
+    def own_group(self, peer: Identity) -> bool:
+        """An `allow` rule: the members of this process's group."""
+        return any_node(peer) and group_of(peer.name) == self.group
+
+    def serve(
+        self,
+        method: Method[Request, Reply],
+        handler: Callable[[Identity, Request], Awaitable[Reply]],
+        allow: Allow,
+    ) -> None:
+        self._calls[method.name] = _Handler(method, handler, allow)
+
+    def receive(
+        self,
+        method: Method[Request, None],
+        handler: Callable[[Identity, Request], None],
+        allow: Allow,
+    ) -> None:
+        self._messages[method.name] = _Handler(method, handler, allow)
+
+    def on_disconnect(self, listener: Callable[[str], None]) -> None:
+        """Tell `listener` the name of each member whose connection closes."""
+        self._dialer.on_lost.append(listener)
+
+    def is_connected(self, member: str) -> bool:
+        return member == self.name or member in self._dialer.open
+
+    def is_down(self, member: str) -> bool:
+        return self._dialer.is_down(member)
+
+    def send(self, member: str, method: Method[Request, None], message: Request) -> None:
+        """Send a message that may be lost."""
+        self._dialer.message(member, method.name, message)
+
+    async def call(
+        self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
+    ) -> Reply:
+        call = self._start(member, method, request, timeout_s)
+        try:
+            return await call.answer
+        finally:
+            call.forget()
+
+    async def call_group(
+        self,
+        group: str,
+        method: Method[Request, Reply],
+        request: Request,
+        timeout_s: float,
+        hedge_after_s: float | None = None,
+        members: list[str] | None = None,
+    ) -> Reply:
+        """Send a request that is safe to repeat to a group, or to just those `members` of it.
+
+        With `hedge_after_s`, a member that is that slow is joined by the next.
+        """
+        if members is None:
+            everyone = self.topology.group(group).members
+            nearest = sorted(everyone, key=lambda m: (m.name != self.name, m.site != self.site))
+            members = [member.name for member in nearest]
+        last = self._last_answered.get((group, method.name))
+        order = sorted(members, key=lambda name: self._reluctance(name, last))
+        answerer, reply = await call_any(
+            self.runtime,
+            group,
+            order,
+            lambda member, left_s: self._start(member, method, request, left_s),
+            timeout_s,
+            hedge_after_s,
+        )
+        self._last_answered[group, method.name] = answerer
+        return reply
+
+    def _reluctance(self, member: str, last_answered: str | None) -> int:
+        channel = self._dialer.open.get(member)
+        if member != self.name and (channel is None or channel.is_silent):
+            return 3 if self._dialer.is_down(member) else 2
+        return 0 if member == last_answered else 1
+
+    def _start(
+        self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
+    ) -> Call[Reply]:
+        self._last_call_id += 1
+        call = Call(self._last_call_id, member, method, request, timeout_s)
+        if member == self.name:
+            self.runtime.spawn(self._serve_self(call), method.name)
+        else:
+            self._dialer.call(call)
+        return call
+
+    async def _serve_self(self, call: Call[Any]) -> None:
+        if call.answer.done():
+            return
+        call.is_sent = True
+        try:
+            handler = self._handler(self.identity, call.method.name)
+            call.succeed(await self._run(handler, self.identity, call.request))
+        except SkerryError as error:
+            call.fail(error)
+
+    def _dispatch(self, channel: Channel, envelope: Envelope) -> None:
+        if envelope.kind == CALL:
+            channel.serving += 1
+            self.runtime.spawn(self._serve(channel, envelope), envelope.method)
+        elif (handler := self._messages.get(envelope.method)) and handler.allow(channel.peer):
+            try:
+                message = handler.method.decode_request(envelope.body)
+            except MALFORMED:
+                self.runtime.counts["messages_dropped"] += 1
+                return
+            try:
+                handler.run(channel.peer, message)
+            except Exception as error:
+                self.runtime.crash(error)
+        else:
+            self.runtime.counts["messages_dropped"] += 1
+
+    async def _serve(self, channel: Channel, envelope: Envelope) -> None:
+        try:
+            if channel.serving > MAX_CALLS_PER_CONNECTION:
+                raise Overloaded(f"{self.name} has too many calls from {channel.peer.name}.")
+            handler = self._handler(channel.peer, envelope.method)
+            try:
+                request = handler.method.decode_request(envelope.body)
+            except MALFORMED as error:
+                raise Invalid(f"Cannot read a {envelope.method} request: {error}") from None
+            channel.answer(envelope.call_id, REPLY, await self._run(handler, channel.peer, request))
+        except SkerryError as error:
+            channel.answer(envelope.call_id, ERROR, PackedError.of(error))
+        finally:
+            channel.serving -= 1
+
+    def _handler(self, peer: Identity, name: str) -> _Handler:
+        handler = self._calls.get(name)
+        if handler is None:
+            raise Elsewhere(f"{self.name} does not serve {name[:100]!r}.")
+        if not handler.allow(peer):
+            raise Forbidden(f"The certificate of {peer.name} does not allow {name}.")
+        return handler
+
+    async def _run(self, handler: _Handler, peer: Identity, request: Any) -> Any:
+        try:
+            return await handler.run(peer, request)
+        except SkerryError:
+            raise
+        except Exception as error:
+            self.runtime.report_bug(error, handler.method.name)
+            raise OutcomeUnknown(f"{self.name} failed while serving the request.") from error

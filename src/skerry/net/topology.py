@@ -1,0 +1,137 @@
+"""The fleet map: each site and region, its members, and where they listen."""
+
+import math
+import zlib
+from collections.abc import Callable, Iterable
+from typing import Literal
+
+import msgspec
+
+from skerry.runtime.errors import Unavailable
+
+Role = Literal["site", "region", "agent", "operator"]
+
+
+class Identity(msgspec.Struct, frozen=True, array_like=True):
+    """What a certificate says of its holder. `site` is where it stands; empty for an operator."""
+
+    role: Role
+    site: str
+    name: str
+
+
+class Member(msgspec.Struct, frozen=True):
+    """A node. Its name is "GROUP/NODE", and addresses are "HOST:PORT"."""
+
+    name: str
+    site: str
+    lan: str
+    wan: str
+    keeps_index: bool = False
+    token_keys: tuple[bytes, ...] = ()
+
+
+class Group(msgspec.Struct, frozen=True):
+    """A site or a region. A region's `region` is its own name."""
+
+    name: str
+    kind: Literal["site", "region"]
+    number: int
+    region: str
+    members: tuple[Member, ...]
+    # Founding regions own the hash slots of unique names, so adding a region moves none.
+    founding: bool = False
+    # A point such that the distance between two groups is about their round trip in ms.
+    position: tuple[float, ...] = ()
+    # A retired group keeps its name and number, so that neither is used again.
+    retired: bool = False
+
+
+def group_of(member_name: str) -> str:
+    return member_name.partition("/")[0]
+
+
+class Topology:
+    def __init__(self, groups: Iterable[Group]) -> None:
+        self._groups = {group.name: group for group in groups}
+        self._listeners: list[Callable[[Group], None]] = []
+        self._reindex()
+
+    def put(self, group: Group) -> None:
+        if self._groups.get(group.name) != group:
+            self._groups[group.name] = group
+            self._reindex()
+            for listener in self._listeners:
+                listener(group)
+
+    def watch(self, listener: Callable[[Group], None]) -> None:
+        self._listeners.append(listener)
+
+    def find(self, name: str) -> Group | None:
+        return self._groups.get(name)
+
+    def group(self, name: str) -> Group:
+        try:
+            return self._groups[name]
+        except KeyError:
+            raise Unavailable(f"This node does not know {name} yet. Try again.") from None
+
+    def groups(self) -> list[Group]:
+        """Every group, retired ones included."""
+        return list(self._groups.values())
+
+    def sites(self) -> list[Group]:
+        return self._sites
+
+    def regions(self) -> list[Group]:
+        return self._regions
+
+    def site_by_number(self, number: int) -> Group | None:
+        return self._by_number.get(("site", number))
+
+    def region_by_number(self, number: int) -> Group | None:
+        return self._by_number.get(("region", number))
+
+    def member(self, name: str) -> Member | None:
+        group = self._groups.get(group_of(name))
+        if group is not None and not group.retired:
+            for member in group.members:
+                if member.name == name:
+                    return member
+        return None
+
+    def region_for_name(self, text: str) -> Group:
+        """The region that settles who has this unique name."""
+        return self._founders[zlib.crc32(text.encode()) % len(self._founders)]
+
+    def distance_ms(self, one: str, other: str) -> float:
+        a, b = self.group(one), self.group(other)
+        if a.position and len(a.position) == len(b.position):
+            return math.dist(a.position, b.position)
+        return 0.0 if a is b else 30.0 if a.region == b.region else 150.0
+
+    def nearest(self, origin: str, groups: Iterable[Group]) -> list[Group]:
+        """Those groups, the origin's own region first and then by distance."""
+        region = self.group(origin).region
+        return sorted(groups, key=lambda g: (g.region != region, self.distance_ms(origin, g.name)))
+
+    def admits(self, peer: Identity) -> bool:
+        """Whether a certificate's holder still belongs to the fleet."""
+        if peer.role == "operator":
+            return True
+        if peer.role == "agent":
+            site = self._groups.get(peer.site)
+            return site is not None and not site.retired
+        member = self.member(peer.name)
+        return (
+            member is not None
+            and member.site == peer.site
+            and self._groups[group_of(peer.name)].kind == peer.role
+        )
+
+    def _reindex(self) -> None:
+        groups = sorted(self._groups.values(), key=lambda group: group.number)
+        self._by_number = {(group.kind, group.number): group for group in groups}
+        self._sites = [g for g in groups if g.kind == "site" and not g.retired]
+        self._regions = [g for g in groups if g.kind == "region" and not g.retired]
+        self._founders = [g for g in groups if g.kind == "region" and g.founding] or self._regions

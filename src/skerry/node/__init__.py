@@ -1,0 +1,1 @@
+"""One node: its configuration, its process and the services that it runs."""

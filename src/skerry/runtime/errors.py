@@ -1,0 +1,91 @@
+"""Errors that keep "refused" and "unknown" apart, and cross the network intact."""
+
+from typing import Any
+
+import msgspec
+
+
+class SkerryError(Exception):
+    def __init__(self, message: str, **details: Any) -> None:
+        super().__init__(message)
+        self.message = message
+        self.details = details
+
+
+class OutcomeUnknown(SkerryError):
+    """The request may have taken effect, or may still."""
+
+
+class Refused(SkerryError):
+    """Nothing was done, and nothing will be."""
+
+
+class Invalid(Refused):
+    pass
+
+
+class Unauthenticated(Refused):
+    pass
+
+
+class Forbidden(Refused):
+    pass
+
+
+class OverQuota(Refused):
+    pass
+
+
+class NotFound(Refused):
+    pass
+
+
+class Conflict(Refused):
+    pass
+
+
+class NoCapacity(Refused):
+    pass
+
+
+class TooLarge(Refused):
+    pass
+
+
+class Overloaded(Refused):
+    pass
+
+
+class Unavailable(Refused):
+    """Whoever decides cannot be reached."""
+
+
+class Elsewhere(Unavailable):
+    """This member cannot serve the request now; another, `hint` if known, may."""
+
+    def __init__(self, message: str, hint: str | None = None, **details: Any) -> None:
+        super().__init__(message, hint=hint, **details)
+        self.hint = hint
+
+
+_KINDS: dict[str, type[SkerryError]] = {
+    kind.__name__: kind
+    for kind in (OutcomeUnknown, Refused, Elsewhere, *Refused.__subclasses__())
+}
+
+
+class PackedError(msgspec.Struct, array_like=True, frozen=True):
+    """An error as it is sent or stored. A subclass travels as its nearest kind from this file."""
+
+    kind: str
+    message: str
+    details: dict[str, Any]
+
+    @classmethod
+    def of(cls, error: SkerryError) -> "PackedError":
+        kinds = (k.__name__ for k in type(error).__mro__ if _KINDS.get(k.__name__) is k)
+        return cls(next(kinds, "OutcomeUnknown"), error.message, error.details)
+
+    def unpack(self) -> SkerryError:
+        details = {name: value for name, value in self.details.items() if name != "message"}
+        return _KINDS.get(self.kind, OutcomeUnknown)(self.message, **details)
