@@ -1,0 +1,1 @@
+"""Listings that span sites, each with a true upper bound on its age."""
