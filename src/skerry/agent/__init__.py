@@ -1,0 +1,1 @@
+"""The process beside the hypervisors, which makes them match their claims."""

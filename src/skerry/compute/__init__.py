@@ -1,0 +1,1 @@
+"""Servers: launches, their life cycle, and the hosts that they run on."""

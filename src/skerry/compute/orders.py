@@ -1,0 +1,186 @@
+"""What callers ask of the compute service, and what they get back."""
+
+from typing import Literal
+
+import msgspec
+from msgspec import UNSET, UnsetType
+
+from skerry.models.hosts import Host
+from skerry.models.servers import Server, Shape
+
+
+class LaunchOrder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    name: str
+    flavor_id: str
+    image_id: str
+    site: str | None = None
+    # For admins only, and only together with `site`.
+    host: str | None = None
+    min_count: int = 1
+    max_count: int = 1
+    wants_address: bool = True
+    fixed_address: str | None = None
+    group_id: str | None = None
+    key_name: str | None = None
+    user_data: str | None = None
+    description: str | None = None
+    metadata: dict[str, str] = {}
+    tags: tuple[str, ...] = ()
+    security_groups: tuple[str, ...] = ()
+    access_ipv4: str = ""
+    access_ipv6: str = ""
+    disk_config: str = "MANUAL"
+    config_drive: bool = False
+    idempotency_key: str | None = None
+
+
+class Launched(msgspec.Struct, frozen=True, array_like=True):
+    server_ids: tuple[str, ...]
+    reservation_id: str
+    # After a repeated idempotency key, only those of `server_ids` that still exist.
+    servers: tuple[Server, ...]
+
+
+class Edit(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """Changes that need no agent. `metadata` and `tags` replace the whole collection."""
+
+    name: str | UnsetType = UNSET
+    description: str | UnsetType | None = UNSET
+    access_ipv4: str | UnsetType = UNSET
+    access_ipv6: str | UnsetType = UNSET
+    disk_config: str | UnsetType = UNSET
+    metadata: dict[str, str] | UnsetType = UNSET
+    merge_metadata: dict[str, str] = {}
+    remove_metadata: str | None = None
+    tags: tuple[str, ...] | UnsetType = UNSET
+    add_tag: str | None = None
+    remove_tag: str | None = None
+
+
+class SetPower(msgspec.Struct, frozen=True, tag=True):
+    verb: Literal["start", "stop", "reboot", "hard_reboot", "pause", "unpause", "suspend", "resume"]
+
+
+class Rebuild(msgspec.Struct, frozen=True, tag=True):
+    image_id: str
+    edit: Edit = Edit()
+    key_name: str | UnsetType | None = UNSET
+    user_data: str | UnsetType | None = UNSET
+
+
+class Resize(msgspec.Struct, frozen=True, tag=True):
+    flavor_id: str
+
+
+class ConfirmResize(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class RevertResize(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Migrate(msgspec.Struct, frozen=True, tag=True):
+    host: str | None = None
+
+
+class Evacuate(msgspec.Struct, frozen=True, tag=True):
+    host: str | None = None
+
+
+class Lock(msgspec.Struct, frozen=True, tag=True):
+    reason: str | None = None
+
+
+class Unlock(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class ResetState(msgspec.Struct, frozen=True, tag=True):
+    status: Literal["ACTIVE", "ERROR"]
+
+
+class Delete(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+Action = (
+    Edit
+    | SetPower
+    | Rebuild
+    | Resize
+    | ConfirmResize
+    | RevertResize
+    | Migrate
+    | Evacuate
+    | Lock
+    | Unlock
+    | ResetState
+    | Delete
+)
+
+
+class HostSpec(msgspec.Struct, frozen=True):
+    name: str
+    vcpus: int
+    ram_mb: int
+    disk_gb: int
+
+    @property
+    def shape(self) -> Shape:
+        return Shape(self.vcpus, self.ram_mb, self.disk_gb)
+
+
+class HostChange(msgspec.Struct, frozen=True, kw_only=True):
+    disabled: bool | None = None
+    disabled_reason: str | None = None
+    # True is the operator's word that the host is off and runs no guest.
+    fenced: bool | None = None
+
+
+class HostDetail(msgspec.Struct, frozen=True):
+    host: Host
+    # (id, name) of each server with a claim there.
+    servers: tuple[tuple[str, str], ...]
+
+
+class Emptied(msgspec.Struct, frozen=True):
+    """How a drain or an evacuation began: servers on their way, and why each other one stays."""
+
+    moving: tuple[str, ...]
+    staying: dict[str, str]
+
+
+class AggregateChange(msgspec.Struct, frozen=True, kw_only=True):
+    name: str | None = None
+    add_host: str | None = None
+    remove_host: str | None = None
+    # A value of None removes its key.
+    metadata: dict[str, str | None] = {}
+
+
+class SettingsChange(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    cpu_ratio: float | None = None
+    ram_ratio: float | None = None
+    disk_ratio: float | None = None
+    confirm_resize_after_s: int | None = None
+    network: str | None = None
+
+
+class SiteSummary(msgspec.Struct, frozen=True):
+    site: str
+    hosts: int
+    hosts_taking_guests: int
+    guests: int
+    capacity: Shape
+    used: Shape
+    # Free room on the few emptiest hosts that take guests.
+    roomiest: tuple[Shape, ...]
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """Something that a cross-check found wrong; `subject` is a host, server, project or address."""
+
+    kind: str
+    subject: str
+    message: str

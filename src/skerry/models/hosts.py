@@ -1,0 +1,116 @@
+"""A site's hosts, the claims on them, and its network."""
+
+import hashlib
+
+import msgspec
+
+from skerry.mapper import Record, model
+from skerry.models.servers import Power, Shape
+
+# Nova numbers hosts and aggregates. Such a number is its site's times this, plus a serial.
+NUMBERS_PER_SITE = 100_000
+
+
+def uuid_of_number(kind: str, number: int) -> str:
+    """The UUID form of a host's or an aggregate's number; it embeds the site as a server's does."""
+    site_number, serial = divmod(number, NUMBERS_PER_SITE)
+    digits = hashlib.sha256(f"{kind} {number}".encode()).hexdigest()
+    return f"{digits[:8]}-{site_number:04x}-4{digits[8:11]}-8{digits[11:14]}-{serial:012x}"
+
+
+@model("host", home="site", key=("name",))
+class Host(Record, kw_only=True):
+    name: str
+    site: str
+    number: int
+    physical: Shape
+    # What may be claimed: `physical` times the site's overcommit ratios.
+    capacity: Shape
+    # The sum of its claims' `reserved`, and how many of them are not tombstones.
+    used: Shape = Shape()
+    guests: int = 0
+    tombstones: int = 0
+    up: bool = True
+    disabled: bool = False
+    disabled_reason: str | None = None
+    fenced: bool = False
+    # The metadata of its aggregates, as (key, value) pairs.
+    traits: tuple[tuple[str, str], ...] = ()
+
+    @property
+    def id(self) -> str:
+        return uuid_of_number("host", self.number)
+
+    @property
+    def free(self) -> Shape:
+        return self.capacity - self.used
+
+    @property
+    def takes_guests(self) -> bool:
+        return self.up and not (self.disabled or self.fenced or self.tombstones)
+
+
+class Guest(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A server as a hypervisor holds it, or is told to. Power "absent" tells it to hold none."""
+
+    server_id: str
+    project_id: str
+    generation: int
+    power: Power
+    shape: Shape
+    image_id: str
+    address: str | None
+    # The task that this generation carries out; it tells a reboot or a rebuild from no change.
+    task: str
+
+
+@model("claim", home="site", key=("host", "server_id"), indexes=[("group_id",)])
+class Claim(Record, kw_only=True):
+    """Room held on a host, and the latest instruction to its agent."""
+
+    host: str
+    server_id: str
+    reserved: Shape
+    # None while the room is only held for a guest that has yet to stop on another host.
+    guest: Guest | None
+    group_id: str | None = None
+    # Holds nothing: it only tells a fenced host, should it return, to remove the guest.
+    tombstone: bool = False
+    # The agent found this guest, and no server accounts for it.
+    unknown: bool = False
+
+
+@model("address", home="site", key=("address",))
+class Address(Record, kw_only=True):
+    address: str
+    server_id: str
+
+
+@model("aggregate", home="site", key=("id",), unique=[("name",)])
+class Aggregate(Record, kw_only=True):
+    id: int
+    name: str
+    site: str
+    created_at: int
+    updated_at: int | None = None
+    hosts: tuple[str, ...] = ()
+    metadata: dict[str, str] = {}  # noqa: RUF012
+
+    @property
+    def uuid(self) -> str:
+        return uuid_of_number("aggregate", self.id)
+
+
+@model("site_settings", home="site", key=("site",))
+class SiteSettings(Record, kw_only=True):
+    site: str
+    cpu_ratio: float = 1.0
+    ram_ratio: float = 1.0
+    disk_ratio: float = 1.0
+    # 0 leaves every resize for its tenant to confirm.
+    confirm_resize_after_s: int = 86_400
+    # None for the site's own /18 of 10.0.0.0/8.
+    network: str | None = None
+    last_serial: int = 0
+    # After a restore, the hosts whose agents have yet to say which guests they hold.
+    unreconciled: tuple[str, ...] = ()

@@ -1,0 +1,263 @@
+"""A server and what hangs off it. Listings ship Server rows, so bulky data lives beside them."""
+
+import random
+from typing import Literal
+
+import msgspec
+
+from skerry.mapper import Record, model
+from skerry.models.size import Size
+
+Status = Literal[
+    "BUILD",
+    "ACTIVE",
+    "SHUTOFF",
+    "PAUSED",
+    "SUSPENDED",
+    "REBOOT",
+    "HARD_REBOOT",
+    "REBUILD",
+    "RESIZE",
+    "VERIFY_RESIZE",
+    "REVERT_RESIZE",
+    "ERROR",
+    "DELETED",
+]
+Power = Literal["running", "stopped", "paused", "suspended", "absent"]
+
+_NOVA_POWER_STATES = {"absent": 0, "running": 1, "paused": 3, "stopped": 4, "suspended": 7}
+_NOVA_VM_STATES = {
+    "BUILD": "building",
+    "SHUTOFF": "stopped",
+    "PAUSED": "paused",
+    "SUSPENDED": "suspended",
+    "VERIFY_RESIZE": "resized",
+    "REVERT_RESIZE": "resized",
+    "ERROR": "error",
+    "DELETED": "deleted",
+}
+
+
+def new_id(site_number: int, source: random.Random) -> str:
+    """A version 4 UUID whose second group is the number of its home site."""
+    digits = f"{source.getrandbits(104):026x}"
+    return f"{digits[:8]}-{site_number:04x}-4{digits[8:11]}-8{digits[11:14]}-{digits[14:]}"
+
+
+def site_number_of(server_id: str) -> int | None:
+    """None for text that no site can have issued, such as a name."""
+    if len(server_id) != 36 or server_id[8] != "-" or server_id[13:15] != "-4":
+        return None
+    digits = server_id[9:13]
+    return None if digits.strip("0123456789abcdef") else int(digits, 16)
+
+
+class Shape(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An amount of room on a host."""
+
+    vcpus: int = 0
+    ram_mb: int = 0
+    disk_gb: int = 0
+
+    def __add__(self, other: "Shape") -> "Shape":
+        return Shape(
+            self.vcpus + other.vcpus, self.ram_mb + other.ram_mb, self.disk_gb + other.disk_gb
+        )
+
+    def __sub__(self, other: "Shape") -> "Shape":
+        return Shape(
+            self.vcpus - other.vcpus, self.ram_mb - other.ram_mb, self.disk_gb - other.disk_gb
+        )
+
+    def covers(self, other: "Shape") -> bool:
+        return (
+            self.vcpus >= other.vcpus
+            and self.ram_mb >= other.ram_mb
+            and self.disk_gb >= other.disk_gb
+        )
+
+    def at_least(self, other: "Shape") -> "Shape":
+        return Shape(
+            max(self.vcpus, other.vcpus),
+            max(self.ram_mb, other.ram_mb),
+            max(self.disk_gb, other.disk_gb),
+        )
+
+
+class ServerFlavor(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A flavor as it was when a server took it; later edits and deletion do not reach it."""
+
+    id: str
+    name: str
+    vcpus: int
+    ram_mb: int
+    disk_gb: int
+    ephemeral_gb: int = 0
+    swap_mb: int = 0
+    extra_specs: dict[str, str] = {}
+
+    @property
+    def size(self) -> Size:
+        return Size(1, self.vcpus, self.ram_mb)
+
+    @property
+    def shape(self) -> Shape:
+        swap_gb = -(-self.swap_mb // 1024)
+        return Shape(self.vcpus, self.ram_mb, self.disk_gb + self.ephemeral_gb + swap_gb)
+
+
+class Fault(msgspec.Struct, frozen=True, gc=False):
+    code: int
+    message: str
+    at: int
+
+
+class Move(msgspec.Struct, frozen=True):
+    """A resize or migration that is not settled. On one host, `source` and `target` are equal."""
+
+    source: str
+    target: str
+    old_flavor: ServerFlavor
+    new_flavor: ServerFlavor
+    confirms_itself: bool = False
+
+
+class GroupRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A server group's policy, copied so that placement needs nothing from the directory."""
+
+    id: str
+    policy: str
+    max_per_host: int = 1
+
+
+@model("server", home="site", key=("id",), indexes=[("project_id", "created_at")])
+class Server(Record, kw_only=True):
+    """Times are wall-clock milliseconds, for display only."""
+
+    id: str
+    project_id: str
+    user_id: str
+    name: str
+    site: str
+    flavor: ServerFlavor
+    image_id: str
+    status: Status
+    created_at: int
+    updated_at: int
+    # The request that created it.
+    request_id: str = ""
+    launched_at: int | None = None
+    host: str | None = None
+    address: str | None = None
+    # What its agent has been asked to do and has not yet reported, in Nova's words.
+    task: str | None = None
+    power: Power = "absent"
+    # Counts the instructions given to its guests, so that a late report is recognised.
+    generation: int = 0
+    move: Move | None = None
+    # Hosts on which the boot or move under way has failed.
+    failed_hosts: tuple[str, ...] = ()
+    # An admin named the host for the boot or move under way, so a failure is not retried.
+    host_was_named: bool = False
+    fault: Fault | None = None
+    group: GroupRule | None = None
+    launch_index: int = 0
+    key_name: str | None = None
+    description: str | None = None
+    metadata: dict[str, str] = {}  # noqa: RUF012
+    tags: tuple[str, ...] = ()
+    security_groups: tuple[str, ...] = ()
+    locked_by: Literal["owner", "admin"] | None = None
+    locked_reason: str | None = None
+    access_ipv4: str = ""
+    access_ipv6: str = ""
+    disk_config: str = "MANUAL"
+    config_drive: bool = False
+    has_user_data: bool = False
+
+    @property
+    def locked(self) -> bool:
+        return self.locked_by is not None
+
+    @property
+    def group_id(self) -> str | None:
+        return self.group.id if self.group else None
+
+    @property
+    def reservation_id(self) -> str:
+        return "r-" + self.request_id[-12:]
+
+    @property
+    def vm_state(self) -> str:
+        resting = "stopped" if self.power == "stopped" else "active"
+        return _NOVA_VM_STATES.get(self.status, resting)
+
+    @property
+    def power_state(self) -> int:
+        return _NOVA_POWER_STATES[self.power]
+
+    @property
+    def charge(self) -> Size:
+        """The quota that it holds: during a resize, enough for either outcome."""
+        if self.move is None:
+            return self.flavor.size
+        return self.move.old_flavor.size.at_least(self.move.new_flavor.size)
+
+
+@model("user_data", home="site", key=("server_id",))
+class UserData(Record, kw_only=True):
+    server_id: str
+    base64: str
+
+
+class PastAction(msgspec.Struct, frozen=True):
+    action: str
+    request_id: str
+    user_id: str
+    project_id: str
+    started_at: int
+    error: str | None = None
+
+
+@model("history", home="site", key=("server_id",))
+class History(Record, kw_only=True):
+    """A server's latest actions, oldest first. Its creation is read off the server itself."""
+
+    server_id: str
+    actions: tuple[PastAction, ...]
+
+
+@model("unconfirmed_resize", home="site", key=("server_id",))
+class UnconfirmedResize(Record, kw_only=True):
+    server_id: str
+
+
+@model("launch_key", home="site", key=("project_id", "key"))
+class LaunchKey(Record, kw_only=True):
+    """What became of an idempotency key at this site."""
+
+    project_id: str
+    key: str
+    fingerprint: bytes
+    server_ids: tuple[str, ...] = ()
+    reservation_id: str = ""
+    # For each entry site, its last attempt that found no room here. Those can never land.
+    declined: dict[str, int] = {}  # noqa: RUF012
+
+
+@model("launch_route", home="site", key=("project_id", "key"))
+class LaunchRoute(Record, kw_only=True):
+    """The site that this entry site chose for a keyed launch that named none."""
+
+    project_id: str
+    key: str
+    site: str
+    attempt: int
+
+
+@model("affinity_pin", home="region", key=("group_id",))
+class AffinityPin(Record, kw_only=True):
+    """The one site at which an affinity group may have members."""
+
+    group_id: str
+    site: str
