@@ -15,7 +15,7 @@ def uuid_of_number(kind: str, number: int) -> str:
     """The UUID form of a host's or an aggregate's number; it embeds the site as a server's does."""
     site_number, serial = divmod(number, NUMBERS_PER_SITE)
     digits = hashlib.sha256(f"{kind} {number}".encode()).hexdigest()
-    return f"{digits[:8]}-{site_number:04x}-4{digits[8:11]}-8{digits[11:14]}-{serial:012x}"
+    return f"{digits[:8]}-{digits[8:12]}-7{digits[12:15]}-{0x8000 + site_number:04x}-{serial:012x}"
 
 
 @model("host", home="site", key=("name",))

@@ -1,6 +1,7 @@
 """A server and what hangs off it. Listings ship Server rows, so bulky data lives beside them."""
 
 import random
+import re
 from typing import Literal
 
 import msgspec
@@ -25,6 +26,7 @@ Status = Literal[
 ]
 Power = Literal["running", "stopped", "paused", "suspended", "absent"]
 
+_ID = re.compile(r"[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-([89ab][0-9a-f]{3})-[0-9a-f]{12}")
 _NOVA_POWER_STATES = {"absent": 0, "running": 1, "paused": 3, "stopped": 4, "suspended": 7}
 _NOVA_VM_STATES = {
     "BUILD": "building",
@@ -38,18 +40,16 @@ _NOVA_VM_STATES = {
 }
 
 
-def new_id(site_number: int, source: random.Random) -> str:
-    """A version 4 UUID whose second group is the number of its home site."""
-    digits = f"{source.getrandbits(104):026x}"
-    return f"{digits[:8]}-{site_number:04x}-4{digits[8:11]}-8{digits[11:14]}-{digits[14:]}"
+def new_id(site_number: int, created_at: int, source: random.Random) -> str:
+    """A version 7 UUID, so ids sort by age. Its fourth group is 0x8000 plus its site's number."""
+    time, noise = f"{created_at:012x}", f"{source.getrandbits(60):015x}"
+    return f"{time[:8]}-{time[8:]}-7{noise[:3]}-{0x8000 + site_number:04x}-{noise[3:]}"
 
 
 def site_number_of(server_id: str) -> int | None:
     """None for text that no site can have issued, such as a name."""
-    if len(server_id) != 36 or server_id[8] != "-" or server_id[13:15] != "-4":
-        return None
-    digits = server_id[9:13]
-    return None if digits.strip("0123456789abcdef") else int(digits, 16)
+    match = _ID.fullmatch(server_id)
+    return int(match[1], 16) - 0x8000 if match else None
 
 
 class Shape(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -130,7 +130,7 @@ class GroupRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
     max_per_host: int = 1
 
 
-@model("server", home="site", key=("id",), indexes=[("project_id", "created_at")])
+@model("server", home="site", key=("id",))
 class Server(Record, kw_only=True):
     """Times are wall-clock milliseconds, for display only."""
 
