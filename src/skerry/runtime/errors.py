@@ -69,8 +69,7 @@ class Elsewhere(Unavailable):
 
 
 _KINDS: dict[str, type[SkerryError]] = {
-    kind.__name__: kind
-    for kind in (OutcomeUnknown, Refused, Elsewhere, *Refused.__subclasses__())
+    kind.__name__: kind for kind in (OutcomeUnknown, Refused, Elsewhere, *Refused.__subclasses__())
 }
 
 

@@ -1,0 +1,61 @@
+"""The one place where errors become HTTP."""
+
+from http import HTTPStatus
+
+from skerry.api.messages import Response, json_response
+from skerry.runtime import errors
+
+RETRY_AFTER_S = 1
+
+
+class HttpRefusal(errors.Refused):
+    """A refusal that only HTTP has a word for, such as 405, 406 or 501."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+_STATUSES: dict[type, int] = {
+    errors.Invalid: 400,
+    errors.Unauthenticated: 401,
+    errors.Forbidden: 403,
+    errors.OverQuota: 403,
+    errors.NotFound: 404,
+    errors.Conflict: 409,
+    errors.NoCapacity: 409,
+    errors.TooLarge: 413,
+    errors.Overloaded: 429,
+    errors.Refused: 503,
+    errors.SkerryError: 504,
+}
+_NOVA_FAULTS = {
+    400: "badRequest",
+    401: "unauthorized",
+    403: "forbidden",
+    404: "itemNotFound",
+    405: "badMethod",
+    409: "conflictingRequest",
+    413: "overLimit",
+    415: "badMediaType",
+    429: "overLimit",
+    501: "notImplemented",
+    503: "serviceUnavailable",
+}
+
+
+def error_response(error: errors.SkerryError, path: str) -> Response:
+    if isinstance(error, HttpRefusal):
+        return fault_response(error.status, error.message, path)
+    status = next(_STATUSES[kind] for kind in type(error).__mro__ if kind in _STATUSES)
+    return fault_response(status, error.message, path)
+
+
+def fault_response(status: int, message: str, path: str) -> Response:
+    """In Nova's shape, except where a stock client expects Keystone's."""
+    fault = {"code": status, "message": message.encode(errors="replace").decode()}
+    if path.startswith("/identity"):
+        body = {"error": fault | {"title": HTTPStatus(status).phrase}}
+    else:
+        body = {_NOVA_FAULTS.get(status, "computeFault"): fault}
+    return json_response(body, status, {"Retry-After": str(RETRY_AFTER_S)} if status == 429 else {})

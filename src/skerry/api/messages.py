@@ -1,0 +1,76 @@
+"""HTTP requests and responses, apart from any socket."""
+
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any, TypeVar
+from urllib.parse import parse_qsl
+
+import msgspec
+
+from skerry.directory import Caller
+from skerry.runtime.errors import Invalid
+
+T = TypeVar("T")
+
+MAX_BODY_BYTES = 1 << 20
+MAX_QUERY_FIELDS = 200
+JSON = "application/json"
+
+_encode_json = msgspec.json.Encoder().encode
+
+
+@dataclass
+class Request:
+    """`path` and `query` are still percent-encoded, and header names are in lower case."""
+
+    method: str
+    path: str
+    query: str = ""
+    headers: dict[str, str] = field(default_factory=dict)
+    body: bytes = b""
+    base_url: str = ""
+    # The router fills these in.
+    id: str = ""
+    params: dict[str, str] = field(default_factory=dict)
+    authenticated: Caller | None = None
+    # Sent with the response, whether that is the handler's or an error.
+    reply_headers: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def caller(self) -> Caller:
+        assert self.authenticated is not None, "a public route has no caller"
+        return self.authenticated
+
+    @cached_property
+    def query_pairs(self) -> list[tuple[str, str]]:
+        try:
+            return parse_qsl(
+                self.query, keep_blank_values=True, errors="strict", max_num_fields=MAX_QUERY_FIELDS
+            )
+        except ValueError as error:
+            raise Invalid(f"Cannot read the query string: {error}.") from None
+
+    @property
+    def args(self) -> dict[str, str]:
+        """The query's fields; the last value of a repeated one."""
+        return dict(self.query_pairs) if self.query else {}
+
+    def json(self, shape: type[T]) -> T:
+        try:
+            return msgspec.json.decode(self.body, type=shape)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise Invalid(f"Invalid request body: {error}") from None
+        except RecursionError:
+            raise Invalid("Invalid request body: it is nested too deeply.") from None
+
+
+@dataclass(slots=True)
+class Response:
+    status: int
+    body: bytes = b""
+    headers: dict[str, str] = field(default_factory=dict)
+    content_type: str = JSON
+
+
+def json_response(body: Any, status: int = 200, headers: dict[str, str] | None = None) -> Response:
+    return Response(status, _encode_json(body), headers or {})

@@ -1,0 +1,19 @@
+"""What the HTTP handlers of one site node work with."""
+
+from dataclasses import dataclass
+
+from skerry.compute import Compute
+from skerry.directory import Directory, Tokens
+from skerry.listing import SiteListing
+from skerry.mapper import Homes
+from skerry.quota import SiteQuota
+
+
+@dataclass(frozen=True)
+class Services:
+    homes: Homes
+    tokens: Tokens
+    directory: Directory
+    quota: SiteQuota
+    listing: SiteListing
+    compute: Compute

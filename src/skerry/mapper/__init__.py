@@ -1,0 +1,27 @@
+"""Typed records over the store. Every query uses a key or an index, and says so."""
+
+from msgspec.structs import replace
+
+from skerry.mapper.homes import Homes, Procedure, RecordChange
+from skerry.mapper.query import Page, Query, UnindexedQuery
+from skerry.mapper.schema import Record, decode_record, encode_record, model
+from skerry.mapper.transaction import Reader, Transaction
+from skerry.store.interface import Parked, Postponed
+
+__all__ = [
+    "Homes",
+    "Page",
+    "Parked",
+    "Postponed",
+    "Procedure",
+    "Query",
+    "Reader",
+    "Record",
+    "RecordChange",
+    "Transaction",
+    "UnindexedQuery",
+    "decode_record",
+    "encode_record",
+    "model",
+    "replace",
+]

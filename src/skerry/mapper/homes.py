@@ -1,0 +1,151 @@
+"""A process's way to every home in the fleet: typed transactions, reads and feeds."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import Any, Generic, NamedTuple, TypeVar
+
+from skerry.mapper.schema import Record
+from skerry.mapper.transaction import Reader, Transaction
+from skerry.net.channel import MALFORMED, Method, encode
+from skerry.net.rpc import Allow, Rpc
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Invalid
+from skerry.store.interface import Change, LocalReplica, Store, View, Writes
+
+Argument = TypeVar("Argument")
+Result = TypeVar("Result")
+R = TypeVar("R", bound=Record)
+
+# Leaves the API time to answer within its ten seconds.
+TIMEOUT_S = 8.0
+
+
+class Procedure(Method[Argument, Result]):
+    """The typed name of a transaction or a read."""
+
+
+class RecordChange(NamedTuple, Generic[R]):
+    """Each access to `before` or `after` decodes the row, so an unread change costs nothing."""
+
+    kind: type[R]
+    stored: Change
+
+    @property
+    def revision(self) -> int:
+        return self.stored.revision
+
+    @property
+    def before(self) -> R | None:
+        return None if self.stored.before is None else self.kind.schema.decode(self.stored.before)
+
+    @property
+    def after(self) -> R | None:
+        return None if self.stored.after is None else self.kind.schema.decode(self.stored.after)
+
+
+class Homes:
+    def __init__(self, rpc: Rpc, store: Store) -> None:
+        self.rpc, self.runtime, self.topology = rpc, rpc.runtime, rpc.topology
+        self.site, self.group = rpc.site, rpc.group
+        self._store = store
+        self._kind = rpc.identity.role
+
+    def serve_write(
+        self,
+        procedure: Procedure[Argument, Result],
+        transaction: Callable[[Transaction, Argument], Result],
+        allow: Allow,
+    ) -> None:
+        def run(writes: Writes, peer: Identity, argument: bytes) -> bytes:
+            tx = Transaction(writes, peer, self._kind)
+            return encode(transaction(tx, _argument(procedure, argument)))
+
+        self._store.serve_write(procedure.name, run, allow)
+
+    def serve_read(
+        self,
+        procedure: Procedure[Argument, Result],
+        query: Callable[[Reader, Argument], Result],
+        allow: Allow,
+    ) -> None:
+        def run(view: View, peer: Identity, argument: bytes) -> bytes:
+            return encode(query(Reader(view, peer), _argument(procedure, argument)))
+
+        self._store.serve_read(procedure.name, run, allow)
+
+    async def write(
+        self,
+        group: str,
+        procedure: Procedure[Argument, Result],
+        argument: Argument,
+        timeout_s: float = TIMEOUT_S,
+    ) -> Result:
+        """Run it once at that home. Refused means that nothing was done, or will be."""
+        result = await self._store.write(group, procedure.name, encode(argument), timeout_s)
+        return procedure.decode_reply(result)
+
+    async def read(
+        self,
+        group: str,
+        procedure: Procedure[Argument, Result],
+        argument: Argument,
+        timeout_s: float = TIMEOUT_S,
+    ) -> Result:
+        """Run it on that home's linearizable state."""
+        result = await self._store.read(group, procedure.name, encode(argument), timeout_s)
+        return procedure.decode_reply(result)
+
+    @property
+    def replica(self) -> LocalReplica:
+        replica = self._store.replica
+        assert replica is not None, "this process holds no replica"
+        return replica
+
+    @property
+    def is_leader(self) -> bool:
+        return self.replica.is_leader
+
+    @property
+    def leader(self) -> str | None:
+        return self.replica.leader
+
+    @property
+    def is_recovering(self) -> bool:
+        return self.replica.is_recovering
+
+    @property
+    def local(self) -> Reader:
+        """This replica's applied state: committed, but possibly stale."""
+        return Reader(self.replica.view, self.rpc.identity)
+
+    async def sync(self, timeout_s: float = TIMEOUT_S) -> Reader:
+        """This replica's state, once it has all that was acknowledged before the call."""
+        await self.replica.sync(timeout_s)
+        return self.local
+
+    def write_now(self, transaction: Callable[[Transaction], Result]) -> asyncio.Future[Result]:
+        """On the leader, run it before returning. The future ends when it is committed."""
+        identity = self.rpc.identity
+        return self.replica.write_now(lambda w: transaction(Transaction(w, identity, self._kind)))
+
+    def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        self.replica.while_leading(work)
+
+    def watch(self, kind: type[R], notify: Callable[[list[RecordChange[R]] | None], None]) -> None:
+        """Report applied changes to a model; None when a snapshot replaced all of its rows."""
+        self.replica.watch(kind.schema.primary.prefix, lambda found: notify(_typed(kind, found)))
+
+    def changes(self, kind: type[R], after_revision: int) -> list[RecordChange[R]] | None:
+        """The feed of a model, up to `local.revision`. None: too far behind, so read it whole."""
+        return _typed(kind, self.replica.changes(kind.schema.primary.prefix, after_revision))
+
+
+def _typed(kind: type[R], changes: list[Change] | None) -> list[RecordChange[R]] | None:
+    return None if changes is None else [RecordChange(kind, change) for change in changes]
+
+
+def _argument(procedure: Procedure[Argument, Any], argument: bytes) -> Argument:
+    try:
+        return procedure.decode_request(argument)
+    except MALFORMED as error:
+        raise Invalid(f"Cannot read the argument of {procedure.name}: {error}") from None

@@ -1,0 +1,108 @@
+"""Reading and writing records. A row and its index entries always change together."""
+
+from random import Random
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
+
+from skerry.mapper.keys import KeyPart, pack
+from skerry.mapper.query import Query
+from skerry.mapper.schema import Record, Schema
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Conflict
+from skerry.store.interface import View, Writes
+
+R = TypeVar("R", bound=Record)
+
+
+class Reader:
+    """One state of one home, valid until the next await. `peer` is the process that asked."""
+
+    __slots__ = ("_view", "peer")
+
+    def __init__(self, view: View, peer: Identity) -> None:
+        self._view = view
+        self.peer = peer
+
+    @property
+    def revision(self) -> int:
+        return self._view.revision
+
+    def get(self, kind: type[R], *key: KeyPart) -> R | None:
+        schema = kind.schema
+        row = self._view.get(schema.primary.prefix + pack(key))
+        return None if row is None else schema.decode(row)
+
+    def query(self, kind: type[R]) -> Query[R]:
+        return Query(self._view, kind)
+
+
+class Transaction(Reader):
+    __slots__ = ("_home", "_writes")
+
+    def __init__(self, writes: Writes, peer: Identity, home: str) -> None:
+        self._view = self._writes = writes
+        self.peer = peer
+        self._home = home
+
+    @property
+    def now_ms(self) -> int:
+        return self._writes.now_ms
+
+    @property
+    def random(self) -> Random:
+        return self._writes.random
+
+    def add(self, record: R) -> R:
+        """Like `put`, but a Conflict if the key is taken."""
+        return self._write(record, may_exist=False)
+
+    def put(self, record: R) -> R:
+        """Store the record, and return it with its new revision."""
+        return self._write(record, may_exist=True)
+
+    def delete(self, record: Record) -> None:
+        """Remove whatever has this record's key."""
+        schema = record.schema
+        key = schema.key_of(record)
+        old_row = self._writes.get(key)
+        if old_row is not None:
+            if schema.indexes:
+                self._reindex(schema, key, schema.decode(old_row), None)
+            self._writes.delete(key)
+
+    def _write(self, record: R, may_exist: bool) -> R:
+        schema, writes = record.schema, self._writes
+        if schema.home not in (self._home, "any"):
+            raise TypeError(f"A {schema.name} is homed in a {schema.home}, not a {self._home}.")
+        key = schema.key_of(record)
+        old_row = writes.get(key)
+        if old_row is not None and not may_exist:
+            raise _taken(schema, schema.primary.fields, schema.primary.values(record))
+        record = replace(record, revision=writes.revision)
+        if schema.indexes:
+            self._reindex(schema, key, old_row and schema.decode(old_row), record)
+        writes.put(key, schema.encode_over(record, old_row))
+        return record
+
+    def _reindex(self, schema: Schema, key: bytes, old: Any, new: Record | None) -> None:
+        moves = []
+        for index in schema.indexes:
+            before = index.values(old) if old else (None,)
+            after = index.values(new) if new else (None,)
+            if before != after:
+                entry = index.entry(after)
+                if index.unique and entry and self._writes.get(entry) is not None:
+                    raise _taken(schema, index.fields, after)
+                moves.append((index.entry(before), entry))
+        # Only now, so that a caller who catches the Conflict finds nothing half done.
+        for old_entry, new_entry in moves:
+            if old_entry:
+                self._writes.delete(old_entry)
+            if new_entry:
+                self._writes.put(new_entry, key)
+
+
+def _taken(schema: Schema, fields: tuple[str, ...], values: tuple[Any, ...]) -> Conflict:
+    named = " and ".join(f"{field} {value!r}" for field, value in zip(fields, values, strict=True))
+    return Conflict(f"A {schema.name} with {named} already exists.")

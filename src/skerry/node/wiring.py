@@ -1,0 +1,85 @@
+"""Builds a node's services on whatever clock, network and disk it is given."""
+
+from dataclasses import dataclass
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from skerry.api import compute as compute_api
+from skerry.api import identity, image
+from skerry.api import network as network_api
+from skerry.api.gateway import Gateway
+from skerry.api.routing import Routes
+from skerry.api.services import Services
+from skerry.compute import Compute
+from skerry.directory import Directory, Tokens
+from skerry.listing import RegionListing, SiteListing
+from skerry.mapper import Homes
+from skerry.net.link import Network
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Topology
+from skerry.quota import RegionQuota, SiteQuota
+from skerry.runtime import Runtime
+from skerry.runtime.disk import BootMemory, Disk
+from skerry.runtime.errors import Invalid
+from skerry.store import open_store
+from skerry.store.interface import Store
+
+
+@dataclass(frozen=True)
+class Node:
+    store: Store
+    homes: Homes
+    tokens: Tokens
+    directory: Directory
+
+
+@dataclass(frozen=True)
+class SiteNode(Node):
+    quota: SiteQuota
+    listing: SiteListing
+    compute: Compute
+    api: Gateway
+
+
+@dataclass(frozen=True)
+class RegionNode(Node):
+    quota: RegionQuota
+    listing: RegionListing | None
+
+
+async def start_node(
+    runtime: Runtime,
+    network: Network,
+    disk: Disk,
+    boot_memory: BootMemory,
+    topology: Topology,
+    signing_key: Ed25519PrivateKey,
+    listen: str | None = None,
+) -> SiteNode | RegionNode:
+    """Start the member that the network's certificate names, listening on its `lan` address."""
+    member = topology.member(network.identity.name)
+    if member is None:
+        raise Invalid(f"{network.identity.name} is not a member in the fleet map.")
+    rpc = Rpc(runtime, network, topology)
+    store = await open_store(runtime, rpc, disk, boot_memory)
+    homes = Homes(rpc, store)
+    tokens = Tokens(homes, signing_key)
+    directory = Directory(homes, tokens)
+    node: SiteNode | RegionNode
+    if network.identity.role == "region":
+        index = RegionListing(homes, tokens) if member.keeps_index else None
+        node = RegionNode(store, homes, tokens, directory, RegionQuota(homes, tokens), index)
+    else:
+        quota, listing = SiteQuota(homes, tokens), SiteListing(homes, tokens)
+        compute = Compute(homes, tokens, directory, quota, listing)
+        api = _gateway(Services(homes, tokens, directory, quota, listing, compute))
+        node = SiteNode(store, homes, tokens, directory, quota, listing, compute, api)
+    await rpc.listen(listen or member.lan)
+    return node
+
+
+def _gateway(services: Services) -> Gateway:
+    routes = Routes()
+    for package in (identity, image, compute_api, network_api):
+        package.add_routes(routes, services)
+    return Gateway(services.homes.runtime, services.tokens, routes)
