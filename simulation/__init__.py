@@ -1,0 +1,1 @@
+"""Skerry's production code on seeded time, network and disks."""
