@@ -1,8 +1,13 @@
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from typing import TYPE_CHECKING
 
 import pytest
 
 from simulation.world import World
+
+if TYPE_CHECKING:
+    from simulation.fleet import Fleet
 
 
 @pytest.fixture
@@ -10,3 +15,23 @@ def world() -> Iterator[World]:
     """An empty simulated world."""
     with World(seed=1) as world:
         yield world
+
+
+@pytest.fixture
+def make_fleet() -> Iterator[Callable[..., "Fleet"]]:
+    """Starts simulated fleets. Takes a seed and the fields of simulation.fleet.Layout."""
+    # Imported late, so that the tests of a lower layer do not depend on the layers above it.
+    from simulation.fleet import Fleet, Layout
+
+    with ExitStack() as worlds:
+
+        def make(seed: int = 1, **layout: int) -> Fleet:
+            return Fleet(worlds.enter_context(World(seed)), Layout(**layout)).start()
+
+        yield make
+
+
+@pytest.fixture
+def fleet(make_fleet: Callable[..., "Fleet"]) -> "Fleet":
+    """Three sites of three replicas and two 16-core hosts each, in one region."""
+    return make_fleet()

@@ -1,0 +1,193 @@
+"""A user of the HTTP API, without the sockets."""
+
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from simulation.world import Pending, Process, TimedOut
+from skerry.api.messages import Request
+
+if TYPE_CHECKING:
+    from simulation.fleet.fleet import Fleet
+
+COMPUTE = "/compute/v2.1"
+IMAGE_ID = "00000000-0000-4000-8000-000000000001"
+POLL_S = 0.05
+
+
+def flavor_id(cores: int) -> str:
+    return f"c{cores}"
+
+
+@dataclass
+class Reply:
+    """Header names are in lower case."""
+
+    status: int
+    body: bytes
+    headers: dict[str, str] = field(repr=False)
+
+    @cached_property
+    def json(self) -> Any:
+        return msgspec.json.decode(self.body)
+
+    @property
+    def server(self) -> dict[str, Any]:
+        assert self.status < 300, self
+        return self.json["server"]
+
+    @property
+    def id(self) -> str:
+        return self.server["id"]
+
+    def expect(self, *statuses: int) -> "Reply":
+        assert self.status in statuses, f"expected {statuses}, got {self}"
+        return self
+
+
+@dataclass(frozen=True)
+class Client:
+    """Each `begin_*` call returns at once; its plain twin runs the world until the answer.
+
+    `endpoint` is a node, or a site, which stands for its first node that is up.
+    """
+
+    fleet: "Fleet" = field(repr=False)
+    endpoint: str
+    token: str = field(default="", repr=False)
+    project_id: str = ""
+    user_id: str = ""
+    microversion: str = "2.79"
+
+    def at(self, endpoint: "str | Process") -> "Client":
+        return replace(self, endpoint=endpoint if isinstance(endpoint, str) else endpoint.name)
+
+    def using(self, microversion: str) -> "Client":
+        return replace(self, microversion=microversion)
+
+    def login(self, user: str, password: str, project: str) -> "Client":
+        reply = self.try_login(user, password, project).expect(201)
+        token = reply.json["token"]
+        return replace(
+            self,
+            token=reply.headers["x-subject-token"],
+            project_id=token["project"]["id"],
+            user_id=token["user"]["id"],
+        )
+
+    def try_login(self, user: str, password: str, project: str) -> Reply:
+        domain = {"id": "default"}
+        credentials = {"user": {"name": user, "domain": domain, "password": password}}
+        auth = {
+            "identity": {"methods": ["password"], "password": credentials},
+            "scope": {"project": {"name": project, "domain": domain}},
+        }
+        return self.post("/identity/v3/auth/tokens", {"auth": auth})
+
+    def begin(
+        self, method: str, url: str, body: Any = None, headers: dict[str, str] | None = None
+    ) -> Pending[Reply]:
+        """A body of bytes is sent as it is, and any other as JSON."""
+        process = self.fleet.endpoint(self.endpoint)
+        sent = {"openstack-api-version": f"compute {self.microversion}"}
+        if self.token:
+            sent["x-auth-token"] = self.token
+        if body is not None:
+            sent["content-type"] = "application/json"
+        sent |= {name.lower(): value for name, value in (headers or {}).items()}
+        if not isinstance(body, bytes):
+            body = b"" if body is None else msgspec.json.encode(body)
+        path, _, query = url.partition("?")
+        base_url = f"http://{process.name.replace('/', '.')}"
+        return process.begin(_handle(process, Request(method, path, query, sent, body, base_url)))
+
+    def request(
+        self, method: str, url: str, body: Any = None, headers: dict[str, str] | None = None
+    ) -> Reply:
+        return self.begin(method, url, body, headers).result()
+
+    def get(self, url: str, headers: dict[str, str] | None = None) -> Reply:
+        return self.request("GET", url, None, headers)
+
+    def post(self, url: str, body: Any = None, headers: dict[str, str] | None = None) -> Reply:
+        return self.request("POST", url, body, headers)
+
+    def put(self, url: str, body: Any = None, headers: dict[str, str] | None = None) -> Reply:
+        return self.request("PUT", url, body, headers)
+
+    def delete(self, url: str, headers: dict[str, str] | None = None) -> Reply:
+        return self.request("DELETE", url, None, headers)
+
+    def begin_launch(
+        self, cores: int = 1, site: str | None = None, key: str | None = None, **fields: Any
+    ) -> Pending[Reply]:
+        """`fields` are further members of the request's "server"."""
+        server = {"name": "vm", "flavorRef": flavor_id(cores), "imageRef": IMAGE_ID}
+        server |= {"networks": "none", **({"availability_zone": site} if site else {}), **fields}
+        headers = {"idempotency-key": key} if key else None
+        return self.begin("POST", f"{COMPUTE}/servers", {"server": server}, headers)
+
+    def launch(
+        self, cores: int = 1, site: str | None = None, key: str | None = None, **fields: Any
+    ) -> Reply:
+        return self.begin_launch(cores, site, key, **fields).result()
+
+    def boot(self, cores: int = 1, site: str | None = None, **fields: Any) -> str:
+        """Launch a server, wait until it is ACTIVE, and return its id."""
+        server_id = self.launch(cores, site, **fields).expect(202).id
+        self.wait_for(server_id, "ACTIVE")
+        return server_id
+
+    def show(self, server_id: str) -> Reply:
+        return self.get(f"{COMPUTE}/servers/{server_id}")
+
+    def list(self, query: str = "") -> Reply:
+        return self.get(f"{COMPUTE}/servers/detail?{query}")
+
+    def begin_act(self, server_id: str, action: str, argument: Any = None) -> Pending[Reply]:
+        return self.begin("POST", f"{COMPUTE}/servers/{server_id}/action", {action: argument})
+
+    def act(self, server_id: str, action: str, argument: Any = None) -> Reply:
+        return self.begin_act(server_id, action, argument).result()
+
+    def resize(self, server_id: str, cores: int) -> Reply:
+        return self.act(server_id, "resize", {"flavorRef": flavor_id(cores)})
+
+    def begin_destroy(self, server_id: str) -> Pending[Reply]:
+        return self.begin("DELETE", f"{COMPUTE}/servers/{server_id}")
+
+    def destroy(self, server_id: str) -> Reply:
+        return self.begin_destroy(server_id).result()
+
+    def begin_set_limits(self, project_id: str, **limits: int) -> Pending[Reply]:
+        return self.begin("PUT", f"{COMPUTE}/os-quota-sets/{project_id}", {"quota_set": limits})
+
+    def set_limits(self, project_id: str, **limits: int) -> Reply:
+        """Takes `instances`, `cores` and `ram`."""
+        return self.begin_set_limits(project_id, **limits).result()
+
+    def wait_for(self, server_id: str, status: str, within_s: float = 30.0) -> Reply:
+        """Wait for a status with no task under way. "DELETED" waits for the 404."""
+        world = self.fleet.world
+        deadline = world.now + within_s
+        while True:
+            reply = self.show(server_id)
+            if reply.status == 404 and status == "DELETED":
+                return reply
+            if reply.status == 200:
+                server = reply.server
+                if server["status"] == status and not server.get("OS-EXT-STS:task_state"):
+                    return reply
+            if world.now > deadline:
+                raise TimedOut(f"waited {within_s:g} s for {status}, and last saw {reply}")
+            world.run_for(POLL_S)
+
+
+async def _handle(process: Process, request: Request) -> Reply:
+    if process.program is None:
+        raise ConnectionRefusedError(f"{process.name} is still starting")
+    response = await process.program.api.handle(request)
+    headers = {name.lower(): value for name, value in response.headers.items()}
+    return Reply(response.status, response.body, headers)

@@ -1,0 +1,65 @@
+"""The shape of a simulated fleet, and the fleet map that follows from it."""
+
+import hashlib
+from dataclasses import dataclass
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from skerry.compute.orders import HostSpec
+from skerry.lab.geography import region_centres, site_position
+from skerry.net.topology import Group, Member
+
+
+@dataclass(frozen=True)
+class Layout:
+    """Sites are dealt to regions in runs: with six sites and two regions, three and three."""
+
+    sites: int = 3
+    regions: int = 1
+    replicas: int = 3
+    region_replicas: int = 3
+    index_nodes: int = 2
+    hosts: int = 2
+    host_vcpus: int = 16
+    host_ram_mb: int = 65_536
+    host_disk_gb: int = 1_000
+    boot_ms: int = 0
+    geography: int = 1
+
+    def groups(self) -> list[Group]:
+        groups = []
+        for number, centre in enumerate(region_centres(self.geography, self.regions), start=1):
+            region = f"region-{number:02}"
+            sites = [
+                self._site(index + 1, region, centre)
+                for index in range(self.sites)
+                if index * self.regions // self.sites == number - 1
+            ]
+            members = tuple(
+                member(f"{region}/node-{n + 1}", sites[n % len(sites)].name, n < self.index_nodes)
+                for n in range(self.region_replicas)
+            )
+            groups += [*sites, Group(region, "region", number, region, members, True, centre)]
+        return groups
+
+    def host_specs(self, site: str) -> list[HostSpec]:
+        return [
+            HostSpec(f"{site}-host-{n:02}", self.host_vcpus, self.host_ram_mb, self.host_disk_gb)
+            for n in range(1, self.hosts + 1)
+        ]
+
+    def _site(self, number: int, region: str, centre: tuple[float, float]) -> Group:
+        name = f"site-{number:03}"
+        members = tuple(member(f"{name}/node-{n + 1}", name) for n in range(self.replicas))
+        position = site_position(self.geography, name, centre)
+        return Group(name, "site", number, region, members, position=position)
+
+
+def member(name: str, site: str, keeps_index: bool = False) -> Member:
+    address = f"{name}:1"
+    public_key = signing_key(name).public_key().public_bytes_raw()
+    return Member(name, site, address, address, keeps_index, (public_key,))
+
+
+def signing_key(member_name: str) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(hashlib.sha256(member_name.encode()).digest())
