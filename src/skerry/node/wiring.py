@@ -55,6 +55,7 @@ async def start_node(
     topology: Topology,
     signing_key: Ed25519PrivateKey,
     listen: str | None = None,
+    password_cost: int = 14,
 ) -> SiteNode | RegionNode:
     """Start the member that the network's certificate names, listening on its `lan` address."""
     member = topology.member(network.identity.name)
@@ -64,7 +65,7 @@ async def start_node(
     store = await open_store(runtime, rpc, disk, boot_memory)
     homes = Homes(rpc, store)
     tokens = Tokens(homes, signing_key)
-    directory = Directory(homes, tokens)
+    directory = Directory(homes, tokens, password_cost=password_cost)
     node: SiteNode | RegionNode
     if network.identity.role == "region":
         index = RegionListing(homes, tokens) if member.keeps_index else None
