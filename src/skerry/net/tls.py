@@ -61,12 +61,16 @@ class TlsNetwork:
         self._servers.append(server)
 
     async def connect(self, address: str) -> Link:
+        host, port = split_address(address)
+        # A loopback source cannot reach another machine.
+        can_bind = self._source and self._source[0].startswith("127.") == host.startswith("127.")
         _, link = await asyncio.get_running_loop().create_connection(
             lambda: _TlsLink(None),
-            *split_address(address),
+            host,
+            port,
             ssl=self._client,
             server_hostname="",
-            local_addr=self._source,
+            local_addr=self._source if can_bind else None,
         )
         if link.fault:
             raise ConnectionError(link.fault)

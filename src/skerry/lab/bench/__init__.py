@@ -1,0 +1,1 @@
+"""The peak load, scaled to a fleet, with every answer checked."""

@@ -1,0 +1,139 @@
+"""What one tenant knows of its VMs, and so which answers would break a promise.
+
+Every test here is one-sided: a call overlaps others, so an answer is wrong only if no order of the
+overlapping calls explains it. Times are this process's monotonic seconds.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+import msgspec
+
+from skerry.lab.bench.workload import Tenant
+
+NEVER = math.inf
+REMEMBER_GONE_S = 60.0
+# Listings are ordered by each site's wall clock, and sites on separate machines differ a little.
+CLOCK_SKEW_S = 1.0
+
+
+@dataclass(slots=True)
+class Vm:
+    id: str
+    site: int
+    cores: int
+    sent_at: float
+    acked_at: float
+    active_at: float = NEVER
+    delete_sent_at: float = NEVER
+    gone_at: float = NEVER
+    # None unless a resize may be under way; then the other size.
+    other_cores: int | None = None
+    resized_at: float = -NEVER
+
+
+class _Flavor(msgspec.Struct, gc=False):
+    vcpus: int
+
+
+class Shown(msgspec.Struct, gc=False):
+    id: str
+    status: str
+    tenant_id: str
+    flavor: _Flavor
+    site: str = msgspec.field(name="OS-EXT-AZ:availability_zone")
+
+
+class Books:
+    def __init__(self, tenant: Tenant, project_id: str, token: str) -> None:
+        self.tenant, self.project_id, self.token = tenant, project_id, token
+        # In the order of their acknowledgements.
+        self.live: dict[str, Vm] = {}
+        self.base: list[Vm] = []
+        self.recent: deque[Vm] = deque(maxlen=math.ceil(tenant.mean_vms / 20))
+        self.unknown_launches = 0
+        self.listed: set[str] = set()
+        self._gone: dict[str, Vm] = {}
+        self._gone_order: deque[Vm] = deque()
+        # What is certainly charged; and running totals of what may have been, and was freed.
+        self._certain = [0, 0]
+        self._asked = [0, 0]
+        self._freed = [0, 0]
+
+    def ask(self, instances: int, cores: int) -> tuple[int, int]:
+        """Note a request for quota. The result is for `had_room`."""
+        _add(self._asked, instances, cores)
+        return self._freed[0], self._freed[1]
+
+    def free(self, instances: int, cores: int) -> None:
+        _add(self._freed, instances, cores)
+
+    def had_room(self, freed_before: tuple[int, int]) -> bool:
+        """Whether the quota had room for a request all through its wait."""
+        return self._fits(self._asked[0] - freed_before[0], self._asked[1] - freed_before[1])
+
+    def charge(self, instances: int, cores: int) -> str | None:
+        _add(self._certain, instances, cores)
+        if not self._fits(*self._certain):
+            return f"{self.project_id} holds {self._certain} instances and cores, past its quota"
+        return None
+
+    def note_gone(self, vm: Vm, now: float) -> None:
+        vm.gone_at = now
+        self.free(1, max(vm.cores, vm.other_cores or 0))
+        self._gone[vm.id] = self.live.pop(vm.id)
+        self._gone_order.append(vm)
+        while self._gone_order[0].gone_at < now - REMEMBER_GONE_S:
+            del self._gone[self._gone_order.popleft().id]
+
+    def fault_in_status(self, vm: Vm, shown: Shown | None, site: str, sent_at: float) -> str | None:
+        if shown is None:
+            return f"{vm.id} was acknowledged but is 404" if vm.delete_sent_at == NEVER else None
+        if (shown.id, shown.tenant_id, shown.site) != (vm.id, self.project_id, site):
+            return f"asked for {vm.id} at {site} and got {shown}"
+        if shown.status == "UNKNOWN":
+            return None
+        if vm.gone_at < sent_at:
+            return f"{vm.id} is {shown.status} after a 404"
+        if shown.status == "ERROR" or (shown.status == "BUILD" and vm.active_at < sent_at):
+            return f"{vm.id} went to {shown.status}"
+        if vm.other_cores is None and vm.resized_at < sent_at and shown.flavor.vcpus != vm.cores:
+            return f"{vm.id} has {shown.flavor.vcpus} cores, not {vm.cores}"
+        return None
+
+    def fault_in_listing(
+        self, rows: list[Shown], limit: int, true_at: float, every_site_fresh: bool
+    ) -> str | None:
+        """`true_at` is when the request was sent, less the age that the answer gave."""
+        ids = {row.id for row in rows}
+        if len(ids) != len(rows) or len(rows) > limit:
+            return f"a page of {limit} has {len(rows)} rows, {len(ids)} of them distinct"
+        for row in rows:
+            vm = self.live.get(row.id) or self._gone.get(row.id)
+            if row.tenant_id != self.project_id:
+                return f"a listing of {self.project_id} shows {row}"
+            if vm and row.status != "UNKNOWN":
+                if vm.gone_at < true_at or (row.status == "BUILD" and vm.active_at < true_at):
+                    return f"{vm.id} is listed as {row.status}, which is older than the stated age"
+        if not every_site_fresh:
+            return None
+        newer_than = -NEVER
+        if len(rows) == limit:
+            last = self.live.get(rows[-1].id) or self._gone.get(rows[-1].id)
+            newer_than = last.acked_at + CLOCK_SKEW_S if last else NEVER
+        for vm in reversed(self.live.values()):
+            if vm.acked_at < newer_than:
+                break
+            is_due = vm.sent_at > newer_than and vm.acked_at < true_at
+            if is_due and vm.id not in ids and vm.delete_sent_at == NEVER:
+                return f"{vm.id} is missing, {true_at - vm.acked_at:.3f} s past the stated age"
+        return None
+
+    def _fits(self, instances: int, cores: int) -> bool:
+        return instances <= self.tenant.instances_limit and cores <= self.tenant.cores_limit
+
+
+def _add(totals: list[int], instances: int, cores: int) -> None:
+    totals[0] += instances
+    totals[1] += cores

@@ -1,0 +1,206 @@
+"""A tenant's calls: each is sent, timed from when it was due, and checked."""
+
+import asyncio
+import time
+from random import Random
+
+import msgspec
+
+from skerry.lab.bench.books import NEVER, Books, Shown, Vm
+from skerry.lab.bench.client import BROKEN, NOT_SENT, Answer
+from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.fleet import SERVERS, Fleet
+from skerry.lab.bench.workload import Workload, draw_cores
+
+OWN_SITE_LAUNCH = "launch at its own site"
+TIMEOUT_MS = 10_000.0
+RETRY_AFTER_S = 0.1
+FIRST_POLL_S = 0.025
+FOLLOW_FOR_S = 30.0
+_NOTHING_DONE = (NOT_SENT, 429, 503)
+_UNKNOWN = (BROKEN, 504)
+
+
+class _One(msgspec.Struct, gc=False):
+    server: Shown
+
+
+class _Many(msgspec.Struct, gc=False):
+    servers: list[Shown]
+
+
+_decode_one = msgspec.json.Decoder(_One).decode
+_decode_many = msgspec.json.Decoder(_Many).decode
+now = time.monotonic
+
+
+def flavor_id(cores: int) -> str:
+    return f"bench-{cores}"
+
+
+class Calls:
+    def __init__(self, fleet: Fleet, workload: Workload, image_id: str, random: Random) -> None:
+        self.figures = Figures()
+        # Only calls that are due in this span are timed. Every answer is checked.
+        self.timed_from, self.timed_until = NEVER, NEVER
+        self._fleet, self._workload, self._image_id = fleet, workload, image_id
+        self._random = random
+
+    async def launch(self, books: Books, site: int, cores: int, entry: int, due: float) -> Vm | None:
+        server = {
+            "name": f"vm-{self._random.getrandbits(48):012x}",
+            "flavorRef": flavor_id(cores),
+            "imageRef": self._image_id,
+            "availability_zone": self._fleet.sites[site]["name"],
+            "networks": "auto",
+        }
+        freed_before, sent_at, vm = books.ask(1, cores), now(), None
+        while True:
+            answer = await self._fleet.call(entry, "POST", SERVERS, books.token, {"server": server})
+            if answer.status not in _NOTHING_DONE or now() > due + TIMEOUT_MS / 1000:
+                break
+            self._failed("launch attempt", answer, due)
+            await asyncio.sleep(float(answer.headers.get(b"retry-after", RETRY_AFTER_S)))
+        took_ms = (now() - due) * 1000
+        if answer.status == 202:
+            vm = Vm(answer.json()["server"]["id"], site, cores, sent_at, now())
+            books.live[vm.id] = vm
+            self._check(books.charge(1, cores))
+            self._count("launched", due)
+        elif answer.status == 403 and not books.had_room(freed_before):
+            books.free(1, cores)
+            self._count("refused over quota", due)
+        else:
+            if answer.status in _UNKNOWN:
+                books.unknown_launches += 1
+            else:
+                books.free(1, cores)
+                self._count("refused with room", due)
+            self._failed("launch", answer, due)
+            took_ms = max(took_ms, TIMEOUT_MS)
+        self._time_launch(books, site, entry, due, took_ms, answer)
+        return vm
+
+    async def see_active(self, books: Books, vm: Vm, due: float) -> None:
+        if await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):
+            self._time("acknowledged to seen ACTIVE", due, (now() - vm.acked_at) * 1000)
+
+    async def status(self, books: Books, vm: Vm, entry: int, due: float) -> str:
+        """The VM's status, "GONE" for a 404, or "" if the call failed."""
+        sent_at = now()
+        answer = await self._fleet.call(entry, "GET", f"{SERVERS}/{vm.id}", books.token)
+        series = "status at its own site" if entry == vm.site else "status through another site"
+        self._time(series, due, (now() - due) * 1000)
+        if answer.status not in (200, 404):
+            self._failed("status", answer, due)
+            return ""
+        shown = _decode_one(answer.body).server if answer.status == 200 else None
+        self._check(books.fault_in_status(vm, shown, self._fleet.sites[vm.site]["name"], sent_at))
+        if shown and shown.status == "ACTIVE":
+            vm.active_at = min(vm.active_at, now())
+        return shown.status if shown else "GONE"
+
+    async def listing(self, books: Books, entry: int, limit: int, due: float) -> None:
+        sent_at = now()
+        answer = await self._fleet.call(entry, "GET", f"{SERVERS}/detail?limit={limit}", books.token)
+        took_ms = (now() - due) * 1000
+        self._time(f"listing of {limit}", due, took_ms)
+        if answer.status != 200:
+            return self._failed("listing", answer, due)
+        if books.tenant.number == 0 and limit == 100:
+            self._time("listing of the largest tenant", due, took_ms)
+        age_ms = int(answer.headers[b"skerry-age-ms"])
+        self._time("listing age", due, age_ms)
+        if age_ms > int(answer.headers[b"skerry-age-bound-ms"]):
+            self.figures.wrong(f"a listing's age of {age_ms} ms is past its bound")
+        is_whole = answer.headers[b"skerry-unavailable-sites"] == b"0"
+        if not is_whole:
+            self._count("listings with unavailable sites", due, by_second=True)
+        rows = _decode_many(answer.body).servers
+        self._check(books.fault_in_listing(rows, limit, sent_at - age_ms / 1000, is_whole))
+
+    async def delete(self, books: Books, vm: Vm, entry: int, due: float) -> None:
+        vm.delete_sent_at = now()
+        books.charge(-1, -min(vm.cores, vm.other_cores or vm.cores))
+        may_be_done = False
+        while now() < due + FOLLOW_FOR_S:
+            answer = await self._fleet.call(entry, "DELETE", f"{SERVERS}/{vm.id}", books.token)
+            if answer.status == 204 or (answer.status == 404 and may_be_done):
+                self._time("delete", due, (now() - due) * 1000)
+                if await self._wait_for(books, vm, "GONE", 4 * FIRST_POLL_S):
+                    books.note_gone(vm, now())
+                return
+            if answer.status == 404:
+                return self.figures.wrong(f"{vm.id} was acknowledged but its delete gave 404")
+            self._failed("delete", answer, due)
+            may_be_done |= answer.status in _UNKNOWN
+            entry = vm.site
+            await asyncio.sleep(RETRY_AFTER_S)
+
+    async def resize(self, books: Books, vm: Vm, entry: int, due: float) -> None:
+        old, path = vm.cores, f"{SERVERS}/{vm.id}/action"
+        while (new := draw_cores(self._random)) == old:
+            pass
+        vm.other_cores = new
+        # A move claims both sizes at once.
+        books.ask(0, new)
+        books.charge(0, min(old, new) - old)
+        order = {"resize": {"flavorRef": flavor_id(new)}}
+        answer = await self._fleet.call(entry, "POST", path, books.token, order)
+        self._time("resize", due, (now() - due) * 1000)
+        if answer.status == 202 and await self._wait_for(books, vm, "VERIFY_RESIZE", FIRST_POLL_S):
+            order_done = {"confirmResize": None}
+            answer = await self._fleet.call(vm.site, "POST", path, books.token, order_done)
+            if answer.status == 204 and await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):
+                vm.cores = new
+        if vm.cores == old and answer.status not in (403, *_NOTHING_DONE):
+            return self._failed("resize", answer, due)
+        books.free(0, old + new - vm.cores)
+        self._check(books.charge(0, vm.cores - min(old, new)))
+        vm.other_cores, vm.resized_at = None, now()
+
+    async def _wait_for(self, books: Books, vm: Vm, wanted: str, pause_s: float) -> bool:
+        started = now()
+        while now() < started + FOLLOW_FOR_S:
+            await asyncio.sleep(pause_s)
+            entry = vm.site if wanted == "ACTIVE" else self._workload.entry_for(vm.site, self._random)
+            if await self.status(books, vm, entry, now()) == wanted:
+                return True
+            pause_s = min(2.0, max(pause_s, (now() - started) / 2))
+        self.figures.failed(f"never {wanted}", vm)
+        return False
+
+    def _time_launch(
+        self, books: Books, site: int, entry: int, due: float, took_ms: float, answer: Answer
+    ) -> None:
+        if entry != site:
+            beyond_ms = took_ms - self._fleet.round_trip_ms(entry, site)
+            return self._time("launch through another site, less its round trip", due, beyond_ms)
+        self._time(OWN_SITE_LAUNCH, due, took_ms)
+        self._time(f"  with a {'tight' if books.tenant.is_tight else 'usual'} quota", due, took_ms)
+        waited = answer.status != 202 or b"skerry-waited-for-rights" in answer.headers
+        self._time(f"  {'after a wait for rights' if waited else 'with rights in hand'}", due, took_ms)
+        if due >= self.timed_from:
+            self._time(f"second {int(due - self.timed_from)}", due, took_ms)
+            self._time(f"site {self._fleet.sites[site]['name']}", due, took_ms)
+
+    def _time(self, series: str, due: float, duration_ms: float) -> None:
+        if self.timed_from <= due < self.timed_until:
+            self.figures.add(series, duration_ms)
+
+    def _count(self, what: str, due: float, by_second: bool = False) -> None:
+        if self.timed_from <= due < self.timed_until:
+            self.figures.counts[what] += 1
+            if by_second:
+                self.figures.counts[f"second {int(due - self.timed_from)}: {what}"] += 1
+
+    def _failed(self, call: str, answer: Answer, due: float) -> None:
+        if answer.status not in (403, 409, *_NOTHING_DONE, *_UNKNOWN):
+            self.figures.wrong(f"{call} gave {answer}")
+        elif self.timed_from <= due:
+            cause = {NOT_SENT: "not sent", BROKEN: "connection broke"}.get(answer.status)
+            self.figures.failed(f"{call} {cause or answer.status}", answer)
+
+    def _check(self, fault: str | None) -> None:
+        if fault:
+            self.figures.wrong(fault)

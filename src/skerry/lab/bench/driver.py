@@ -1,0 +1,189 @@
+"""One process's share of the load: some of the tenants, from their creation to their removal."""
+
+import asyncio
+import gc
+from collections.abc import Callable, Coroutine, Iterator
+from dataclasses import dataclass
+from itertools import accumulate
+from random import Random
+from typing import Any
+
+from skerry.lab.bench.books import NEVER, Books, Vm
+from skerry.lab.bench.calls import FOLLOW_FOR_S, Calls, now
+from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
+from skerry.lab.bench.workload import RAM_MB_PER_CORE, Launch, Tenant, Workload
+from skerry.runtime.errors import Unavailable
+
+# For each launch. Following a VM to ACTIVE and to its end makes two more status calls.
+STATUS_CALLS, LISTINGS, RESIZES = 7.0, 1.0, 0.025
+LARGE_PAGE_SHARE = 0.01
+FILL_ATTEMPTS = 5
+
+
+@dataclass(frozen=True)
+class Access:
+    """What the run set up once, for all of its processes."""
+
+    label: str
+    admin_token: str
+    user_id: str
+    password: str
+    image_id: str
+
+
+class Driver:
+    def __init__(
+        self, fleet: Fleet, workload: Workload, tenants: list[Tenant], access: Access, seed: str
+    ) -> None:
+        self._fleet, self._workload, self._tenants, self._access = fleet, workload, tenants, access
+        self._random = Random(seed)
+        self._launches = workload.launches(tenants, Random(f"launches {seed}"))
+        self._books: dict[int, Books] = {}
+        self._running: set[asyncio.Task[None]] = set()
+        self._share = sum(tenant.share for tenant in tenants)
+        self._lanes = max(8, round(self._share * min(1000, 12 * workload.site_count)))
+        self.calls = Calls(fleet, workload, access.image_id, self._random)
+
+    async def create_tenants(self, advance: Callable[[], None]) -> None:
+        insist, access = self._fleet.insist, self._access
+
+        async def create(tenant: Tenant) -> None:
+            site, name, admin = tenant.sites[0], f"{access.label}-{tenant.number}", access.admin_token
+            path = "/identity/v3/projects"
+            await insist(site, "POST", path, admin, {"project": {"name": name}}, [201, 409])
+            found = await insist(site, "GET", f"{path}?name={name}", admin, None, [200])
+            project_id = found.json()["projects"][0]["id"]
+            grant = f"{path}/{project_id}/users/{access.user_id}/roles/member"
+            await insist(site, "PUT", grant, admin, None, [204])
+            limits = {
+                "instances": tenant.instances_limit,
+                "cores": tenant.cores_limit,
+                "ram": tenant.cores_limit * RAM_MB_PER_CORE,
+            }
+            path = f"/compute/v2.1/os-quota-sets/{project_id}"
+            await insist(site, "PUT", path, admin, {"quota_set": limits}, [200])
+            token = await self._fleet.log_in(site, access.label, access.password, name)
+            self._books[tenant.number] = Books(tenant, project_id, token)
+            advance()
+
+        await for_each(self._tenants, create, self._lanes)
+
+    async def fill(self, advance: Callable[[], None]) -> None:
+        async def launch(wanted: tuple[Books, int, int]) -> None:
+            books, site, cores = wanted
+            for _ in range(FILL_ATTEMPTS):
+                if vm := await self.calls.launch(books, site, cores, site, now()):
+                    books.base.append(vm)
+                    return advance()
+            raise Unavailable(f"Cannot fill {self._fleet.sites[site]['name']}: launches fail.")
+
+        base = [(books, *vm) for books in self._books.values() for vm in books.tenant.base]
+        self._random.shuffle(base)
+        await for_each(base, launch, self._lanes)
+        gc.collect()
+        gc.freeze()
+
+    async def run(self, start: float, warmup_s: float, seconds: float, reads: bool) -> None:
+        """Send each call when it is due, whether or not earlier ones were answered."""
+        calls = self.calls
+        calls.timed_from, calls.timed_until = start + warmup_s, start + warmup_s + seconds
+        launch = next(self._launches)
+        others = self._other_calls(start) if reads else iter([(NEVER, self._status)])
+        other_due, other = next(others)
+        while (due := min(start + launch.at_s, other_due)) < calls.timed_until:
+            if due > now():
+                await asyncio.sleep(0.001)
+                continue
+            if due >= calls.timed_from:
+                calls.figures.add("lateness of the load itself", (now() - due) * 1000)
+            if due == other_due:
+                self._start(other(due))
+                other_due, other = next(others)
+            else:
+                self._start(self._live(launch, due))
+                launch = next(self._launches)
+        if self._running:
+            await asyncio.wait(self._running, timeout=3 * FOLLOW_FOR_S)
+
+    async def audit(self, advance: Callable[[], None]) -> None:
+        """Every acknowledged VM is there, and nothing else is."""
+
+        async def compare(books: Books) -> None:
+            path, site = f"{SERVERS}?limit=1000&complete=true", books.tenant.sites[0]
+            listed = {row["id"] for row in await self._fleet.rows(site, path, books.token)}
+            kept = {vm.id for vm in books.live.values() if vm.delete_sent_at == NEVER}
+            for lost in kept - listed:
+                self.calls.figures.wrong(f"{lost} was acknowledged but is not listed at the end")
+            if len(extra := listed - books.live.keys()) > books.unknown_launches:
+                self.calls.figures.wrong(f"{min(extra)} is listed, but was refused or deleted")
+            books.listed = listed
+            advance()
+
+        await for_each(self._books.values(), compare, self._lanes // 4)
+
+    async def clean_up(self, advance: Callable[[], None]) -> None:
+        async def delete(found: tuple[Books, str]) -> None:
+            books, vm_id = found
+            site = vm.site if (vm := books.live.get(vm_id)) else 0
+            path = f"{SERVERS}/{vm_id}"
+            await self._fleet.insist(site, "DELETE", path, books.token, None, [204, 404])
+            advance()
+
+        everything = [(books, vm_id) for books in self._books.values() for vm_id in books.listed]
+        await for_each(everything, delete, self._lanes)
+
+    def _other_calls(
+        self, due: float
+    ) -> Iterator[tuple[float, Callable[[float], Coroutine[Any, Any, None]]]]:
+        self._everyone = list(self._books.values())
+        self._steps = list(accumulate(books.tenant.share for books in self._everyone))
+        kinds = (self._status, self._listing, self._resize)
+        steps = list(accumulate((STATUS_CALLS, LISTINGS, RESIZES)))
+        rate = self._share * self._workload.launches_per_s * steps[-1]
+        while True:
+            due += self._random.expovariate(rate)
+            yield due, self._random.choices(kinds, cum_weights=steps)[0]
+
+    def _start(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(work)
+        self._running.add(task)
+        task.add_done_callback(self._reap)
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        self._running.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            self.calls.figures.wrong(f"an answer could not be read: {error!r}")
+
+    async def _live(self, launch: Launch, due: float) -> None:
+        books = self._books[launch.tenant]
+        vm = await self.calls.launch(books, launch.site, launch.cores, self._entry(launch.site), due)
+        if vm:
+            books.recent.append(vm)
+            await self.calls.see_active(books, vm, due)
+            if due + launch.life_s < self.calls.timed_until:
+                await asyncio.sleep(due + launch.life_s - now())
+                await self.calls.delete(books, vm, self._entry(vm.site), now())
+
+    async def _status(self, due: float) -> None:
+        books = self._any_tenant()
+        vms = books.recent if books.recent and self._random.random() < 0.5 else books.base
+        if vms:
+            vm: Vm = self._random.choice(vms)
+            await self.calls.status(books, vm, self._entry(vm.site), due)
+
+    async def _listing(self, due: float) -> None:
+        books = self._any_tenant()
+        limit = 1000 if self._random.random() < LARGE_PAGE_SHARE else 100
+        entry = self._entry(self._workload.site_for(books.tenant, self._random))
+        await self.calls.listing(books, entry, limit, due)
+
+    async def _resize(self, due: float) -> None:
+        books = self._any_tenant()
+        if books.base and (vm := self._random.choice(books.base)).other_cores is None:
+            await self.calls.resize(books, vm, self._entry(vm.site), due)
+
+    def _any_tenant(self) -> Books:
+        return self._random.choices(self._everyone, cum_weights=self._steps)[0]
+
+    def _entry(self, home: int) -> int:
+        return self._workload.entry_for(home, self._random)

@@ -1,0 +1,52 @@
+"""What a run measured. Figures from several processes add up."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+# Durations are kept in buckets 1% wide and reported by the upper edge.
+_BUCKETS_PER_E = 100
+_SMALLEST_MS = 0.01
+MAX_EXAMPLES = 20
+
+
+@dataclass
+class Figures:
+    durations: defaultdict[str, Counter[int]] = field(default_factory=lambda: defaultdict(Counter))
+    counts: Counter[str] = field(default_factory=Counter)
+    wrong_examples: list[str] = field(default_factory=list)
+    error_examples: dict[str, str] = field(default_factory=dict)
+
+    def add(self, series: str, duration_ms: float) -> None:
+        bucket = math.ceil(math.log(max(duration_ms, _SMALLEST_MS)) * _BUCKETS_PER_E)
+        self.durations[series][bucket] += 1
+
+    def wrong(self, what: str) -> None:
+        """An answer that breaks a promise."""
+        self.counts["wrong"] += 1
+        if len(self.wrong_examples) < MAX_EXAMPLES:
+            self.wrong_examples.append(what)
+
+    def failed(self, kind: str, example: object) -> None:
+        """A call that was not served, which breaks no promise."""
+        self.counts[f"failed: {kind}"] += 1
+        if kind not in self.error_examples:
+            self.error_examples[kind] = str(example)
+
+    def merge(self, other: "Figures") -> None:
+        for series, buckets in other.durations.items():
+            self.durations[series].update(buckets)
+        self.counts.update(other.counts)
+        self.wrong_examples = (self.wrong_examples + other.wrong_examples)[:MAX_EXAMPLES]
+        self.error_examples |= other.error_examples
+
+    def size(self, series: str) -> int:
+        return self.durations[series].total()
+
+    def percentile_ms(self, series: str, percent: float) -> float:
+        rank = self.size(series) * percent / 100
+        for bucket, count in sorted(self.durations[series].items()):
+            rank -= count
+            if rank <= 0:
+                return math.exp(bucket / _BUCKETS_PER_E)
+        return math.nan

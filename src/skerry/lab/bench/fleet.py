@@ -1,0 +1,92 @@
+"""A lab as its clients see it: sites, their endpoints, and the distances between them."""
+
+import asyncio
+import ssl
+from collections.abc import Awaitable, Callable, Container, Iterable
+from pathlib import Path
+from random import Random
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import msgspec
+
+from skerry.lab.bench.client import NOT_SENT, Answer, Endpoint
+from skerry.lab.geography import round_trip_ms
+from skerry.runtime.errors import Invalid, Unavailable
+
+T = TypeVar("T")
+
+SERVERS = "/compute/v2.1/servers"
+PATIENCE_S = 120.0
+
+
+class Fleet:
+    def __init__(self, directory: Path) -> None:
+        try:
+            self.cluster = msgspec.json.decode((directory / "cluster.json").read_bytes())
+        except (OSError, msgspec.DecodeError) as error:
+            raise Invalid(f"No lab in {directory} ({error}). Run `skerry lab up` first.") from None
+        self.sites: list[dict[str, Any]] = self.cluster["sites"]
+        cacert = self.cluster.get("cacert")
+        tls = ssl.create_default_context(cafile=cacert) if cacert else None
+        self._endpoints = [[Endpoint(url, tls) for url in site["api"]] for site in self.sites]
+        self._random = Random()
+
+    def round_trip_ms(self, one: int, other: int) -> float:
+        return round_trip_ms(self.sites[one]["position"], self.sites[other]["position"])
+
+    async def call(
+        self, site: int, method: str, path: str, token: str = "", body: Any = None
+    ) -> Answer:
+        """Call one of the site's nodes, moving on from any that refuses the connection."""
+        endpoints = self._endpoints[site]
+        first = self._random.randrange(len(endpoints))
+        for step in range(len(endpoints)):
+            answer = await endpoints[first - step].call(method, path, token, body)
+            if answer.status != NOT_SENT:
+                break
+        return answer
+
+    async def insist(
+        self, site: int, method: str, path: str, token: str, body: Any, wanted: Container[int]
+    ) -> Answer:
+        """Repeat a call that is safe to repeat until it gets one of the wanted statuses."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + PATIENCE_S
+        while (answer := await self.call(site, method, path, token, body)).status not in wanted:
+            if 400 <= answer.status < 429 or loop.time() > deadline:
+                raise Unavailable(f"{method} {path} at {self.sites[site]['name']} gave {answer}")
+            await asyncio.sleep(self._random.uniform(0.2, 1.0))
+        return answer
+
+    async def rows(self, site: int, path: str, token: str) -> list[dict[str, Any]]:
+        """Every page of a listing of servers."""
+        found = []
+        while True:
+            page = (await self.insist(site, "GET", path, token, None, [200])).json()
+            found += page["servers"]
+            if not page.get("servers_links"):
+                return found
+            link = urlsplit(page["servers_links"][0]["href"])
+            path = f"{link.path}?{link.query}"
+
+    async def log_in(self, site: int, user: str, password: str, project: str) -> str:
+        domain = {"id": "default"}
+        secret = {"user": {"name": user, "domain": domain, "password": password}}
+        auth = {
+            "identity": {"methods": ["password"], "password": secret},
+            "scope": {"project": {"name": project, "domain": domain}},
+        }
+        path = "/identity/v3/auth/tokens?nocatalog"
+        answer = await self.insist(site, "POST", path, "", {"auth": auth}, [201])
+        return answer.headers[b"x-subject-token"].decode()
+
+
+async def for_each(items: Iterable[T], work: Callable[[T], Awaitable[None]], at_once: int) -> None:
+    remaining = iter(items)
+
+    async def lane() -> None:
+        for item in remaining:
+            await work(item)
+
+    await asyncio.gather(*(lane() for _ in range(at_once)))

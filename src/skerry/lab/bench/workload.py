@@ -1,0 +1,179 @@
+"""Who launches what, where and when. Everything here follows from the seed and the fleet's shape.
+
+Tenants follow Zipf's law, a tenant with n VMs uses about √n sites, and the hottest site has ten
+times the mean launch rate. Short-lived VMs come and go over a long-lived base that fills every
+site equally.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import accumulate
+from random import Random
+from typing import NamedTuple
+
+LAUNCHES_PER_SITE_S = 2000 / 300
+TENANTS_PER_SITE = 5000 / 300
+# 400,000 VMs on 12,000 hosts of 144 cores.
+FULLNESS = 0.6875
+FLAVOR_CORES = (1, 2, 4, 8, 16)
+FLAVOR_SHARES = (0.35, 0.35, 0.18, 0.09, 0.03)
+MEAN_CORES = sum(cores * share for cores, share in zip(FLAVOR_CORES, FLAVOR_SHARES, strict=True))
+RAM_MB_PER_CORE = 4096
+HOTTEST_SITE = 10
+BURST_SHARE = 0.1
+BURST_SIZE = 24
+ANYWHERE_SHARE = 0.02
+ENTER_ELSEWHERE_SHARE = 0.15
+TIGHT_EVERY = 20
+TIGHT_QUOTA, USUAL_QUOTA = 1.25, 3.0
+MEAN_LIFE_S = 10.0
+LIFE_SIGMA = 1.2
+_FLAVOR_STEPS = tuple(accumulate(FLAVOR_SHARES))
+
+
+class Launch(NamedTuple):
+    at_s: float
+    tenant: int
+    site: int
+    cores: int
+    life_s: float
+
+
+@dataclass
+class Tenant:
+    number: int
+    share: float
+    mean_vms: float
+    is_tight: bool
+    sites: list[int]
+    launch_steps: list[float]
+    base: list[tuple[int, int]]  # The site and cores of each long-lived VM.
+    instances_limit: int
+    cores_limit: int
+
+    @property
+    def burst_size(self) -> int:
+        return max(1, min(BURST_SIZE, round(self.mean_vms / 4)))
+
+
+@dataclass
+class Workload:
+    site_count: int
+    launches_per_s: float
+    mean_life_s: float
+    tenants: list[Tenant]
+
+    def launches(self, tenants: Sequence[Tenant], random: Random) -> Iterator[Launch]:
+        """Those tenants' launches in time order, without end. A burst comes at one instant."""
+        arrivals = [(tenant, False) for tenant in tenants] + [(tenant, True) for tenant in tenants]
+        steps = list(
+            accumulate(
+                t.share * (BURST_SHARE / t.burst_size if is_burst else 1 - BURST_SHARE)
+                for t, is_burst in arrivals
+            )
+        )
+        life_mu = math.log(self.mean_life_s) - LIFE_SIGMA**2 / 2
+        at_s = 0.0
+        while True:
+            at_s += random.expovariate(steps[-1] * self.launches_per_s)
+            tenant, is_burst = random.choices(arrivals, cum_weights=steps)[0]
+            site = self.site_for(tenant, random)
+            count = round(tenant.burst_size * random.uniform(0.75, 1.25)) if is_burst else 1
+            for _ in range(count):
+                life_s = random.lognormvariate(life_mu, LIFE_SIGMA)
+                yield Launch(at_s, tenant.number, site, draw_cores(random), life_s)
+
+    def site_for(self, tenant: Tenant, random: Random) -> int:
+        if random.random() < ANYWHERE_SHARE:
+            return random.randrange(self.site_count)
+        return random.choices(tenant.sites, cum_weights=tenant.launch_steps)[0]
+
+    def entry_for(self, home: int, random: Random) -> int:
+        """The site that a call about a VM enters at."""
+        if self.site_count == 1 or random.random() >= ENTER_ELSEWHERE_SHARE:
+            return home
+        return (home + random.randrange(1, self.site_count)) % self.site_count
+
+
+def draw_cores(random: Random) -> int:
+    return random.choices(FLAVOR_CORES, cum_weights=_FLAVOR_STEPS)[0]
+
+
+def plan_workload(
+    site_cores: Sequence[int], seed: int, load: float = 1.0, fullness: float = FULLNESS
+) -> Workload:
+    """`load` multiplies the peak's rates per site; `site_cores` is each site's capacity."""
+    random = Random(seed)
+    count = len(site_cores)
+    rate = count * LAUNCHES_PER_SITE_S * load
+    heat = _site_heat(count, random)
+    site_vms = [cores * fullness / MEAN_CORES for cores in site_cores]
+    # No site is more than half short-lived, so the hottest keeps room for its bursts.
+    life_s = min(MEAN_LIFE_S, *(v / 2 / (rate * h) for v, h in zip(site_vms, heat, strict=True)))
+    base_vms = [vms - rate * share * life_s for vms, share in zip(site_vms, heat, strict=True)]
+
+    shares = _zipf(max(TIGHT_EVERY, round(count * TENANTS_PER_SITE)), 1.0)
+    used = [_choose_sites(heat, share * sum(site_vms), random) for share in shares]
+    launch_weights = _balance(used, shares, heat)
+    base_weights = _balance(used, shares, [vms / sum(base_vms) for vms in base_vms])
+    # The largest tenant is left out, or one draw would decide a tenth of the load.
+    tight = set(random.sample(range(1, len(shares)), len(shares) // TIGHT_EVERY))
+
+    tenants = []
+    for number, (share, sites) in enumerate(zip(shares, used, strict=True)):
+        homes = random.choices(sites, base_weights[number], k=round(share * sum(base_vms)))
+        base = [(site, draw_cores(random)) for site in homes]
+        passing = share * rate * life_s
+        headroom = TIGHT_QUOTA if number in tight else USUAL_QUOTA
+        mean_cores = sum(cores for _, cores in base) + passing * MEAN_CORES
+        tenants.append(
+            Tenant(
+                number,
+                share,
+                len(base) + passing,
+                number in tight,
+                sites,
+                list(accumulate(launch_weights[number])),
+                base,
+                math.ceil(headroom * (len(base) + passing)),
+                math.ceil(headroom * mean_cores),
+            )
+        )
+    return Workload(count, rate, life_s, tenants)
+
+
+def _zipf(count: int, exponent: float) -> list[float]:
+    weights = [rank**-exponent for rank in range(1, count + 1)]
+    total = sum(weights)
+    return [weight / total for weight in weights]
+
+
+def _site_heat(count: int, random: Random) -> list[float]:
+    """Each site's share of launches. In a small fleet the hottest takes a third at most."""
+    hottest = max(1 / count, min(HOTTEST_SITE / count, 1 / 3))
+    low, high = 0.0, 4.0
+    for _ in range(30):
+        middle = (low + high) / 2
+        low, high = (middle, high) if _zipf(count, middle)[0] < hottest else (low, middle)
+    return random.sample(_zipf(count, low), count)
+
+
+def _choose_sites(heat: list[float], vms: float, random: Random) -> list[int]:
+    wanted = max(1, min(len(heat), round(math.sqrt(vms))))
+    # Hot sites have more tenants, but cold ones need enough of them to be filled.
+    order = sorted(range(len(heat)), key=lambda site: random.expovariate(math.sqrt(heat[site])))
+    return order[:wanted]
+
+
+def _balance(used: list[list[int]], shares: list[float], goals: list[float]) -> list[list[float]]:
+    """Spread each tenant's share over its sites so that each site's total nears its goal."""
+    pull = [1.0] * len(goals)
+    for _ in range(30):
+        totals = [1e-12] * len(goals)
+        for sites, share in zip(used, shares, strict=True):
+            scale = share / sum(pull[site] for site in sites)
+            for site in sites:
+                totals[site] += pull[site] * scale
+        pull = [p * goal / total for p, goal, total in zip(pull, goals, totals, strict=True)]
+    return [[pull[site] for site in sites] for sites in used]
