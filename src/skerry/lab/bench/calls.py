@@ -46,7 +46,9 @@ class Calls:
         self._fleet, self._workload, self._image_id = fleet, workload, image_id
         self._random = random
 
-    async def launch(self, books: Books, site: int, cores: int, entry: int, due: float) -> Vm | None:
+    async def launch(
+        self, books: Books, site: int, cores: int, entry: int, due: float
+    ) -> Vm | None:
         server = {
             "name": f"vm-{self._random.getrandbits(48):012x}",
             "flavorRef": flavor_id(cores),
@@ -102,7 +104,9 @@ class Calls:
 
     async def listing(self, books: Books, entry: int, limit: int, due: float) -> None:
         sent_at = now()
-        answer = await self._fleet.call(entry, "GET", f"{SERVERS}/detail?limit={limit}", books.token)
+        answer = await self._fleet.call(
+            entry, "GET", f"{SERVERS}/detail?limit={limit}", books.token
+        )
         took_ms = (now() - due) * 1000
         self._time(f"listing of {limit}", due, took_ms)
         if answer.status != 200:
@@ -163,7 +167,9 @@ class Calls:
         started = now()
         while now() < started + FOLLOW_FOR_S:
             await asyncio.sleep(pause_s)
-            entry = vm.site if wanted == "ACTIVE" else self._workload.entry_for(vm.site, self._random)
+            entry = (
+                vm.site if wanted == "ACTIVE" else self._workload.entry_for(vm.site, self._random)
+            )
             if await self.status(books, vm, entry, now()) == wanted:
                 return True
             pause_s = min(2.0, max(pause_s, (now() - started) / 2))
@@ -179,7 +185,9 @@ class Calls:
         self._time(OWN_SITE_LAUNCH, due, took_ms)
         self._time(f"  with a {'tight' if books.tenant.is_tight else 'usual'} quota", due, took_ms)
         waited = answer.status != 202 or b"skerry-waited-for-rights" in answer.headers
-        self._time(f"  {'after a wait for rights' if waited else 'with rights in hand'}", due, took_ms)
+        self._time(
+            f"  {'after a wait for rights' if waited else 'with rights in hand'}", due, took_ms
+        )
         if due >= self.timed_from:
             self._time(f"second {int(due - self.timed_from)}", due, took_ms)
             self._time(f"site {self._fleet.sites[site]['name']}", due, took_ms)

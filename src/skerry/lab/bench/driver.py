@@ -10,6 +10,7 @@ from typing import Any
 
 from skerry.lab.bench.books import NEVER, Books, Vm
 from skerry.lab.bench.calls import FOLLOW_FOR_S, Calls, now
+from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
 from skerry.lab.bench.workload import RAM_MB_PER_CORE, Launch, Tenant, Workload
 from skerry.runtime.errors import Unavailable
@@ -42,13 +43,18 @@ class Driver:
         self._running: set[asyncio.Task[None]] = set()
         self._share = sum(tenant.share for tenant in tenants)
         self._lanes = max(8, round(self._share * min(1000, 12 * workload.site_count)))
+        self.advance: Callable[[], None] = lambda: None
         self.calls = Calls(fleet, workload, access.image_id, self._random)
 
-    async def create_tenants(self, advance: Callable[[], None]) -> None:
+    async def create_tenants(self) -> None:
         insist, access = self._fleet.insist, self._access
 
         async def create(tenant: Tenant) -> None:
-            site, name, admin = tenant.sites[0], f"{access.label}-{tenant.number}", access.admin_token
+            site, name, admin = (
+                tenant.sites[0],
+                f"{access.label}-{tenant.number}",
+                access.admin_token,
+            )
             path = "/identity/v3/projects"
             await insist(site, "POST", path, admin, {"project": {"name": name}}, [201, 409])
             found = await insist(site, "GET", f"{path}?name={name}", admin, None, [200])
@@ -64,17 +70,17 @@ class Driver:
             await insist(site, "PUT", path, admin, {"quota_set": limits}, [200])
             token = await self._fleet.log_in(site, access.label, access.password, name)
             self._books[tenant.number] = Books(tenant, project_id, token)
-            advance()
+            self.advance()
 
         await for_each(self._tenants, create, self._lanes)
 
-    async def fill(self, advance: Callable[[], None]) -> None:
+    async def fill(self) -> None:
         async def launch(wanted: tuple[Books, int, int]) -> None:
             books, site, cores = wanted
             for _ in range(FILL_ATTEMPTS):
                 if vm := await self.calls.launch(books, site, cores, site, now()):
                     books.base.append(vm)
-                    return advance()
+                    return self.advance()
             raise Unavailable(f"Cannot fill {self._fleet.sites[site]['name']}: launches fail.")
 
         base = [(books, *vm) for books in self._books.values() for vm in books.tenant.base]
@@ -105,7 +111,7 @@ class Driver:
         if self._running:
             await asyncio.wait(self._running, timeout=3 * FOLLOW_FOR_S)
 
-    async def audit(self, advance: Callable[[], None]) -> None:
+    async def audit(self) -> None:
         """Every acknowledged VM is there, and nothing else is."""
 
         async def compare(books: Books) -> None:
@@ -117,17 +123,20 @@ class Driver:
             if len(extra := listed - books.live.keys()) > books.unknown_launches:
                 self.calls.figures.wrong(f"{min(extra)} is listed, but was refused or deleted")
             books.listed = listed
-            advance()
+            self.advance()
 
         await for_each(self._books.values(), compare, self._lanes // 4)
 
-    async def clean_up(self, advance: Callable[[], None]) -> None:
+    async def figures(self) -> Figures:
+        return self.calls.figures
+
+    async def clean_up(self) -> None:
         async def delete(found: tuple[Books, str]) -> None:
             books, vm_id = found
             site = vm.site if (vm := books.live.get(vm_id)) else 0
             path = f"{SERVERS}/{vm_id}"
             await self._fleet.insist(site, "DELETE", path, books.token, None, [204, 404])
-            advance()
+            self.advance()
 
         everything = [(books, vm_id) for books in self._books.values() for vm_id in books.listed]
         await for_each(everything, delete, self._lanes)
@@ -156,7 +165,9 @@ class Driver:
 
     async def _live(self, launch: Launch, due: float) -> None:
         books = self._books[launch.tenant]
-        vm = await self.calls.launch(books, launch.site, launch.cores, self._entry(launch.site), due)
+        vm = await self.calls.launch(
+            books, launch.site, launch.cores, self._entry(launch.site), due
+        )
         if vm:
             books.recent.append(vm)
             await self.calls.see_active(books, vm, due)

@@ -1,0 +1,69 @@
+"""A run's result, for people and for scripts."""
+
+from dataclasses import dataclass
+from typing import Any
+
+from skerry.lab.bench.calls import OWN_SITE_LAUNCH
+from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.usage import FLEET_ROLES
+
+PERCENTS = (50, 95, 99, 99.9, 100)
+# Own-site launches, split finely. Only the JSON form has them.
+_FINE = ("second ", "site ")
+
+
+@dataclass(frozen=True)
+class Result:
+    seed: int
+    seconds: float
+    sites: int
+    vms: int
+    figures: Figures
+    cores: dict[str, float]
+    memory_mb: dict[str, float]
+    step_seconds: dict[str, float]
+
+    @property
+    def wrong(self) -> int:
+        return self.figures.counts["wrong"]
+
+    def as_json(self) -> dict[str, Any]:
+        figures = self.figures
+        series = {
+            name: {"count": figures.size(name)}
+            | {
+                f"p{percent}": round(figures.percentile_ms(name, percent), 2)
+                for percent in PERCENTS
+            }
+            for name in list(figures.durations)
+        }
+        return vars(self) | {"figures": vars(figures) | {"series": series}}
+
+    def lines(self) -> list[str]:
+        figures = self.figures
+        names = sorted(name for name in figures.durations if not name.startswith(_FINE))
+        parts = [name for name in names if name.startswith(" ")]
+        rest = [name for name in names if name not in parts and name != OWN_SITE_LAUNCH]
+        heads = "".join(f"{head:>9}" for head in ("p50", "p95", "p99", "p99.9", "max"))
+        lines = ["", f"{'milliseconds':<50}{'per s':>9}{heads}"]
+        for name in (OWN_SITE_LAUNCH, *parts, *rest):
+            cells = "".join(f"{figures.percentile_ms(name, percent):9.1f}" for percent in PERCENTS)
+            lines.append(f"{name:<50}{figures.size(name) / self.seconds:9.1f}{cells}")
+        counts = {k: count for k, count in figures.counts.items() if not k.startswith(_FINE)}
+        lines += ["", *(f"{name}: {count:,}" for name, count in sorted(counts.items()))]
+        lines += [f"for example, {kind}: {text}" for kind, text in figures.error_examples.items()]
+        lines += [f"WRONG: {example}" for example in figures.wrong_examples]
+        lines.append("seconds: " + _listed(self.step_seconds, ".0f"))
+        lines.append("mean resident MB: " + _listed(self.memory_mb, ".0f"))
+        lines.append("cores on this machine: " + _listed(self.cores, ".2f"))
+        fleet_cores = sum(self.cores.get(role, 0) for role in FLEET_ROLES)
+        lines.append(
+            f"{self.sites} sites, seed {self.seed}, {self.wrong} wrong answers, "
+            f"{fleet_cores:.2f} cores, "
+            f"launch p99 {figures.percentile_ms(OWN_SITE_LAUNCH, 99):.1f} ms"
+        )
+        return lines
+
+
+def _listed(values: dict[str, float], form: str) -> str:
+    return ", ".join(f"{name} {value:{form}}" for name, value in values.items())

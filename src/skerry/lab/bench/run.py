@@ -1,0 +1,155 @@
+"""One whole run: set up, fill the fleet, hold the load, audit, and clean up."""
+
+import math
+import secrets
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import uvloop
+
+from skerry.lab.bench import usage
+from skerry.lab.bench.calls import flavor_id
+from skerry.lab.bench.driver import Access
+from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
+from skerry.lab.bench.report import Result
+from skerry.lab.bench.shares import Shares
+from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, RAM_MB_PER_CORE, plan_workload
+from skerry.runtime.errors import Invalid
+
+LAUNCHES_PER_PROCESS_S = 200
+DISK_GB_PER_CORE = 10
+PROGRESS_EVERY_S = 10.0
+# Past the 5 s in which a listing must catch up.
+SETTLE_S = 6.0
+
+
+@dataclass(frozen=True)
+class Plan:
+    seed: int
+    seconds: float = 60.0
+    warmup_s: float = 20.0
+    load: float = 1.0
+    fullness: float = FULLNESS
+    reads: bool = True
+    processes: int | None = None
+    keep: bool = False
+
+
+def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
+    fleet = Fleet(directory)
+    hosts = [host for site in fleet.sites for host in site["hosts"]]
+    if not hosts or min(host["vcpus"] for host in hosts) < max(FLAVOR_CORES):
+        raise Invalid(f"The load needs hosts of at least {max(FLAVOR_CORES)} cores.")
+    capacity = [sum(host["vcpus"] for host in site["hosts"]) for site in fleet.sites]
+    workload = plan_workload(capacity, plan.seed, plan.load, plan.fullness)
+    base_vms = sum(len(tenant.base) for tenant in workload.tenants)
+    access = uvloop.run(_prepare(fleet))
+    count = plan.processes or math.ceil(workload.launches_per_s / LAUNCHES_PER_PROCESS_S)
+    shares = Shares(directory, workload, access, plan.seed, count)
+    step_seconds = {}
+
+    def step(name: str, label: str, total: int) -> None:
+        say(f"{label} ({total:,})")
+        started, tell = time.monotonic(), _now_and_then(say)
+        shares.do(name, lambda done: tell(f"  {done:,} of {total:,}"))
+        step_seconds[name] = time.monotonic() - started
+
+    try:
+        step("create_tenants", "Creating tenants", len(workload.tenants))
+        step("fill", "Launching the long-lived VMs", base_vms)
+        say(f"Holding {workload.launches_per_s:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
+        cores, memory_mb = _hold(shares, fleet, plan, say)
+        time.sleep(SETTLE_S)
+        step("audit", "Checking each tenant's VMs", len(workload.tenants))
+        figures = Figures()
+        for part in shares.do("figures", lambda _: None):
+            figures.merge(part)
+        vms = uvloop.run(_audit_hosts(Fleet(directory), access, figures))
+        if not plan.keep:
+            step("clean_up", "Deleting the VMs", vms)
+    finally:
+        shares.close()
+    sites = len(fleet.sites)
+    return Result(plan.seed, plan.seconds, sites, vms, figures, cores, memory_mb, step_seconds)
+
+
+def _hold(
+    shares: Shares, fleet: Fleet, plan: Plan, say: Callable[[str], None]
+) -> tuple[dict[str, float], dict[str, float]]:
+    pids = usage.pids_by_role(fleet.cluster, shares.pids)
+    start = time.monotonic() + 0.5
+    marks = [start + plan.warmup_s, start + plan.warmup_s + plan.seconds]
+    samples: list[tuple[float, dict[tuple[str, int], float]]] = []
+    tell = _now_and_then(say)
+
+    def sample_if_due() -> None:
+        if len(samples) < len(marks) and time.monotonic() >= marks[len(samples)]:
+            samples.append((time.monotonic(), usage.cpu_seconds(pids)))
+            say("Timing starts" if len(samples) == 1 else "Timing ends")
+
+    def tick(_done: int) -> None:
+        sample_if_due()
+        if len(samples) == 1:
+            tell(f"  {time.monotonic() - marks[0]:.0f} of {plan.seconds:g} s")
+
+    shares.do("run", tick, start, plan.warmup_s, plan.seconds, plan.reads)
+    while len(samples) < len(marks):
+        time.sleep(0.05)
+        sample_if_due()
+    (began, before), (ended, after) = samples
+    return usage.cores_between(before, after, ended - began), usage.mean_memory_mb(pids)
+
+
+def _now_and_then(say: Callable[[str], None]) -> Callable[[str], None]:
+    said_at = time.monotonic()
+
+    def tell(text: str) -> None:
+        nonlocal said_at
+        if time.monotonic() - said_at >= PROGRESS_EVERY_S:
+            said_at = time.monotonic()
+            say(text)
+
+    return tell
+
+
+async def _prepare(fleet: Fleet) -> Access:
+    admin = fleet.cluster["admin"]
+    token = await fleet.log_in(0, admin["username"], admin["password"], admin["project"])
+    for cores in FLAVOR_CORES:
+        size = {"vcpus": cores, "ram": cores * RAM_MB_PER_CORE, "disk": cores * DISK_GB_PER_CORE}
+        flavor = {"flavor": {"id": flavor_id(cores), "name": flavor_id(cores), **size}}
+        await fleet.insist(0, "POST", "/compute/v2.1/flavors", token, flavor, [200, 409])
+    images = await fleet.insist(0, "GET", "/image/v2/images", token, None, [200])
+    label, password = f"bench-{secrets.token_hex(4)}", secrets.token_urlsafe()
+    user = {"user": {"name": label, "password": password}}
+    made = await fleet.insist(0, "POST", "/identity/v3/users", token, user, [201])
+    image_id = images.json()["images"][0]["id"]
+    return Access(label, token, made.json()["user"]["id"], password, image_id)
+
+
+async def _audit_hosts(fleet: Fleet, access: Access, figures: Figures) -> int:
+    """No host holds more than it has, and no address is shared. Returns the number of VMs."""
+
+    async def audit(number: int) -> None:
+        site = fleet.sites[number]
+        path = f"{SERVERS}/detail?all_tenants=1&limit=1000&availability_zone={site['name']}"
+        rows = await fleet.rows(number, path, access.admin_token)
+        used: Counter[str] = Counter()
+        for row in rows:
+            used[row["OS-EXT-SRV-ATTR:host"]] += row["flavor"]["vcpus"]
+        for host in site["hosts"]:
+            figures.counts["hosts"] += 1
+            figures.counts["full hosts"] += used[host["name"]] == host["vcpus"]
+            if used[host["name"]] > host["vcpus"]:
+                figures.wrong(f"{host['name']} holds {used[host['name']]} cores")
+        addresses = [a["addr"] for row in rows for net in row["addresses"].values() for a in net]
+        if len(set(addresses)) != len(addresses):
+            figures.wrong(f"two VMs at {site['name']} share an address")
+        figures.counts["VMs at the end"] += len(rows)
+
+    await for_each(range(len(fleet.sites)), audit, 8)
+    return figures.counts["VMs at the end"]

@@ -1,0 +1,84 @@
+"""Runs the load in several processes, in step. Each has whole tenants, so it can check them."""
+
+import multiprocessing
+import signal
+import time
+from collections.abc import Callable
+from multiprocessing.connection import Connection, wait
+from pathlib import Path
+from typing import Any
+
+import uvloop
+
+from skerry.lab.bench.driver import Access, Driver
+from skerry.lab.bench.fleet import Fleet
+from skerry.lab.bench.workload import Tenant, Workload
+from skerry.runtime.errors import PackedError, SkerryError, Unavailable
+
+
+class Shares:
+    def __init__(
+        self, directory: Path, workload: Workload, access: Access, seed: int, count: int
+    ) -> None:
+        context = multiprocessing.get_context("fork")
+        self._progress = context.RawArray("q", count)
+        self._pipes: list[Connection] = []
+        self._processes = []
+        for number, tenants in enumerate(_divide(workload.tenants, count)):
+            ours, theirs = context.Pipe()
+            driver = Driver(Fleet(directory), workload, tenants, access, f"{seed} {number}")
+            process = context.Process(
+                target=self._serve, args=(driver, number, theirs), daemon=True
+            )
+            process.start()
+            theirs.close()
+            self._pipes.append(ours)
+            self._processes.append(process)
+        self.pids = [process.pid or 0 for process in self._processes]
+
+    def do(self, step: str, on_tick: Callable[[int], None], *arguments: Any) -> list[Any]:
+        """Have every share run one of Driver's steps; `on_tick` gets their summed progress."""
+        self._progress[:] = [0] * len(self._progress)
+        for pipe in self._pipes:
+            pipe.send((step, arguments))
+        while len(ready := wait(self._pipes, timeout=0.2)) < len(self._pipes):
+            time.sleep(0.2 if ready else 0)
+            on_tick(sum(self._progress))
+        try:
+            results = [pipe.recv() for pipe in self._pipes]
+        except EOFError:
+            raise Unavailable("A process of the load stopped unexpectedly.") from None
+        for result in results:
+            if isinstance(result, PackedError):
+                raise result.unpack()
+        return results
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+
+    def _serve(self, driver: Driver, number: int, pipe: Connection) -> None:
+        def advance() -> None:
+            self._progress[number] += 1
+
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        for other in self._pipes:
+            other.close()
+        driver.advance = advance
+        loop = uvloop.new_event_loop()
+        while True:
+            step, arguments = pipe.recv()
+            try:
+                pipe.send(loop.run_until_complete(getattr(driver, step)(*arguments)))
+            except SkerryError as error:
+                pipe.send(PackedError.of(error))
+
+
+def _divide(tenants: list[Tenant], count: int) -> list[list[Tenant]]:
+    shares: list[list[Tenant]] = [[] for _ in range(min(count, len(tenants)))]
+    loads = [0.0] * len(shares)
+    for tenant in tenants:
+        lightest = loads.index(min(loads))
+        shares[lightest].append(tenant)
+        loads[lightest] += tenant.share
+    return shares
