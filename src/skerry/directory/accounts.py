@@ -1,0 +1,96 @@
+"""Projects, users, and the roles that join them."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from skerry.directory.caller import Caller
+from skerry.directory.copy import Copy
+from skerry.directory.editor import Editor, not_found
+from skerry.directory.placement import HEX_ID, hex_id_beside
+from skerry.mapper import Homes, replace
+from skerry.models.directory import ROLES, Grant, Project, Role, User
+from skerry.runtime.errors import Conflict, NotFound
+
+Account = TypeVar("Account", Project, User)
+
+
+class Accounts:
+    """Reads check no rights, as the answer is often only for the asker's own use."""
+
+    def __init__(self, homes: Homes, copy: Copy, editor: Editor) -> None:
+        self._homes, self._copy, self._editor = homes, copy, editor
+
+    async def get(self, kind: type[Account], account_id: str) -> Account:
+        # Clients try a name as an id first, and need a plain 404 even from a cut-off site.
+        found = await self._copy.find(kind, account_id) if HEX_ID.fullmatch(account_id) else None
+        if found is None:
+            raise not_found(kind, account_id)
+        return found
+
+    async def named(self, kind: type[Account], name: str) -> Account | None:
+        return await self._copy.find_named(kind, name)
+
+    def all(self, kind: type[Account]) -> list[Account]:
+        return self._homes.local.query(kind).order_by("name").all()
+
+    async def create(self, caller: Caller, account: Account) -> Account:
+        """Store it under a fresh id."""
+        fresh = replace(account, id=hex_id_beside(self._homes, account.name))
+        return await self._editor.create(caller.token, fresh)
+
+    async def update(
+        self,
+        caller: Caller,
+        kind: type[Account],
+        account_id: str,
+        change: Callable[[Account], Account],
+    ) -> Account:
+        return await self._editor.update(caller.token, kind, (account_id,), change)
+
+    async def delete(self, caller: Caller, kind: type[Account], account_id: str) -> None:
+        await self._editor.delete(caller.token, kind, (account_id,))
+
+    async def roles(self, project_id: str, user_id: str) -> tuple[Role, ...]:
+        """The roles that were granted, without those that they imply."""
+        await self.get(Project, project_id)
+        await self.get(User, user_id)
+        grant = await self._copy.find(Grant, project_id, user_id)
+        return grant.roles if grant else ()
+
+    def grants(
+        self, project_id: str | None, user_id: str | None
+    ) -> list[tuple[Grant, Project, User]]:
+        local = self._homes.local
+        named = {"project_id": project_id, "user_id": user_id}
+        query = local.query(Grant).where(**{k: v for k, v in named.items() if v is not None})
+        joined = ((g, local.get(Project, g.project_id), local.get(User, g.user_id)) for g in query)
+        return [(grant, project, user) for grant, project, user in joined if project and user]
+
+    async def grant(self, caller: Caller, project_id: str, user_id: str, role: Role) -> None:
+        await self.get(Project, project_id)
+        await self.get(User, user_id)
+        await add_role(self._editor, caller.token, project_id, user_id, role)
+
+    async def withdraw(self, caller: Caller, project_id: str, user_id: str, role: Role) -> None:
+        def remove(grant: Grant | None) -> Grant | None:
+            if grant is None or role not in grant.roles:
+                raise NotFound(f"The user does not have the {role} role in that project.")
+            left = tuple(held for held in grant.roles if held != role)
+            return replace(grant, roles=left) if left else None
+
+        await self._editor.edit(caller.token, Grant, (project_id, user_id), remove)
+
+
+async def add_role(
+    editor: Editor, token: str | None, project_id: str, user_id: str, role: Role
+) -> None:
+    first = Grant(project_id=project_id, user_id=user_id, roles=(role,))
+
+    def add(grant: Grant | None) -> Grant:
+        held = grant or first
+        return replace(held, roles=tuple(r for r in ROLES if r == role or r in held.roles))
+
+    try:
+        await editor.create(token, first)  # The usual case, in one round trip.
+    except Conflict:
+        await editor.edit(token, Grant, (project_id, user_id), add)

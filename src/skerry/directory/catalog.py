@@ -1,0 +1,126 @@
+"""Flavors and images: what a tenant can launch."""
+
+from collections.abc import Callable
+
+from skerry.directory.caller import Caller
+from skerry.directory.copy import Copy
+from skerry.directory.editor import Editor, not_found
+from skerry.directory.placement import HEX_ID, UUID_ID, uuid_beside
+from skerry.mapper import Homes, replace
+from skerry.models.directory import Flavor, Image
+from skerry.runtime.errors import Conflict, Forbidden, Unavailable
+
+
+class Flavors:
+    def __init__(self, homes: Homes, copy: Copy, editor: Editor) -> None:
+        self._homes, self._copy, self._editor = homes, copy, editor
+
+    async def get(self, caller: Caller, flavor_id: str) -> Flavor:
+        """A flavor that the caller may launch."""
+        flavor = await self._copy.find(Flavor, flavor_id)
+        if flavor is None or flavor.deleted or not _may_use(caller, flavor):
+            raise not_found(Flavor, flavor_id)
+        return flavor
+
+    async def show(self, caller: Caller, id_or_name: str) -> Flavor:
+        """Like `get`, but it finds a deleted flavor, and a name is NotFound even while cut off."""
+        flavor = self._homes.local.get(Flavor, id_or_name)
+        if flavor is None and self._copy.named(Flavor, id_or_name) is None:
+            try:
+                flavor = await self._copy.find(Flavor, id_or_name)
+            except Unavailable:
+                if id_or_name.isdigit() or HEX_ID.fullmatch(id_or_name.replace("-", "")):
+                    raise
+        if flavor is None or not _may_use(caller, flavor):
+            raise not_found(Flavor, id_or_name)
+        return flavor
+
+    def all(self, caller: Caller) -> list[Flavor]:
+        """Those that the caller may launch, by id."""
+        return [f for f in self._homes.local.query(Flavor) if not f.deleted and _may_use(caller, f)]
+
+    async def create(self, caller: Caller, flavor: Flavor) -> Flavor:
+        """An empty id is replaced by a fresh one. A deleted flavor's id may be used again."""
+        if not flavor.id:
+            fresh = replace(flavor, id=uuid_beside(self._homes, flavor.name))
+            return await self._editor.create(caller.token, fresh)
+
+        def add(old: Flavor | None) -> Flavor:
+            if old is not None and not old.deleted:
+                raise Conflict(f"A flavor with the id {flavor.id!r} already exists.")
+            return flavor
+
+        created = await self._editor.edit(caller.token, Flavor, (flavor.id,), add)
+        assert created is not None
+        return created
+
+    async def update(
+        self, caller: Caller, flavor_id: str, change: Callable[[Flavor], Flavor]
+    ) -> Flavor:
+        """`change` is given the home's current record. It may raise, and may run again."""
+
+        def change_live(flavor: Flavor) -> Flavor:
+            if flavor.deleted:
+                raise not_found(Flavor, flavor_id)
+            return change(flavor)
+
+        caller.require("admin")
+        return await self._editor.update(caller.token, Flavor, (flavor_id,), change_live)
+
+    async def delete(self, caller: Caller, flavor_id: str) -> None:
+        await self.update(caller, flavor_id, lambda flavor: replace(flavor, deleted=True))
+
+
+class Images:
+    def __init__(self, homes: Homes, copy: Copy, editor: Editor) -> None:
+        self._homes, self._copy, self._editor = homes, copy, editor
+
+    async def get(self, caller: Caller, image_id: str) -> Image:
+        image = self._homes.local.get(Image, image_id)
+        if image is None and UUID_ID.fullmatch(image_id):
+            image = await self._copy.find(Image, image_id)
+        return _seen_by(caller, image, image_id)
+
+    def all(self, caller: Caller) -> list[Image]:
+        return [image for image in self._homes.local.query(Image) if _may_see(caller, image)]
+
+    async def create(self, caller: Caller, image: Image) -> Image:
+        """An empty id is replaced by a fresh one; only an admin may choose one."""
+        if image.id and not caller.is_admin:
+            raise Forbidden("Only an admin may choose an image's id.")
+        now_ms = self._now_ms()
+        image_id = image.id or uuid_beside(self._homes, image.owner)
+        fresh = replace(image, id=image_id, created_at=now_ms, updated_at=now_ms)
+        return await self._editor.create(caller.token, fresh)
+
+    async def update(
+        self, caller: Caller, image_id: str, change: Callable[[Image], Image]
+    ) -> Image:
+        def change_seen(image: Image) -> Image:
+            return replace(change(_seen_by(caller, image, image_id)), updated_at=self._now_ms())
+
+        return await self._editor.update(caller.token, Image, (image_id,), change_seen)
+
+    async def delete(self, caller: Caller, image_id: str) -> None:
+        def check(image: Image) -> None:
+            if _seen_by(caller, image, image_id).protected:
+                raise Forbidden("The image is protected. Clear that flag to delete it.")
+
+        await self._editor.delete(caller.token, Image, (image_id,), check)
+
+    def _now_ms(self) -> int:
+        return int(self._homes.runtime.clock.wall() * 1000)
+
+
+def _may_use(caller: Caller, flavor: Flavor) -> bool:
+    return flavor.is_public or caller.is_admin or caller.project_id in flavor.access
+
+
+def _may_see(caller: Caller, image: Image) -> bool:
+    return image.visibility in ("public", "community") or caller.has("reader", image.owner)
+
+
+def _seen_by(caller: Caller, image: Image | None, image_id: str) -> Image:
+    if image is None or not _may_see(caller, image):
+        raise not_found(Image, image_id)
+    return image

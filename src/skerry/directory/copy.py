@@ -1,0 +1,115 @@
+"""This group's durable copy of the directory, and what happens when a look-up misses it.
+
+Absence from the copy proves nothing. So a miss first brings the copy level with the record's home,
+or fails with Unavailable. The same step makes a change visible at the endpoint that took it.
+"""
+
+import asyncio
+from typing import TypeVar
+
+from skerry.directory import log
+from skerry.directory.log import Batch, Cursor
+from skerry.directory.placement import home_of
+from skerry.directory.procedures import APPLY, CLAIMANT, READ_LOG, Address
+from skerry.mapper import Homes, Transaction
+from skerry.models.directory import DirectoryRecord, Grant, User
+from skerry.net.topology import Group
+from skerry.runtime.errors import SkerryError, Unavailable
+
+R = TypeVar("R", bound=DirectoryRecord)
+
+STEP_TIMEOUT_S = 3.0
+CATCH_UP_TIMEOUT_S = 4.0
+
+
+class Copy:
+    def __init__(self, homes: Homes) -> None:
+        self._homes = homes
+        self._group = homes.topology.group(homes.group)
+        # For each home that is being asked: the round that has not started yet, if any waits.
+        self._next_round: dict[str, asyncio.Future[SkerryError | None] | None] = {}
+        homes.serve_write(APPLY, self._apply, homes.rpc.own_group)
+
+    async def find(self, kind: type[R], *key: str) -> R | None:
+        """The record; None only if its home says that there is none."""
+        record = self._homes.local.get(kind, *key)
+        if record is None:
+            await self.catch_up(home_of(self._homes.topology, key[0]))
+            record = self._homes.local.get(kind, *key)
+        return record
+
+    async def find_named(self, kind: type[R], name: str) -> R | None:
+        record = self.named(kind, name)
+        if record is None:
+            topology = self._homes.topology
+            address = Address(kind.schema.name, (name,))
+            slot = home_of(topology, name).name
+            owner_id = await self._homes.read(slot, CLAIMANT, address, STEP_TIMEOUT_S)
+            if owner_id is not None:
+                await self.catch_up(home_of(topology, owner_id))
+                record = self.named(kind, name)
+        return record
+
+    def named(self, kind: type[R], name: str) -> R | None:
+        """While a name passes from one home to another, the copy may show it on two records."""
+        holders = self._homes.local.query(kind).where(name=name).keep(lambda r: bool(r.unique_name))
+        return max(holders, key=lambda record: record.sequence, default=None)
+
+    async def catch_up(self, home: Group) -> None:
+        """Return once this node has every change that the home acknowledged before the call."""
+        if home.name not in self._next_round:
+            self._homes.runtime.spawn(self._run_rounds(home), f"catch up with {home.name}")
+        outcome = self._next_round.get(home.name) or asyncio.get_running_loop().create_future()
+        self._next_round[home.name] = outcome
+        await asyncio.wait([outcome], timeout=CATCH_UP_TIMEOUT_S)
+        if not outcome.done() or outcome.result() is not None:
+            cause = outcome.result() if outcome.done() else "it did not answer in time."
+            raise Unavailable(f"Cannot bring this site's directory level with {home.name}: {cause}")
+
+    def cursors(self, origins: list[Group]) -> list[Cursor]:
+        local = self._homes.local
+        return [Cursor.at(log.position(local, origin.number)) for origin in origins]
+
+    async def store(self, batches: list[Batch]) -> None:
+        await self._homes.write(self._group.name, APPLY, batches, STEP_TIMEOUT_S)
+        self._homes.runtime.counts["directory_changes_copied"] += sum(
+            len(batch.entries) for batch in batches
+        )
+
+    async def _run_rounds(self, home: Group) -> None:
+        """One read at a time for each home, shared by all who began to wait before it."""
+        while (outcome := self._next_round[home.name]) is not None:
+            self._next_round[home.name] = None
+            try:
+                await self._level_with(home)
+            except SkerryError as error:
+                outcome.set_result(error)
+            else:
+                outcome.set_result(None)
+        del self._next_round[home.name]
+
+    async def _level_with(self, home: Group) -> None:
+        homes = self._homes
+        homes.runtime.counts["directory_catch_ups"] += 1
+        while home.name != self._group.name:
+            batches = await homes.read(home.name, READ_LOG, self.cursors([home]), STEP_TIMEOUT_S)
+            if not batches:
+                return
+            await self.store(batches)
+            if batches[-1].settled is not None:
+                break
+            await homes.sync(STEP_TIMEOUT_S)
+        await homes.sync(STEP_TIMEOUT_S)
+
+    def _apply(self, tx: Transaction, batches: list[Batch]) -> None:
+        is_region = self._group.kind == "region"
+        for batch in batches:
+            for entry in log.apply(tx, batch, keep_log=is_region):
+                if is_region and entry.body is None and entry.kind == User.schema.name:
+                    self._drop_grants(tx, log.entry_key(entry)[0])
+
+    def _drop_grants(self, tx: Transaction, user_id: str) -> None:
+        """A grant is homed with its project, so a deleted user's home cannot remove them all."""
+        for grant in tx.query(Grant).where(user_id=user_id).all():
+            if home_of(self._homes.topology, grant.project_id).name == self._group.name:
+                log.append(tx, self._group.number, Grant, log.key_of(grant), None)

@@ -1,0 +1,171 @@
+"""Changing a directory record from any node, or from an operator's machine.
+
+A change is worked out here from one version of the record, and its home accepts it only if that is
+still the version. `home.py` explains how a unique name is claimed and challenged.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from typing import TypeVar
+
+from skerry.directory.log import Key, key_of
+from skerry.directory.placement import home_of
+from skerry.directory.procedures import (
+    CHALLENGE,
+    CHANGE,
+    CLAIM,
+    CLAIMANT,
+    FETCH,
+    Address,
+    Change,
+    Claim,
+    Holder,
+)
+from skerry.mapper import Homes, decode_record, encode_record
+from skerry.models.directory import DirectoryRecord
+from skerry.net.topology import Group
+from skerry.runtime.errors import Conflict, NotFound, OutcomeUnknown, SkerryError, Unavailable
+
+R = TypeVar("R", bound=DirectoryRecord)
+
+MAX_ATTEMPTS = 6
+RETRY_PAUSE_S = 0.1
+STEP_TIMEOUT_S = 5.0
+
+
+class Editor:
+    """`token` is the user's; None relies on this process's own certificate."""
+
+    def __init__(
+        self, homes: Homes, catch_up: Callable[[Group], Awaitable[None]] | None = None
+    ) -> None:
+        self._homes, self._catch_up = homes, catch_up
+
+    async def create(self, token: str | None, record: R) -> R:
+        """Add a record, or raise Conflict."""
+        kind, key = type(record), key_of(record)
+        if record.unique_name is None or self._home(record.unique_name) is self._home(key[0]):
+            created = await self._commit(token, kind, key, None, record, None)
+        else:
+            created = await self.edit(token, kind, key, lambda old: _only_new(old, record))
+        assert created is not None
+        return created
+
+    async def update(
+        self, token: str | None, kind: type[R], key: Key, change: Callable[[R], R]
+    ) -> R:
+        updated = await self.edit(token, kind, key, lambda old: change(_present(old, kind, key)))
+        assert updated is not None
+        return updated
+
+    async def delete(
+        self,
+        token: str | None,
+        kind: type[R],
+        key: Key,
+        check: Callable[[R], object] = lambda record: None,
+    ) -> None:
+        def remove(old: R | None) -> None:
+            check(_present(old, kind, key))
+
+        await self.edit(token, kind, key, remove)
+
+    async def edit(
+        self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
+    ) -> R | None:
+        """Apply `change`, which may run several times, to the record as its home has it."""
+        for attempt in range(1, MAX_ATTEMPTS + 1):
+            before, version = await self.fetch(kind, key)
+            try:
+                return await self._commit(token, kind, key, before, change(before), version)
+            except Conflict as conflict:
+                if "stale" not in conflict.details or attempt == MAX_ATTEMPTS:
+                    raise
+            await asyncio.sleep(self._homes.runtime.random.uniform(0, RETRY_PAUSE_S * attempt))
+        raise AssertionError("the last attempt returns or raises")
+
+    async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
+        address = Address(kind.schema.name, key)
+        stored = await self._homes.read(self._home(key[0]).name, FETCH, address, STEP_TIMEOUT_S)
+        return None if stored.body is None else decode_record(kind, stored.body), stored.version
+
+    async def fetch_named(self, kind: type[R], name: str) -> R | None:
+        address = Address(kind.schema.name, (name,))
+        owner_id = await self._homes.read(self._home(name).name, CLAIMANT, address, STEP_TIMEOUT_S)
+        record = None if owner_id is None else (await self.fetch(kind, (owner_id,)))[0]
+        return record if record is not None and record.unique_name == name else None
+
+    async def make_visible(self, home: Group) -> None:
+        """After a change at that home, wait until this node's copy shows it."""
+        try:
+            if self._catch_up is not None:
+                await self._catch_up(home)
+        except SkerryError as error:
+            raise OutcomeUnknown(
+                f"{home.name} has stored the change, but it is not yet in force here: {error}"
+            ) from None
+
+    async def _commit(
+        self,
+        token: str | None,
+        kind: type[R],
+        key: Key,
+        before: R | None,
+        after: R | None,
+        basis: int | None,
+    ) -> R | None:
+        homes, home, label = self._homes, self._home(key[0]), kind.schema.name
+        body = None if after is None else encode_record(after)
+        name = None if after is None else after.unique_name
+        is_renamed = name is not None and (before is None or before.unique_name != name)
+
+        async def attempt(lapsed: Holder | None) -> bytes | None:
+            if name is not None and is_renamed and self._home(name) is not home:
+                claim = Claim(token, label, name, Holder(key[0], basis or 0), lapsed)
+                with _harmless():
+                    await homes.write(self._home(name).name, CLAIM, claim, STEP_TIMEOUT_S)
+            change = Change(token, Address(label, key), body, basis, lapsed)
+            return await homes.write(home.name, CHANGE, change, STEP_TIMEOUT_S)
+
+        try:
+            stored = await attempt(None)
+        except Conflict as conflict:
+            if name is None or "holder" not in conflict.details:
+                raise
+            rival = Claim(token, label, name, Holder(*conflict.details["holder"]))
+            with _harmless():
+                rival_home = self._home(rival.holder.owner_id)
+                await homes.write(rival_home.name, CHALLENGE, rival, STEP_TIMEOUT_S)
+            stored = await attempt(rival.holder)
+        await self.make_visible(home)
+        return None if stored is None else decode_record(kind, stored)
+
+    def _home(self, id_or_name: str) -> Group:
+        return home_of(self._homes.topology, id_or_name)
+
+
+def not_found(kind: type[DirectoryRecord], identifier: str) -> NotFound:
+    noun = kind.schema.name.replace("_", " ").capitalize()
+    return NotFound(f"{noun} {identifier[:255]} could not be found.")
+
+
+@contextmanager
+def _harmless() -> Iterator[None]:
+    """A claim or a challenge that lands late changes nothing that a user can see."""
+    try:
+        yield
+    except OutcomeUnknown as error:
+        raise Unavailable(f"Cannot settle the name, so nothing was changed: {error}") from None
+
+
+def _present(record: R | None, kind: type[R], key: Key) -> R:
+    if record is None:
+        raise not_found(kind, key[-1])
+    return record
+
+
+def _only_new(old: R | None, new: R) -> R:
+    if old is not None:
+        raise Conflict(f"The {new.schema.name} {key_of(new)[-1]!r} already exists.", exists=True)
+    return new

@@ -1,0 +1,152 @@
+"""How changes travel: from their home to each other region, and from a region to its sites.
+
+Each leader keeps one long poll open for each source. Every region holds every log, so while a
+source is silent a stand-in poll asks another region; `log.py` makes the overlap harmless.
+"""
+
+import asyncio
+import itertools
+from dataclasses import dataclass
+
+from skerry.directory import log
+from skerry.directory.copy import Copy
+from skerry.directory.log import Batch, Cursor
+from skerry.mapper import Homes
+from skerry.models.directory import LogPosition
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Group, Identity
+from skerry.runtime.errors import Elsewhere, SkerryError
+
+HOLD_S = 2.0
+"""An empty answer this often is how a reader tells a quiet source from a lost one."""
+OVERDUE_S = 3.0
+POLL_TIMEOUT_S = 12.0
+PACE_S = 0.4
+"""The pause after a batch, so that a burst of changes costs each reader few transactions."""
+RETRY_S = 0.5
+MAX_STAND_INS = 3
+
+POLL = Method[list[Cursor], list[Batch]]("directory.poll", list[Cursor], list[Batch])
+
+
+class FeedSource:
+    """A region's end. Only its leader answers, as only a leader knows that it is not cut off."""
+
+    def __init__(self, homes: Homes) -> None:
+        self._homes = homes
+        self._waiting: dict[asyncio.Future[None], list[Cursor]] = {}
+        homes.rpc.serve(POLL, self._poll, any_node)
+        homes.watch(LogPosition, lambda changes: self._wake())
+
+    async def _poll(self, peer: Identity, cursors: list[Cursor]) -> list[Batch]:
+        if batches := self._read(cursors):
+            return batches
+        news: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._waiting[news] = cursors
+        try:
+            await asyncio.wait([news], timeout=HOLD_S)
+        finally:
+            del self._waiting[news]
+        return self._read(cursors)
+
+    def _read(self, cursors: list[Cursor]) -> list[Batch]:
+        homes = self._homes
+        if not homes.is_leader:
+            raise Elsewhere(f"{homes.rpc.name} does not lead its region.", hint=homes.leader)
+        return log.read(homes.local, cursors)
+
+    def _wake(self) -> None:
+        if self._waiting:
+            held = {position.origin: position for position in self._homes.local.query(LogPosition)}
+            for news, cursors in self._waiting.items():
+                if not news.done() and any(c.is_behind(held.get(c.origin)) for c in cursors):
+                    news.set_result(None)
+
+
+@dataclass
+class _Subscription:
+    origins: list[Group]
+    source: str | None
+    """None for this site's region, whichever that is by now."""
+    heard_at: float
+
+
+class FeedReader:
+    def __init__(self, homes: Homes, copy: Copy) -> None:
+        self._homes, self._copy = homes, copy
+        self._subscriptions: list[_Subscription] = []
+        self._stood_in_at = 0.0
+        homes.while_leading(self._follow_all)
+        homes.runtime.gauges["directory_feed_silence_seconds"] = self._silence_s
+
+    async def _follow_all(self) -> None:
+        homes, topology = self._homes, self._homes.topology
+        regions = topology.regions()
+        origins = [region for region in regions if region.founding] or regions
+        now = homes.runtime.clock.monotonic()
+        if topology.group(homes.group).kind == "site":
+            wanted = [_Subscription(origins, None, now)]
+        else:
+            others = [origin for origin in origins if origin.name != homes.group]
+            wanted = [_Subscription([origin], origin.name, now) for origin in others]
+        self._subscriptions = wanted
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for subscription in wanted:
+                    tasks.create_task(self._follow(subscription))
+                    tasks.create_task(self._stand_in(subscription))
+        finally:
+            if self._subscriptions is wanted:
+                self._subscriptions = []
+
+    async def _follow(self, subscription: _Subscription) -> None:
+        while True:
+            await self._pull(self._source(subscription), subscription, is_stand_in=False)
+
+    async def _stand_in(self, subscription: _Subscription) -> None:
+        homes, topology = self._homes, self._homes.topology
+        for turn in itertools.count():
+            while (wait_s := subscription.heard_at + OVERDUE_S - self._now()) > 0:
+                await asyncio.sleep(max(wait_s, RETRY_S))
+            taken = (homes.group, self._source(subscription))
+            others = [region for region in topology.regions() if region.name not in taken]
+            if not others:
+                await asyncio.sleep(POLL_TIMEOUT_S)
+                continue
+            near = topology.nearest(homes.group, others)[:MAX_STAND_INS]
+            while await self._pull(near[turn % len(near)].name, subscription, is_stand_in=True):
+                if self._now() < subscription.heard_at + OVERDUE_S:
+                    break
+
+    async def _pull(self, source: str, subscription: _Subscription, is_stand_in: bool) -> bool:
+        """One poll and the pause after it. Returns whether the source answered."""
+        homes = self._homes
+        cursors = self._copy.cursors(subscription.origins)
+        try:
+            batches = await homes.rpc.call_group(
+                source, POLL, cursors, POLL_TIMEOUT_S, hedge_after_s=OVERDUE_S
+            )
+            if is_stand_in:
+                self._stood_in_at = self._now()
+            else:
+                subscription.heard_at = self._now()
+            if batches:
+                await self._copy.store(batches)
+        except SkerryError:
+            await asyncio.sleep(RETRY_S * homes.runtime.random.uniform(0.5, 1.5))
+            return False
+        if batches and batches[-1].settled is not None:
+            await asyncio.sleep(PACE_S)
+        return True
+
+    def _silence_s(self) -> float:
+        """On a leader: how long since the quietest source, or any stand-in, answered."""
+        now = self._now()
+        heard_at = min((each.heard_at for each in self._subscriptions), default=now)
+        return now - max(heard_at, self._stood_in_at)
+
+    def _now(self) -> float:
+        return self._homes.runtime.clock.monotonic()
+
+    def _source(self, subscription: _Subscription) -> str:
+        return subscription.source or self._homes.topology.group(self._homes.group).region

@@ -1,0 +1,139 @@
+"""A region's side of the directory: the records homed here, and the names in its hash slots.
+
+A record takes a unique name only while it holds the claim on it, and only from the version that
+the claim names. Nobody releases a claim in another region. Instead, a rival challenges it at its
+owner's home, which either upholds it or moves the owner past that version for good. So a rename
+that dies half-way blocks nothing, and a late one cannot take a name that was given away.
+"""
+
+import msgspec
+
+from skerry.directory import log, rules
+from skerry.directory.placement import home_of
+from skerry.directory.procedures import (
+    CHALLENGE,
+    CHANGE,
+    CLAIM,
+    CLAIMANT,
+    FETCH,
+    READ_LOG,
+    Address,
+    Change,
+    Claim,
+    Holder,
+    Stored,
+    may_read,
+)
+from skerry.directory.tokens import Tokens
+from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record
+from skerry.models.directory import DirectoryRecord, NameClaim
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
+
+
+class DirectoryHome:
+    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+        self._topology, self._tokens = homes.topology, tokens
+        self._origin = homes.topology.group(homes.group).number
+        homes.serve_read(FETCH, self._fetch, may_read)
+        homes.serve_read(CLAIMANT, self._claimant, may_read)
+        homes.serve_read(READ_LOG, log.read, may_read)
+        homes.serve_write(CHANGE, self._change, may_read)
+        homes.serve_write(CLAIM, self._claim, may_read)
+        homes.serve_write(CHALLENGE, self._challenge, may_read)
+
+    def _fetch(self, reader: Reader, address: Address) -> Stored:
+        kind = self._kind_homed_here(address)
+        record = reader.get(kind, *address.key)
+        body = None if record is None else encode_record(record)
+        return Stored(body, log.version(reader, kind, address.key))
+
+    def _claimant(self, reader: Reader, name: Address) -> str | None:
+        claim = reader.get(NameClaim, name.kind, *name.key)
+        return claim.owner_id if claim else None
+
+    def _change(self, tx: Transaction, change: Change) -> bytes | None:
+        context = self._context(tx, change.token)
+        kind, key = self._kind_homed_here(change.address), change.address.key
+        before = tx.get(kind, *key)
+        if change.basis is None and before is not None:
+            raise Conflict(f"The {_noun(kind)} {key[-1]!r} already exists.", exists=True)
+        if change.basis is not None and change.basis != log.version(tx, kind, key):
+            raise Conflict(f"The {_noun(kind)} was changed meanwhile. Try again.", stale=True)
+        after = None if change.body is None else _decode(kind, key, change.body)
+        if before is None and after is None:
+            raise NotFound(f"There is no such {_noun(kind)}.")
+        after = rules.vet(context, before, after)
+
+        old_name, new_name = (r.unique_name if r else None for r in (before, after))
+        if new_name != old_name:
+            if old_name is not None and self._is_home(old_name):
+                tx.delete(NameClaim(kind=kind.schema.name, name=old_name, owner_id="", basis=0))
+            if new_name is not None and self._is_home(new_name):
+                holder = Holder(key[0], context.sequence)
+                _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
+        body = log.append(tx, self._origin, kind, key, after)
+        for record in rules.casualties(context, before, after):
+            if self._is_home(log.key_of(record)[0]):
+                log.append(tx, self._origin, type(record), log.key_of(record), None)
+        return body
+
+    def _claim(self, tx: Transaction, claim: Claim) -> None:
+        self._context(tx, claim.token).require("admin")
+        if not self._is_home(claim.name):
+            raise Invalid("This region does not settle that name.")
+        _take(tx, claim)
+
+    def _challenge(self, tx: Transaction, claim: Claim) -> None:
+        """Refuse if the claim's owner has the name; otherwise see to it that it never will."""
+        self._context(tx, claim.token).require("admin")
+        key = (claim.holder.owner_id,)
+        kind = self._kind_homed_here(Address(claim.kind, key))
+        owner = tx.get(kind, *key)
+        if owner is not None and owner.unique_name == claim.name:
+            raise Conflict(f"A {_noun(kind)} with the name {claim.name!r} already exists.")
+        if log.version(tx, kind, key) == claim.holder.basis:
+            log.append(tx, self._origin, kind, key, owner)
+
+    def _context(self, tx: Transaction, token: str | None) -> rules.Context:
+        if token is None and tx.peer.role not in ("operator", "region"):
+            raise Forbidden("A site may change the directory only with a user's token.")
+        caller = None if token is None else self._tokens.check(token)
+        return rules.Context(tx, self._topology, caller, log.next_sequence(tx, self._origin))
+
+    def _is_home(self, id_or_name: str) -> bool:
+        return home_of(self._topology, id_or_name).number == self._origin
+
+    def _kind_homed_here(self, address: Address) -> type[DirectoryRecord]:
+        kind = log.KINDS.get(address.kind)
+        if kind is None or len(address.key) != len(kind.schema.primary.fields):
+            raise Invalid(f"This region knows no such record as {address.kind[:50]!r}.")
+        if not self._is_home(address.key[0]):
+            raise Invalid(f"This region is not the home of that {_noun(kind)}.")
+        return kind
+
+
+def _take(tx: Transaction, claim: Claim) -> None:
+    held = tx.get(NameClaim, claim.kind, claim.name)
+    owner_id, basis = claim.holder.owner_id, claim.holder.basis
+    if held is not None and held.owner_id == owner_id:
+        basis = max(basis, held.basis)
+    elif held is not None and Holder(held.owner_id, held.basis) != claim.lapsed:
+        raise Conflict(
+            f"The name {claim.name!r} is being taken by another {claim.kind}.",
+            holder=[held.owner_id, held.basis],
+        )
+    tx.put(NameClaim(kind=claim.kind, name=claim.name, owner_id=owner_id, basis=basis))
+
+
+def _decode(kind: type[DirectoryRecord], key: log.Key, body: bytes) -> DirectoryRecord:
+    try:
+        record = decode_record(kind, body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Invalid(f"The {_noun(kind)} is not valid: {error}") from None
+    if log.key_of(record) != key:
+        raise Invalid(f"The key of a {_noun(kind)} cannot change.")
+    return record
+
+
+def _noun(kind: type[DirectoryRecord]) -> str:
+    return kind.schema.name.replace("_", " ")

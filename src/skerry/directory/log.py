@@ -1,0 +1,153 @@
+"""Each region's log of directory changes, and its copies.
+
+Only a record's home numbers its changes, and the numbers only rise. A log keeps just the last
+change to each record, deletions included. So a group that holds a log through some sequence can
+take the rest from any region, in any number of overlapping batches, and never needs a snapshot.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from skerry.mapper import Reader, Transaction, decode_record, encode_record, replace
+from skerry.models import directory as models
+from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition
+
+MAX_BATCH_ENTRIES = 500
+MAX_BATCH_BYTES = 96 << 10
+"""About a second and a half of the worst link between regions."""
+
+Key = tuple[str, ...]
+
+KINDS: Mapping[str, type[DirectoryRecord]] = {
+    kind.schema.name: kind
+    for kind in (
+        models.Project,
+        models.User,
+        models.Grant,
+        models.ApplicationCredential,
+        models.Revocation,
+        models.Flavor,
+        models.Image,
+        models.KeyPair,
+        models.ServerGroup,
+        models.Membership,
+    )
+}
+_decode_key = msgspec.msgpack.Decoder(Key).decode
+
+
+class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A LogPosition as an idle site sends it every few seconds: `unsettled` is nearly always 0."""
+
+    origin: int
+    sequence: int
+    unsettled: int
+
+    @classmethod
+    def at(cls, position: LogPosition) -> "Cursor":
+        return cls(position.origin, position.sequence, position.sequence - position.settled)
+
+    def is_behind(self, other: LogPosition | None) -> bool:
+        return other is not None and (
+            other.sequence > self.sequence or other.settled > self.sequence - self.unsettled
+        )
+
+
+class Batch(msgspec.Struct, frozen=True, array_like=True):
+    """The entries of one log after a sequence, in order."""
+
+    origin: int
+    after: int
+    entries: list[LogEntry]
+    settled: int | None
+    """The source's own settled sequence; None if the source has more entries than these."""
+
+
+def key_of(record: DirectoryRecord) -> Key:
+    return record.schema.primary.values(record)
+
+
+def position(reader: Reader, origin: int) -> LogPosition:
+    return reader.get(LogPosition, origin) or LogPosition(origin=origin)
+
+
+def version(reader: Reader, kind: type[DirectoryRecord], key: Key) -> int:
+    """At a region: the sequence of the last change to a record, even if that deleted it."""
+    entry = reader.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key))
+    return entry.sequence if entry else 0
+
+
+def next_sequence(tx: Transaction, origin: int) -> int:
+    # Following the clock keeps a region that was restored from a backup ahead of its readers.
+    return max(position(tx, origin).sequence + 1, tx.now_ms * 1000)
+
+
+def append(
+    tx: Transaction,
+    origin: int,
+    kind: type[DirectoryRecord],
+    key: Key,
+    record: DirectoryRecord | None,
+) -> bytes | None:
+    """At its home, store a record or delete it, and log that. Returns it as logged."""
+    sequence = next_sequence(tx, origin)
+    if record is not None:
+        record = replace(record, sequence=sequence, revision=0)
+    _store(tx, kind, key, record)
+    body = None if record is None else encode_record(record)
+    name, packed = kind.schema.name, msgspec.msgpack.encode(key)
+    tx.put(LogEntry(kind=name, key=packed, origin=origin, sequence=sequence, body=body))
+    tx.put(LogPosition(origin=origin, sequence=sequence, settled=sequence))
+    return body
+
+
+def read(reader: Reader, cursors: list[Cursor]) -> list[Batch]:
+    """At a region: what it has past these cursors, up to one batch's worth in all."""
+    batches = []
+    room_entries, room_bytes = MAX_BATCH_ENTRIES, MAX_BATCH_BYTES
+    for cursor in cursors:
+        held = position(reader, cursor.origin)
+        if not cursor.is_behind(held):
+            continue
+        entries: list[LogEntry] = []
+        for entry in reader.query(LogEntry).where(origin=held.origin, sequence__gt=cursor.sequence):
+            if room_entries <= 0 or room_bytes <= 0:
+                return [*batches, Batch(held.origin, cursor.sequence, entries, None)]
+            entries.append(entry)
+            room_entries -= 1
+            room_bytes -= len(entry.key) + len(entry.body or b"")
+        batches.append(Batch(held.origin, cursor.sequence, entries, held.settled))
+    return batches
+
+
+def apply(tx: Transaction, batch: Batch, keep_log: bool) -> list[LogEntry]:
+    """Copy the part of a batch that is new here, and return that part."""
+    held = position(tx, batch.origin)
+    if batch.after > held.sequence:
+        return []
+    fresh = [entry for entry in batch.entries if entry.sequence > held.sequence]
+    for entry in fresh:
+        # A kind from a later version is passed on to others, but not stored as a record.
+        if kind := KINDS.get(entry.kind):
+            record = None if entry.body is None else decode_record(kind, entry.body)
+            _store(tx, kind, () if record else entry_key(entry), record)
+        if keep_log:
+            tx.put(entry)
+    sequence = fresh[-1].sequence if fresh else held.sequence
+    settled = max(held.settled, batch.settled or 0)
+    if (sequence, settled) != (held.sequence, held.settled):
+        tx.put(LogPosition(origin=batch.origin, sequence=sequence, settled=settled))
+    return fresh
+
+
+def entry_key(entry: LogEntry) -> Key:
+    return _decode_key(entry.key)
+
+
+def _store(tx: Transaction, kind: type[Any], key: Key, record: DirectoryRecord | None) -> None:
+    if record is not None:
+        tx.put(record)
+    elif old := tx.get(kind, *key):
+        tx.delete(old)

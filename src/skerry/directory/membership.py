@@ -1,0 +1,49 @@
+"""Changes to the fleet map. A group is as the map file has it until its first record overrides it."""
+
+from collections.abc import Callable
+
+from skerry.directory.editor import Editor
+from skerry.mapper import Homes, RecordChange
+from skerry.models.directory import Membership
+from skerry.net.topology import Group
+
+
+def keep_topology_current(homes: Homes) -> None:
+    def adopt(changes: list[RecordChange[Membership]] | None) -> None:
+        changed = [c.after for c in changes] if changes else homes.local.query(Membership).all()
+        for membership in changed:
+            if membership is not None:
+                homes.topology.put(membership.group)
+
+    homes.watch(Membership, adopt)
+    adopt(None)
+
+
+class Memberships:
+    """`token` is an admin's, or None on a process with an operator's certificate."""
+
+    def __init__(self, homes: Homes, editor: Editor | None = None) -> None:
+        self._topology, self._editor = homes.topology, editor or Editor(homes)
+
+    async def get(self, name: str) -> Group | None:
+        """The group as its home has it."""
+        return self._current(name, (await self._editor.fetch(Membership, (name,)))[0])
+
+    async def put(self, token: str | None, group: Group) -> Group:
+        return await self.change(token, group.name, lambda current: group)
+
+    async def change(
+        self, token: str | None, name: str, change: Callable[[Group | None], Group]
+    ) -> Group:
+        """`change` is given the current group, so that two changes at once both take effect."""
+        stored = await self._editor.edit(
+            token,
+            Membership,
+            (name,),
+            lambda old: Membership(name=name, group=change(self._current(name, old))),
+        )
+        assert stored is not None
+        return stored.group
+
+    def _current(self, name: str, record: Membership | None) -> Group | None:
+        return record.group if record else self._topology.find(name)

@@ -1,0 +1,81 @@
+"""Password hashing: off the event loop, a few at a time, and shed when too many wait."""
+
+import asyncio
+import hashlib
+import hmac
+from collections import Counter
+
+from skerry.models.directory import SecretHash
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Invalid, Overloaded
+
+DEFAULT_COST = 14
+"""scrypt with N = 2**14 and r = 8, which takes 16 MiB."""
+RANDOM_SECRET_COST = 1
+"""A secret that nobody chose cannot be guessed, so it needs no stretching."""
+MAX_PASSWORD_CHARS = 4096
+MAX_HASHING = 2
+MAX_WAITING = 64
+MAX_WAITING_PER_ACCOUNT = 8
+MAX_REMEMBERED = 4096
+
+
+class Passwords:
+    def __init__(self, runtime: Runtime, cost: int = DEFAULT_COST) -> None:
+        self._runtime, self._cost = runtime, cost
+        self._threads = asyncio.Semaphore(MAX_HASHING)
+        self._running: dict[bytes, asyncio.Task[bytes]] = {}
+        self._running_for: Counter[bytes] = Counter()
+        # The stock client logs in for every command, so right answers are remembered, under a
+        # key that never leaves this process.
+        self._memory_key = runtime.secret_bytes(32)
+        self._known_good: dict[bytes, None] = {}
+
+    async def hash(self, password: str, cost: int | None = None) -> SecretHash:
+        if not 0 < len(password) <= MAX_PASSWORD_CHARS:
+            raise Invalid(f"A password must have 1 to {MAX_PASSWORD_CHARS} characters.")
+        salt, cost = self._runtime.secret_bytes(16), cost or self._cost
+        return SecretHash(cost, salt, await self._derive(salt, password, salt, cost))
+
+    async def matches(self, password: str, stored: SecretHash | None) -> bool:
+        if stored is None or len(password) > MAX_PASSWORD_CHARS:
+            return False
+        attempt = hmac.digest(self._memory_key, stored.digest + _utf8(password), "sha256")
+        if attempt in self._known_good:
+            return True
+        digest = await self._derive(attempt, password, stored.salt, stored.cost)
+        if not hmac.compare_digest(digest, stored.digest):
+            return False
+        if len(self._known_good) >= MAX_REMEMBERED:
+            del self._known_good[next(iter(self._known_good))]
+        self._known_good[attempt] = None
+        return True
+
+    async def _derive(self, attempt: bytes, password: str, salt: bytes, cost: int) -> bytes:
+        """Equal attempts share one hash. It runs to its end, so giving up frees no thread early."""
+        if attempt not in self._running:
+            is_full = len(self._running) >= MAX_WAITING
+            if is_full or self._running_for[salt] >= MAX_WAITING_PER_ACCOUNT:
+                self._runtime.counts["logins_shed"] += 1
+                raise Overloaded("Too many passwords are being checked here. Try again shortly.")
+            self._running_for[salt] += 1
+            work = self._in_turn(attempt, password, salt, cost)
+            self._running[attempt] = self._runtime.spawn(work, "hash a password")
+        return await asyncio.shield(self._running[attempt])
+
+    async def _in_turn(self, attempt: bytes, password: str, salt: bytes, cost: int) -> bytes:
+        try:
+            async with self._threads:
+                self._runtime.counts["passwords_hashed"] += 1
+                return await self._runtime.offload(_scrypt, _utf8(password), salt, cost)
+        finally:
+            del self._running[attempt]
+            self._running_for -= Counter([salt])
+
+
+def _scrypt(password: bytes, salt: bytes, cost: int) -> bytes:
+    return hashlib.scrypt(password, salt=salt, n=1 << cost, r=8, p=1, maxmem=256 << 20, dklen=32)
+
+
+def _utf8(text: str) -> bytes:
+    return text.encode(errors="surrogatepass")

@@ -1,0 +1,58 @@
+"""What the directory's homes can be asked, by name and type."""
+
+import msgspec
+
+from skerry.directory.log import Batch, Cursor, Key
+from skerry.mapper import Procedure
+from skerry.net.topology import Identity
+
+
+class Address(msgspec.Struct, frozen=True, array_like=True):
+    kind: str
+    key: Key
+
+
+class Stored(msgspec.Struct, frozen=True, array_like=True):
+    body: bytes | None
+    version: int
+
+
+class Holder(msgspec.Struct, frozen=True, array_like=True):
+    """A claim on a name, as of one version of its owner."""
+
+    owner_id: str
+    basis: int
+
+
+class Change(msgspec.Struct, frozen=True, array_like=True):
+    """Replace or delete one record. Without a token, the peer's certificate must allow it."""
+
+    token: str | None
+    address: Address
+    body: bytes | None
+    basis: int | None
+    """The version that the change was made from; None if the record must not exist."""
+    lapsed: Holder | None = None
+    """A claim on the record's new name that was found to be void."""
+
+
+class Claim(msgspec.Struct, frozen=True, array_like=True):
+    token: str | None
+    kind: str
+    name: str
+    holder: Holder
+    lapsed: Holder | None = None
+
+
+FETCH = Procedure[Address, Stored]("directory.fetch", Address, Stored)
+CHANGE = Procedure[Change, bytes | None]("directory.change", Change, bytes | None)
+CLAIM = Procedure[Claim, None]("directory.claim", Claim, None)
+CHALLENGE = Procedure[Claim, None]("directory.challenge", Claim, None)
+CLAIMANT = Procedure[Address, str | None]("directory.claimant", Address, str | None)
+READ_LOG = Procedure[list[Cursor], list[Batch]]("directory.read_log", list[Cursor], list[Batch])
+APPLY = Procedure[list[Batch], None]("directory.apply", list[Batch], None)
+
+
+def may_read(peer: Identity) -> bool:
+    """Host agents have no business with the directory, which holds password hashes."""
+    return peer.role != "agent"

@@ -1,0 +1,215 @@
+"""What a home checks before it changes a record, and what else goes with a deletion.
+
+These rules run in the home's transaction, on the token that came with the change. They are the
+only authority: whatever the asking site checked beforehand merely gives an earlier error.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from skerry.directory.caller import Caller
+from skerry.directory.placement import home_of
+from skerry.mapper import Query, Transaction, replace
+from skerry.models.directory import (
+    ApplicationCredential,
+    DirectoryRecord,
+    Grant,
+    Image,
+    KeyPair,
+    Membership,
+    Project,
+    Revocation,
+    Role,
+    ServerGroup,
+    User,
+)
+from skerry.net.topology import Group, Topology, group_of
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQuota
+
+MAX_KEY_PAIRS_PER_USER = 100
+MAX_CREDENTIALS_PER_USER = 100
+MAX_REVOCATIONS_PER_USER = 1000
+MAX_SERVER_GROUPS_PER_PROJECT = 100
+MAX_IMAGES_PER_PROJECT = 200
+REVOCATION_GRACE_MS = 86_400_000
+"""A revocation outlives its token by a day, in case some site's clock is slow."""
+
+
+@dataclass(frozen=True)
+class Context:
+    tx: Transaction
+    topology: Topology
+    caller: Caller | None
+    """None for a peer whose certificate carries an admin's rights."""
+    sequence: int
+    """The one that this change will get."""
+
+    @property
+    def is_admin(self) -> bool:
+        return self.caller is None or self.caller.is_admin
+
+    def require(self, role: Role, project_id: str | None = None) -> None:
+        if self.caller is not None:
+            self.caller.require(role, project_id)
+
+    def require_user(self, user_id: str) -> None:
+        if self.caller is not None:
+            self.caller.require_user(user_id)
+
+
+def vet(
+    context: Context, before: DirectoryRecord | None, after: DirectoryRecord | None
+) -> DirectoryRecord | None:
+    """Refuse the change, or return the record as it is to be stored."""
+    either = after or before
+    assert either is not None
+    if rule := _TENANT_RULES.get(type(either)):
+        for record in (before, after):
+            if record is not None:
+                rule(context, record, record is after and before is None)
+        return after
+    context.require("admin")
+    match after:
+        case User() | Project() | Grant():
+            is_voiding = before is None or _voids_tokens(before, after)
+            return replace(after, tokens_from=context.sequence if is_voiding else _since(before))
+        case Membership():
+            _check_group(context.topology, after, before)
+        case None if isinstance(before, Membership):
+            raise Invalid("A site or region is retired, never deleted.")
+    return after
+
+
+def casualties(
+    context: Context, before: DirectoryRecord | None, after: DirectoryRecord | None
+) -> list[DirectoryRecord]:
+    """The records to delete along with this change, wherever they are homed."""
+    tx = context.tx
+    if isinstance(after, Revocation):
+        revocations = tx.query(Revocation).where(user_id=after.user_id)
+        return [old for old in revocations if _has_lapsed(tx, old)]
+    owned: tuple[type[DirectoryRecord], ...]
+    if after is None and isinstance(before, User):
+        owned = (Grant, KeyPair, ApplicationCredential)
+        return [row for kind in owned for row in tx.query(kind).where(user_id=before.id)]
+    if after is None and isinstance(before, Project):
+        owned = (Grant, ServerGroup)
+        return [row for kind in owned for row in tx.query(kind).where(project_id=before.id)]
+    return []
+
+
+def _since(record: Any) -> int:
+    return int(record.tokens_from)
+
+
+def _voids_tokens(before: Any, after: User | Project | Grant) -> bool:
+    if isinstance(after, Grant):
+        return not set(before.roles) <= set(after.roles)
+    return not after.enabled or (isinstance(after, User) and after.password != before.password)
+
+
+def _check_group(topology: Topology, membership: Membership, before: Any) -> None:
+    group = membership.group
+    known: Group | None = before.group if before else topology.find(group.name)
+    if group.name != membership.name or "/" in group.name:
+        raise Invalid(f"{group.name!r} cannot be the name of a {group.kind}.")
+    if any(group_of(member.name) != group.name for member in group.members):
+        raise Invalid(f"The name of each member of {group.name} must start with {group.name}/.")
+    if known is None:
+        if group.founding:
+            raise Invalid("A region that joins a running fleet cannot be a founding one.")
+        if any((g.kind, g.number) == (group.kind, group.number) for g in topology.groups()):
+            raise Conflict(f"The fleet already has a {membership.unique_name}.")
+    elif (known.kind, known.number, known.founding) != (group.kind, group.number, group.founding):
+        raise Conflict(f"{known.name} exists, and its kind, number and founding cannot change.")
+    elif known.retired and not group.retired:
+        raise Conflict(f"{known.name} is retired and cannot return. Add it under a new name.")
+    if group.retired and group.kind == "region" and group.founding:
+        raise Conflict(f"{group.name} is home to directory records. Move its members instead.")
+
+
+def _key_pair(context: Context, key_pair: KeyPair, is_new: bool) -> None:
+    context.require_user(key_pair.user_id)
+    if is_new:
+        held = context.tx.query(KeyPair).where(user_id=key_pair.user_id)
+        _check_room(held, MAX_KEY_PAIRS_PER_USER, "key pairs for one user")
+
+
+def _server_group(context: Context, group: ServerGroup, is_new: bool) -> None:
+    context.require("member", group.project_id)
+    if is_new:
+        _check_beside(context, group.id, group.project_id)
+        held = context.tx.query(ServerGroup).where(project_id=group.project_id)
+        _check_room(held, MAX_SERVER_GROUPS_PER_PROJECT, "server groups in one project")
+
+
+def _image(context: Context, image: Image, is_new: bool) -> None:
+    context.require("member", image.owner)
+    if image.visibility in ("public", "community"):
+        context.require("admin")
+    if is_new and not context.is_admin:
+        _check_beside(context, image.id, image.owner)
+        held = context.tx.query(Image).where(owner=image.owner)
+        _check_room(held, MAX_IMAGES_PER_PROJECT, "images in one project")
+
+
+def _credential(context: Context, credential: ApplicationCredential, is_new: bool) -> None:
+    context.require_user(credential.user_id)
+    caller, tx = context.caller, context.tx
+    if caller and caller.claims.credential_id:
+        used = tx.get(ApplicationCredential, caller.claims.credential_id)
+        if not (used and used.unrestricted):
+            raise Forbidden("A restricted application credential cannot manage credentials.")
+    stored = tx.get(ApplicationCredential, credential.id)
+    if not is_new:
+        # Otherwise a forged member's token could put its own secret on an admin's credential.
+        if credential != stored:
+            raise Invalid("An application credential cannot be changed. Make a new one.")
+        return
+    if caller is None or caller.user_id != credential.user_id:
+        raise Forbidden("An application credential can be made only by its own user.")
+    if caller.project_id != credential.project_id or credential.role not in caller.roles:
+        raise Forbidden("An application credential can have only the roles of your token.")
+    _check_beside(context, credential.id, credential.user_id)
+    held = tx.query(ApplicationCredential).where(user_id=credential.user_id)
+    if any(other.name == credential.name for other in held):
+        raise Conflict(f"You already have an application credential named {credential.name!r}.")
+    _check_room(held, MAX_CREDENTIALS_PER_USER, "application credentials for one user")
+
+
+def _revocation(context: Context, revocation: Revocation, is_new: bool) -> None:
+    context.require_user(revocation.user_id)
+    if not is_new:
+        raise NotFound("The token is already revoked.")
+    held = context.tx.query(Revocation).where(user_id=revocation.user_id)
+    live = held.keep(lambda old: not _has_lapsed(context.tx, old))
+    if live.count() >= MAX_REVOCATIONS_PER_USER:
+        raise OverQuota(
+            f"A user may have {MAX_REVOCATIONS_PER_USER} revoked tokens at a time. Nothing was "
+            "revoked. Change the password to void every token."
+        )
+
+
+def _has_lapsed(tx: Transaction, revocation: Revocation) -> bool:
+    return revocation.expires_at + REVOCATION_GRACE_MS < tx.now_ms
+
+
+def _check_beside(context: Context, record_id: str, owner_id: str) -> None:
+    """Counting an owner's records is exact only if they all share its home."""
+    if home_of(context.topology, record_id) is not home_of(context.topology, owner_id):
+        raise Invalid("The id does not belong to its owner's region.")
+
+
+def _check_room(held: Query[Any], limit: int, what: str) -> None:
+    if held.count() >= limit:
+        raise OverQuota(f"Quota exceeded: there may be at most {limit} {what}. Delete one first.")
+
+
+_TENANT_RULES: Mapping[type, Callable[[Context, Any, bool], None]] = {
+    KeyPair: _key_pair,
+    ServerGroup: _server_group,
+    Image: _image,
+    ApplicationCredential: _credential,
+    Revocation: _revocation,
+}

@@ -1,0 +1,34 @@
+"""The directory as one node holds it."""
+
+from skerry.directory.accounts import Accounts
+from skerry.directory.belongings import Credentials, KeyPairs, ServerGroups
+from skerry.directory.catalog import Flavors, Images
+from skerry.directory.editor import Editor
+from skerry.directory.feed import FeedReader, FeedSource
+from skerry.directory.home import DirectoryHome
+from skerry.directory.membership import Memberships, keep_topology_current
+from skerry.directory.passwords import DEFAULT_COST, Passwords
+from skerry.directory.sign_in import SignIn
+from skerry.directory.tokens import Tokens
+from skerry.mapper import Homes
+
+
+class Directory:
+    def __init__(self, homes: Homes, tokens: Tokens, password_cost: int = DEFAULT_COST) -> None:
+        copy = tokens.copy
+        editor = Editor(homes, copy.catch_up)
+        self.passwords = Passwords(homes.runtime, password_cost)
+        self.sign_in = SignIn(homes, tokens, editor, self.passwords)
+        self.accounts = Accounts(homes, copy, editor)
+        self.credentials = Credentials(homes, copy, editor, self.passwords)
+        self.flavors = Flavors(homes, copy, editor)
+        self.images = Images(homes, copy, editor)
+        self.key_pairs = KeyPairs(homes, copy, editor)
+        self.server_groups = ServerGroups(homes, copy, editor)
+        self.memberships = Memberships(homes, editor)
+
+        keep_topology_current(homes)
+        FeedReader(homes, copy)
+        if homes.rpc.identity.role == "region":
+            DirectoryHome(homes, tokens)
+            FeedSource(homes)

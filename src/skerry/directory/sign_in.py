@@ -1,0 +1,258 @@
+"""Turning a secret into a token, and the changes that end a token's life.
+
+A site signs ordinary tokens from its own copy of the directory, so login works while it is cut off.
+For an elevated token it passes the secret itself to a region, which repeats the whole check: what
+a site stores is a hash, and a hash is not accepted in place of a secret.
+"""
+
+import base64
+
+import msgspec
+
+from skerry.directory import log
+from skerry.directory.caller import Caller, implied_roles, strongest
+from skerry.directory.claims import Claims, Method
+from skerry.directory.editor import Editor
+from skerry.directory.passwords import Passwords
+from skerry.directory.placement import home_of
+from skerry.directory.tokens import Tokens
+from skerry.mapper import Homes, replace
+from skerry.models.directory import (
+    ApplicationCredential,
+    Grant,
+    Project,
+    Revocation,
+    Role,
+    SecretHash,
+    User,
+)
+from skerry.net import rpc
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Conflict, OutcomeUnknown, Unauthenticated, Unavailable
+
+TOKEN_LIFE_S = 12 * 3600
+ELEVATED_TOKEN_LIFE_S = 4 * 3600
+REGIONS_TO_TRY = 2
+REGION_TIMEOUT_S = 2.5
+CONFIRM_TIMEOUT_S = 1.5
+PASSWORD_CHANGE_TIMEOUT_S = 5.0
+
+
+class Login(msgspec.Struct, frozen=True, array_like=True):
+    method: Method
+    subject_id: str
+    """The user's or the application credential's id; empty when the secret is a token."""
+    secret: str
+    project_id: str | None
+
+    def __repr__(self) -> str:
+        return f"Login({self.method}, {self.subject_id}, project {self.project_id})"
+
+
+class _Countersign(msgspec.Struct, frozen=True, array_like=True):
+    login: Login
+    seen: Claims
+    """What the site concluded. It is only a hint that the region's copy may be behind."""
+
+
+class _NewPassword(msgspec.Struct, frozen=True, array_like=True):
+    user_id: str
+    original: str
+    new: SecretHash
+
+
+_COUNTERSIGN = rpc.Method[_Countersign, str]("directory.countersign", _Countersign, str)
+_CHANGE_PASSWORD = rpc.Method[_NewPassword, None]("directory.change_password", _NewPassword, None)
+
+
+def wrong_credentials() -> Unauthenticated:
+    """One message for every cause, so that it does not tell which users exist."""
+    return Unauthenticated("The credentials are wrong, or their user is disabled.")
+
+
+def no_role() -> Unauthenticated:
+    return Unauthenticated("The user has no such role in that project, or the project is disabled.")
+
+
+class SignIn:
+    def __init__(self, homes: Homes, tokens: Tokens, editor: Editor, passwords: Passwords) -> None:
+        self._homes, self._tokens, self._copy = homes, tokens, tokens.copy
+        self._editor, self._passwords = editor, passwords
+        self._is_region = homes.rpc.identity.role == "region"
+        if self._is_region:
+            homes.rpc.serve(_COUNTERSIGN, self._countersign, rpc.any_node)
+            homes.rpc.serve(_CHANGE_PASSWORD, self._change_password_at_home, rpc.any_node)
+
+    async def with_password(self, user_name: str, password: str, project_name: str) -> Caller:
+        user = await self._copy.find_named(User, user_name)
+        project = await self._copy.find_named(Project, project_name)
+        if user is None or project is None:
+            raise wrong_credentials()
+        return await self.issue(Login("password", user.id, password, project.id))
+
+    async def issue(self, login: Login) -> Caller:
+        claims = await self._judge(login)
+        token = None
+        if claims.elevated and not self._is_region:
+            token = await self._ask_a_region(_Countersign(login, claims))
+        self._homes.runtime.counts["tokens_issued"] += 1
+        return await self._tokens.authenticate(token or self._tokens.sign(claims))
+
+    async def revoke(self, caller: Caller, subject: Caller) -> None:
+        """Void the subject's token; if that came from a login, also the tokens made from it."""
+        caller.require_user(subject.user_id)
+        revocation = Revocation(
+            user_id=subject.user_id,
+            audit_id=subject.claims.audit_ids[0],
+            expires_at=subject.claims.expires_at_s * 1000,
+        )
+        try:
+            await self._editor.create(caller.token, revocation)
+        except Conflict:
+            await self._editor.make_visible(home_of(self._homes.topology, subject.user_id))
+
+    async def change_password(self, user_id: str, original: str, new: str) -> None:
+        """Needs no token, as the user's home checks the original. Voids all the user's tokens."""
+        home = home_of(self._homes.topology, user_id)
+        request = _NewPassword(user_id, original, await self._passwords.hash(new))
+        await self._homes.rpc.call_group(
+            home.name, _CHANGE_PASSWORD, request, PASSWORD_CHANGE_TIMEOUT_S
+        )
+        await self._editor.make_visible(home)
+
+    async def _judge(self, login: Login) -> Claims:
+        now_s = int(self._homes.runtime.clock.wall())
+        claims = Claims(
+            signer=self._homes.rpc.name,
+            user_id=login.subject_id,
+            user_sequence=0,
+            project_id=login.project_id,
+            project_sequence=0,
+            role=None,
+            elevated=False,
+            method=login.method,
+            credential_id=None,
+            audit_ids=(base64.urlsafe_b64encode(self._homes.runtime.secret_bytes(12)).decode(),),
+            issued_at_s=now_s,
+            expires_at_s=now_s + TOKEN_LIFE_S,
+        )
+        if login.method == "password":
+            claims = await self._prove_password(claims, login)
+        elif login.method == "token":
+            claims = await self._prove_token(claims, login)
+        else:
+            claims = await self._prove_credential(claims, login)
+        claims = await self._scope(claims)
+        if claims.elevated:
+            ends_s = min(claims.expires_at_s, now_s + ELEVATED_TOKEN_LIFE_S)
+            claims = replace(claims, expires_at_s=ends_s)
+        return claims
+
+    # Each proof names the user, and sets `elevated` if the secret is good enough for an admin.
+
+    async def _prove_password(self, claims: Claims, login: Login) -> Claims:
+        user = await self._enabled_user(login.subject_id)
+        if not await self._passwords.matches(login.secret, user.password):
+            raise wrong_credentials()
+        return replace(claims, user_sequence=user.sequence, elevated=True)
+
+    async def _prove_token(self, claims: Claims, login: Login) -> Claims:
+        parent = (await self._tokens.authenticate(login.secret)).claims
+        if parent.credential_id is not None:
+            raise Unauthenticated("An application credential's token cannot be exchanged.")
+        await self._enabled_user(parent.user_id)
+        return replace(
+            claims,
+            user_id=parent.user_id,
+            user_sequence=parent.user_sequence,
+            elevated=parent.elevated,
+            audit_ids=(claims.audit_ids[0], parent.audit_ids[-1]),
+            expires_at_s=min(claims.expires_at_s, parent.expires_at_s),
+        )
+
+    async def _prove_credential(self, claims: Claims, login: Login) -> Claims:
+        credential = await self._copy.find(ApplicationCredential, login.subject_id)
+        if not credential or not await self._passwords.matches(login.secret, credential.secret):
+            raise wrong_credentials()
+        user = await self._enabled_user(credential.user_id)
+        ends_s = claims.expires_at_s
+        if credential.expires_at is not None:
+            ends_s = min(ends_s, credential.expires_at // 1000)
+        if ends_s <= claims.issued_at_s:
+            raise Unauthenticated("The application credential has expired.")
+        return replace(
+            claims,
+            user_id=user.id,
+            user_sequence=max(user.sequence, credential.sequence),
+            project_id=credential.project_id,
+            role=credential.role,
+            elevated=credential.role == "admin",
+            credential_id=credential.id,
+            expires_at_s=ends_s,
+        )
+
+    async def _scope(self, claims: Claims) -> Claims:
+        if claims.project_id is None:
+            grants = self._homes.local.query(Grant).where(user_id=claims.user_id)
+            is_admin = claims.elevated and any("admin" in grant.roles for grant in grants)
+            return replace(claims, elevated=is_admin)
+        project = await self._copy.find(Project, claims.project_id)
+        grant = project and await self._copy.find(Grant, project.id, claims.user_id)
+        if not project or not grant or not project.enabled:
+            raise no_role()
+        role: Role = claims.role or strongest(grant.roles)
+        if role not in implied_roles(strongest(grant.roles)):
+            raise no_role()
+        if role == "admin" and not claims.elevated:
+            raise Unauthenticated("Only an admin's token can be exchanged for one. Log in again.")
+        seen = max(project.sequence, grant.sequence)
+        return replace(claims, role=role, elevated=role == "admin", project_sequence=seen)
+
+    async def _enabled_user(self, user_id: str) -> User:
+        user = await self._copy.find(User, user_id)
+        if user is None or not user.enabled:
+            raise wrong_credentials()
+        return user
+
+    async def _ask_a_region(self, request: _Countersign) -> str | None:
+        homes = self._homes
+        for region in homes.topology.nearest(homes.group, homes.topology.regions())[
+            :REGIONS_TO_TRY
+        ]:
+            try:
+                return await homes.rpc.call_group(
+                    region.name, _COUNTERSIGN, request, REGION_TIMEOUT_S, hedge_after_s=1.0
+                )
+            except (Unavailable, OutcomeUnknown):
+                continue
+        homes.runtime.counts["local_admin_tokens_issued"] += 1
+        return None
+
+    async def _countersign(self, peer: Identity, request: _Countersign) -> str:
+        # A member that is cut off from its region must not speak for it.
+        await self._homes.sync(CONFIRM_TIMEOUT_S)
+        seen = request.seen
+        for record_id, sequence in (
+            (seen.user_id, seen.user_sequence),
+            (seen.project_id, seen.project_sequence),
+        ):
+            home = home_of(self._homes.topology, record_id or "")
+            if log.position(self._homes.local, home.number).settled < sequence:
+                await self._copy.catch_up(home)
+        return self._tokens.sign(await self._judge(request.login))
+
+    async def _change_password_at_home(self, peer: Identity, request: _NewPassword) -> None:
+        user, _ = await self._editor.fetch(User, (request.user_id,))
+        if user is None or not user.enabled:
+            raise wrong_credentials()
+        if user.password == request.new:
+            return  # An earlier attempt of this same request has landed.
+        if not await self._passwords.matches(request.original, user.password):
+            raise wrong_credentials()
+
+        def change(current: User) -> User:
+            if current.password not in (user.password, request.new):
+                raise wrong_credentials()
+            return replace(current, password=request.new)
+
+        await self._editor.update(None, User, (user.id,), change)

@@ -1,0 +1,148 @@
+"""Signing tokens, and checking them against nothing but this node's copy of the directory.
+
+A token names the state of the directory that its signer saw. It is good unless the copy has later
+evidence against it, so a token from a site that is ahead of this one needs no call to anybody.
+An elevated token, which is or can become an admin's, counts only if a region signed it, or at
+the one site that did.
+"""
+
+from dataclasses import dataclass
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from skerry.directory import claims as token_format
+from skerry.directory import log
+from skerry.directory.caller import Caller
+from skerry.directory.claims import Claims
+from skerry.directory.copy import Copy
+from skerry.directory.placement import home_of
+from skerry.mapper import Homes, Reader
+from skerry.models.directory import (
+    ApplicationCredential,
+    Grant,
+    LogPosition,
+    Project,
+    Revocation,
+    User,
+)
+from skerry.net.topology import group_of
+from skerry.runtime.errors import Unauthenticated, Unavailable
+
+MAX_CACHED_TOKENS = 8192
+
+
+class UnknownSigner(Unavailable):
+    """The signer may have joined the fleet, or been given its key, a moment ago."""
+
+
+@dataclass(slots=True)
+class _Verified:
+    caller: Caller
+    public_key: bytes
+    expires_at_s: int
+    generation: int
+    """When it was last found to be unrevoked."""
+
+
+class Tokens:
+    def __init__(self, homes: Homes, signing_key: Ed25519PrivateKey) -> None:
+        self.copy = Copy(homes)
+        self._homes, self._signing_key = homes, signing_key
+        self._wall = homes.runtime.clock.wall
+        self._verified: dict[str, _Verified] = {}
+        self._generation = 0
+        homes.watch(LogPosition, self._directory_changed)
+        homes.topology.watch(self._directory_changed)
+        homes.runtime.gauges["cached_tokens"] = self._verified.__len__
+
+    def check(self, token: str) -> Caller:
+        """The token's caller, or Unauthenticated. Never waits, so a transaction may call it."""
+        entry = self._verified.get(token) or self._verify(token)
+        if entry.expires_at_s <= self._wall():
+            raise Unauthenticated("The token has expired. Log in again.")
+        if entry.generation != self._generation:
+            claims = entry.caller.claims
+            if entry.public_key not in self._keys_of(claims.signer):
+                raise Unauthenticated("The token's signing key was withdrawn. Log in again.")
+            if reason := self._void_because(self._homes.local, claims):
+                raise Unauthenticated(f"The token is no longer valid: {reason}. Log in again.")
+            entry.generation = self._generation
+        return entry.caller
+
+    async def authenticate(self, token: str) -> Caller:
+        """Like `check`, but asks about a signer that this node has not heard of."""
+        try:
+            return self.check(token)
+        except UnknownSigner as unknown:
+            await self.copy.catch_up(home_of(self._homes.topology, unknown.details["group"]))
+        try:
+            return self.check(token)
+        except UnknownSigner:
+            raise Unauthenticated("The token was not issued by this fleet.") from None
+
+    def sign(self, claims: Claims) -> str:
+        return token_format.sign(claims, self._signing_key)
+
+    def rotate(self, signing_key: Ed25519PrivateKey) -> None:
+        """Sign with this key from now on. Publish it in the member's `token_keys` first."""
+        self._signing_key = signing_key
+
+    def _verify(self, token: str) -> _Verified:
+        unverified = token_format.parse(token)
+        claims = unverified.claims
+        group_name = group_of(claims.signer)
+        group = self._homes.topology.find(group_name)
+        keys = self._keys_of(claims.signer)
+        if not keys and not (group and group.retired):
+            raise UnknownSigner(
+                "This node does not know the token's signer yet. Try again.", group=group_name
+            )
+        self._homes.runtime.counts["token_signatures_checked"] += 1
+        public_key = unverified.signing_key(keys)
+        if public_key is None or group is None:
+            raise Unauthenticated("The token's signature is not valid. Log in again.")
+        is_elevated = claims.elevated or claims.role == "admin"
+        if is_elevated and group.kind != "region" and group_name != self._homes.group:
+            raise Unauthenticated(
+                f"This admin token is good only at {group_name}, which issued it while it could "
+                "reach no region. Log in again."
+            )
+        if len(self._verified) >= MAX_CACHED_TOKENS:
+            for oldest in list(self._verified)[: MAX_CACHED_TOKENS // 8]:
+                del self._verified[oldest]
+        entry = _Verified(Caller.of(token, claims), public_key, claims.expires_at_s, -1)
+        self._verified[token] = entry
+        return entry
+
+    def _keys_of(self, signer: str) -> tuple[bytes, ...]:
+        member = self._homes.topology.member(signer)
+        return member.token_keys if member else ()
+
+    def _void_because(self, local: Reader, claims: Claims) -> str | None:
+        user_id, project_id = claims.user_id, claims.project_id
+
+        def is_void(
+            record: User | Project | Grant | ApplicationCredential | None, home_id: str, seen: int
+        ) -> bool:
+            if record is None:
+                origin = home_of(self._homes.topology, home_id).number
+                return log.position(local, origin).settled >= seen
+            return not isinstance(record, ApplicationCredential) and record.tokens_from > seen
+
+        if is_void(local.get(User, user_id), user_id, claims.user_sequence):
+            return "its user was deleted or disabled, or has a new password"
+        if any(local.get(Revocation, user_id, audit_id) for audit_id in claims.audit_ids):
+            return "it was revoked"
+        if claims.credential_id is not None:
+            credential = local.get(ApplicationCredential, claims.credential_id)
+            if is_void(credential, user_id, claims.user_sequence):
+                return "its application credential was deleted"
+        if project_id is not None:
+            if is_void(local.get(Project, project_id), project_id, claims.project_sequence):
+                return "its project was deleted or disabled"
+            if is_void(local.get(Grant, project_id, user_id), project_id, claims.project_sequence):
+                return "its user lost a role in the project"
+        return None
+
+    def _directory_changed(self, _change: object) -> None:
+        self._generation += 1

@@ -1,0 +1,226 @@
+"""Records that are homed in one region and copied to every other group of the fleet.
+
+A record's home is the region that owns the hash slot of the first field of its key.
+
+The limits on the fields are checked wherever a record is decoded, its home included. No index here
+is unique: copies from different homes arrive in any order, so names are settled by `NameClaim`.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+from skerry.mapper import Record, model
+from skerry.net.topology import Group
+
+MAX_PROPERTIES = 128
+MAX_TAGS = 80
+MAX_FLAVOR_ACCESS = 5000
+
+Role = Literal["admin", "member", "reader"]
+ROLES: tuple[Role, ...] = ("admin", "member", "reader")
+"""Strongest first; each implies those after it."""
+
+Name = Annotated[str, Meta(min_length=1, max_length=255)]
+Text = Annotated[str, Meta(max_length=255)]
+LongText = Annotated[str, Meta(max_length=65535)]
+Count = Annotated[int, Meta(ge=0, le=2**31 - 1)]
+Tags = Annotated[tuple[Name, ...], Meta(max_length=MAX_TAGS)]
+Properties = Annotated[dict[Name, Text], Meta(max_length=MAX_PROPERTIES)]
+Visibility = Literal["public", "community", "shared", "private"]
+
+
+class DirectoryRecord(Record, kw_only=True, frozen=True):
+    sequence: int = 0
+    """The place of its last change in its home's log. Unlike `revision`, equal in every copy."""
+
+    @property
+    def unique_name(self) -> str | None:
+        """The name that no other record of its kind may have."""
+        return None
+
+
+class SecretHash(Struct, frozen=True, array_like=True):
+    """An scrypt digest, with 2**cost as its work factor."""
+
+    cost: Annotated[int, Meta(ge=1, le=17)]
+    salt: Annotated[bytes, Meta(max_length=32)]
+    digest: Annotated[bytes, Meta(max_length=32)]
+
+
+@model("project", home="any", key=("id",), indexes=[("name",)])
+class Project(DirectoryRecord, kw_only=True, frozen=True):
+    id: Name
+    name: Name
+    description: LongText = ""
+    enabled: bool = True
+    tags: Tags = ()
+    tokens_from: int = 0
+    """Tokens issued from a state older than this sequence are void."""
+
+    @property
+    def unique_name(self) -> str:
+        return self.name
+
+
+@model("user", home="any", key=("id",), indexes=[("name",)])
+class User(DirectoryRecord, kw_only=True, frozen=True):
+    id: Name
+    name: Name
+    password: SecretHash | None = None
+    enabled: bool = True
+    email: Text | None = None
+    description: LongText | None = None
+    default_project_id: Name | None = None
+    tokens_from: int = 0
+
+    @property
+    def unique_name(self) -> str:
+        return self.name
+
+
+@model("grant", home="any", key=("project_id", "user_id"), indexes=[("user_id",)])
+class Grant(DirectoryRecord, kw_only=True, frozen=True):
+    """The roles that one user was given in one project."""
+
+    project_id: Name
+    user_id: Name
+    roles: Annotated[tuple[Role, ...], Meta(min_length=1, max_length=len(ROLES))]
+    tokens_from: int = 0
+
+
+@model("credential", home="any", key=("id",), indexes=[("user_id",)])
+class ApplicationCredential(DirectoryRecord, kw_only=True, frozen=True):
+    """A secret that logs in as a user, in one project. Its id hashes to the user's home."""
+
+    id: Name
+    user_id: Name
+    project_id: Name
+    name: Name
+    role: Role
+    secret: SecretHash
+    description: LongText | None = None
+    expires_at: int | None = None
+    unrestricted: bool = False
+
+
+@model("revocation", home="any", key=("user_id", "audit_id"))
+class Revocation(DirectoryRecord, kw_only=True, frozen=True):
+    """Voids the token with this audit id, and the tokens made from it."""
+
+    user_id: Name
+    audit_id: Name
+    expires_at: int
+
+
+@model("flavor", home="any", key=("id",), indexes=[("name",)])
+class Flavor(DirectoryRecord, kw_only=True, frozen=True):
+    id: Name
+    name: Name
+    vcpus: Annotated[int, Meta(ge=1, le=2**31 - 1)]
+    ram_mb: Annotated[int, Meta(ge=1, le=2**31 - 1)]
+    disk_gb: Count
+    ephemeral_gb: Count = 0
+    swap_mb: Count = 0
+    rxtx_factor: float = 1.0
+    description: LongText | None = None
+    is_public: bool = True
+    access: Annotated[tuple[Name, ...], Meta(max_length=MAX_FLAVOR_ACCESS)] = ()
+    """The projects that may use it when it is not public."""
+    extra_specs: Properties = field(default_factory=dict)
+    deleted: bool = False
+    """A deleted flavor frees its name but can still be shown by id, as in Nova."""
+
+    @property
+    def unique_name(self) -> str | None:
+        return None if self.deleted else self.name
+
+
+@model("image", home="any", key=("id",), indexes=[("owner",)])
+class Image(DirectoryRecord, kw_only=True, frozen=True):
+    """A catalog entry. The bits are the hypervisor driver's business."""
+
+    id: Name
+    name: Text | None = None
+    owner: Name
+    visibility: Visibility = "shared"
+    status: Literal["active", "deactivated"] = "active"
+    disk_format: Text | None = None
+    container_format: Text | None = None
+    min_disk_gb: Count = 0
+    min_ram_mb: Count = 0
+    protected: bool = False
+    hidden: bool = False
+    tags: Tags = ()
+    properties: Properties = field(default_factory=dict)
+    created_at: int = 0
+    updated_at: int = 0
+
+
+@model("key_pair", home="any", key=("user_id", "name"))
+class KeyPair(DirectoryRecord, kw_only=True, frozen=True):
+    user_id: Name
+    name: Name
+    type: Literal["ssh", "x509"] = "ssh"
+    public_key: Annotated[str, Meta(max_length=16384)]
+    fingerprint: Text
+    created_at: int = 0
+
+
+@model("server_group", home="any", key=("id",), indexes=[("project_id",)])
+class ServerGroup(DirectoryRecord, kw_only=True, frozen=True):
+    """A placement policy. Its id hashes to the project's home."""
+
+    id: Name
+    project_id: Name
+    user_id: Name
+    name: Name
+    policy: Literal["affinity", "anti-affinity", "soft-affinity", "soft-anti-affinity"]
+    max_server_per_host: Count | None = None
+    created_at: int = 0
+
+
+@model("membership", home="any", key=("name",))
+class Membership(DirectoryRecord, kw_only=True, frozen=True):
+    """A site or region as it is now; it overrides the fleet map."""
+
+    name: Name
+    group: Group
+
+    @property
+    def unique_name(self) -> str:
+        return f"{self.group.kind} number {self.group.number}"
+
+
+@model("directory_entry", home="region", key=("kind", "key"), indexes=[("origin", "sequence")])
+class LogEntry(Record, kw_only=True, frozen=True):
+    """The last change to one record: together, a compacted log for each origin."""
+
+    kind: str
+    key: bytes
+    origin: int
+    """The number of the record's home."""
+    sequence: int
+    body: bytes | None
+    """The encoded record, or None once it is deleted."""
+
+
+@model("directory_position", home="any", key=("origin",))
+class LogPosition(Record, kw_only=True, frozen=True):
+    """How much of one region's log this group holds."""
+
+    origin: int
+    sequence: int = 0
+    settled: int = 0
+    """A record made at or before this sequence is either here or deleted."""
+
+
+@model("name_claim", home="region", key=("kind", "name"))
+class NameClaim(Record, kw_only=True, frozen=True):
+    """The only record that may take a name; kept by the region that owns the name's hash slot."""
+
+    kind: str
+    name: str
+    owner_id: str
+    basis: int
+    """The owner's version when it claimed. It takes the name only from exactly that version."""
