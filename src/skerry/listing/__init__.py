@@ -1,1 +1,27 @@
 """Listings that span sites, each with a true upper bound on its age."""
+
+from skerry.listing.query import (
+    BOUND_MS,
+    MAX_PAGE_ROWS,
+    Freshness,
+    Listed,
+    ListQuery,
+    Page,
+    SiteSummary,
+    SortKey,
+)
+from skerry.listing.region import RegionListing
+from skerry.listing.site import SiteListing
+
+__all__ = [
+    "BOUND_MS",
+    "MAX_PAGE_ROWS",
+    "Freshness",
+    "ListQuery",
+    "Listed",
+    "Page",
+    "RegionListing",
+    "SiteListing",
+    "SiteSummary",
+    "SortKey",
+]

@@ -1,0 +1,30 @@
+"""Who may ask for a listing, and for what. The endpoint checks, and so does whoever it asks."""
+
+from skerry.directory import Caller
+from skerry.listing.filters import Filters
+from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
+from skerry.net.channel import encode
+from skerry.runtime.errors import Invalid
+
+MAX_QUERY_BYTES = 32 << 10
+
+
+def require_reader(caller: Caller, project_id: str | None) -> None:
+    if project_id is None:
+        caller.require("admin")
+    else:
+        caller.require("reader", project_id)
+
+
+def check_query(query: ListQuery) -> Filters:
+    try:
+        size = len(encode(query))
+    except (UnicodeEncodeError, OverflowError):
+        raise Invalid("A filter holds invalid Unicode, or a number that is too large.") from None
+    if size > MAX_QUERY_BYTES:
+        raise Invalid(f"The filters take {size} bytes, and the limit is {MAX_QUERY_BYTES}.")
+    if query.project_id == "":
+        raise Invalid("A listing needs a project. Use a token that is scoped to one.")
+    if not 1 <= query.limit <= MAX_PAGE_ROWS:
+        raise Invalid(f"A page holds from 1 to {MAX_PAGE_ROWS} servers, not {query.limit}.")
+    return Filters(query)

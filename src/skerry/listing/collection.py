@@ -1,0 +1,145 @@
+"""How every site's changes reach one index node.
+
+Each site is followed by one index node, its collector, which publishes to all the others. The
+site needs no failure detector: the other nodes see its age grow, and take over in a fixed order,
+each until an earlier one is heard publishing the site again.
+"""
+
+import asyncio
+import math
+from dataclasses import dataclass
+
+from skerry.listing.index import Index
+from skerry.listing.protocol import PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
+from skerry.listing.publisher import Publisher, index_nodes
+from skerry.listing.routes import index_members, index_regions
+from skerry.listing.upstream import Intake, Upstream
+from skerry.net.rpc import Rpc, any_node
+from skerry.net.topology import Group, Identity
+
+PUBLISH_EVERY_S = 0.2
+# The age at which the second node in line follows a site itself; each later one waits a step more.
+TAKE_OVER_AGE_S = 2.0
+TAKE_OVER_STEP_S = 0.7
+# A replica that is silent for this long is left for the site's next.
+SILENT_S = 1.2
+# A node that still lacks sites this long after it started, and can pull nothing, answers anyway.
+REBUILD_PATIENCE_S = 10.0
+
+
+@dataclass(slots=True)
+class _Duty:
+    """A site that this node collects, or may have to."""
+
+    site: Group
+    earlier_collectors: list[str]
+    upstream: Upstream | None = None
+    began_at: float = 0.0
+    turn: int = 0
+
+
+class Collection:
+    def __init__(self, rpc: Rpc, index: Index, codec: Codec) -> None:
+        self._rpc, self._clock, self._index = rpc, rpc.runtime.clock, index
+        self._publisher = Publisher(rpc, index, codec)
+        self.intake = Intake(rpc, index, codec, self._publisher.run)
+        self.is_ready = False
+        self._started_at = self._clock.monotonic()
+        self._peers: dict[str, Upstream] = {}
+        self._duties: dict[str, _Duty] = {}
+        self._map_changed = False
+        self._read_fleet_map()
+        rpc.topology.watch(self._note_map_change)
+        rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
+        rpc.receive(PUSH, self._receive, any_node)
+        rpc.runtime.spawn(self._run(), "collect and publish listing updates")
+
+    def _note_map_change(self, _group: Group) -> None:
+        self._map_changed = True
+
+    def _read_fleet_map(self) -> None:
+        topology, name = self._rpc.topology, self._rpc.name
+        self._map_changed = False
+        self.intake.live_sites = {site.number: site.name for site in topology.sites()}
+        for number in [n for n in self._index.copies if n not in self.intake.live_sites]:
+            self._index.drop(number)
+        self._peers = {
+            peer: self._peers.get(peer) or Upstream(self.intake, peer)
+            for region in topology.regions()
+            for peer in index_members(region)
+            if peer != name
+        }
+        lines = {
+            region: [m for group in index_regions(topology, region) for m in index_members(group)]
+            for region in {site.region for site in topology.sites()}
+        }
+        duties = {}
+        for site in topology.sites():
+            line = lines[site.region]
+            if name in line and site.members:
+                duty = duties[site.name] = self._duties.get(site.name) or _Duty(site, [])
+                duty.site, duty.earlier_collectors = site, line[: line.index(name)]
+        self._duties = duties
+
+    async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
+        if upstream := self._peers.get(peer.name):
+            upstream.notice_run(request.run)
+        return self._publisher.subscribe(peer, request)
+
+    def _receive(self, peer: Identity, push: Push) -> None:
+        if peer.role == "region":
+            upstream = self._peers.get(peer.name)
+        else:
+            duty = self._duties.get(peer.site)
+            upstream = duty.upstream if duty else None
+        if upstream and upstream.publisher == peer.name:
+            upstream.receive(push)
+
+    async def _run(self) -> None:
+        while True:
+            if self._map_changed:
+                self._read_fleet_map()
+            collected, self.intake.collected = self.intake.collected, {}
+            copies = self._index.copies
+            self._publisher.publish([copies[number] for number in collected if number in copies])
+            now = self._clock.monotonic()
+            for upstream in self._peers.values():
+                upstream.tend(now)
+            for duty in self._duties.values():
+                self._tend(duty, now)
+            self.is_ready = self.is_ready or self._is_rebuilt(now)
+            await asyncio.sleep(PUBLISH_EVERY_S)
+
+    def _tend(self, duty: _Duty, now: float) -> None:
+        number, upstream = duty.site.number, duty.upstream
+        if duty.earlier_collectors and not self._must_stand_in(duty, now):
+            duty.upstream = None
+            return
+        if upstream and (upstream.is_subscribing or upstream.is_pulling):
+            duty.began_at = now
+        elif upstream and now - max(duty.began_at, upstream.pushed_at.get(number, 0)) > SILENT_S:
+            duty.turn, upstream = duty.turn + 1, None
+        if upstream is None:
+            member = duty.site.members[duty.turn % len(duty.site.members)]
+            upstream = duty.upstream = Upstream(self.intake, member.name, only_site=number)
+            duty.began_at = now
+        upstream.tend(now)
+
+    def _must_stand_in(self, duty: _Duty, now: float) -> bool:
+        number = duty.site.number
+        if duty.upstream is None:
+            copy = self._index.copies.get(number)
+            age_s = now - max(copy.as_of if copy else -math.inf, self._started_at)
+            if age_s < TAKE_OVER_AGE_S + TAKE_OVER_STEP_S * (len(duty.earlier_collectors) - 1):
+                return False
+        earlier = (self._peers[name] for name in duty.earlier_collectors)
+        return all(now - peer.pushed_at.get(number, -math.inf) > SILENT_S for peer in earlier)
+
+    def _is_rebuilt(self, now: float) -> bool:
+        """Answering sooner would drop from listings the servers of a cut site that a peer holds."""
+        if all(number in self._index.copies for number in self.intake.live_sites):
+            return True
+        peers = self._peers.values()
+        if self.intake.pulling or any(peer.is_pulling for peer in peers):
+            return False
+        return now - self._started_at > REBUILD_PATIENCE_S

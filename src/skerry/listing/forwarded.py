@@ -1,0 +1,61 @@
+"""What this endpoint has just learned from other sites, so that a client lists what it just did."""
+
+from typing import NamedTuple
+
+from skerry.models.servers import Server
+from skerry.runtime import Clock
+
+MAX_NOTES = 4096
+MAX_NOTES_PER_PROJECT = 1000
+# Only a site that the index has stopped hearing from makes a note last this long.
+KEEP_S = 3600.0
+
+
+class Note(NamedTuple):
+    server_id: str
+    site: int
+    project_id: str
+    # None if its home said that it does not exist.
+    server: Server | None
+    noted_at: float
+
+
+class Forwarded:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        # Both oldest first. A key has the project, as a stranger is told that nothing exists.
+        self._notes: dict[tuple[str, str], Note] = {}
+        self._by_project: dict[str, dict[str, Note]] = {}
+
+    def __len__(self) -> int:
+        return len(self._notes)
+
+    def add(self, server_id: str, site: int, project_id: str, server: Server | None) -> None:
+        if earlier := self._notes.get((project_id, server_id)):
+            if server and (earlier.server is None or earlier.server.revision > server.revision):
+                return
+            self.drop(earlier)
+        note = Note(server_id, site, project_id, server, self._clock.monotonic())
+        self._notes[project_id, server_id] = note
+        in_project = self._by_project.setdefault(project_id, {})
+        in_project[server_id] = note
+        if len(in_project) > MAX_NOTES_PER_PROJECT:
+            self.drop(next(iter(in_project.values())))
+        if len(self._notes) > MAX_NOTES:
+            self.drop(next(iter(self._notes.values())))
+
+    def drop(self, note: Note) -> None:
+        if self._notes.get((note.project_id, note.server_id)) is note:
+            del self._notes[note.project_id, note.server_id]
+            del self._by_project[note.project_id][note.server_id]
+            if not self._by_project[note.project_id]:
+                del self._by_project[note.project_id]
+
+    def of_project(self, project_id: str | None) -> list[Note]:
+        """For a listing of every project: the latest notes, as many as one project may have."""
+        expired = self._clock.monotonic() - KEEP_S
+        while self._notes and (oldest := next(iter(self._notes.values()))).noted_at < expired:
+            self.drop(oldest)
+        if project_id is None:
+            return list(self._notes.values())[-MAX_NOTES_PER_PROJECT:]
+        return list(self._by_project.get(project_id, {}).values())

@@ -1,0 +1,138 @@
+"""One page from three sources: an index's rows, this site's own, and what this endpoint forwarded.
+
+Merging comes before paging. A source that stopped early vouches for nothing past its last row, so
+the page ends there at the latest, and the next page misses nothing.
+"""
+
+import math
+from typing import NamedTuple
+
+from skerry.listing import order, rows
+from skerry.listing.clocks import at_most_ms
+from skerry.listing.filters import Filters
+from skerry.listing.forwarded import Note
+from skerry.listing.protocol import Ages
+from skerry.listing.query import BOUND_MS, Freshness, Listed, ListQuery
+from skerry.listing.search import Found
+from skerry.models.servers import Server
+from skerry.net.topology import Topology
+
+# A forwarded call is answered within this long, which bounds the age of what it returned.
+LONGEST_CALL_S = 10.0
+NO_AGES = Ages(b"", {}, 0, {})
+
+
+class Batch(NamedTuple):
+    """Servers in the query's order."""
+
+    servers: list[Server]
+    is_all: bool
+
+
+def overlay(
+    indexed: list[Server],
+    notes: list[Note],
+    ages: Ages,
+    query: ListQuery,
+    filters: Filters,
+    after: bytes | None,
+) -> list[Server]:
+    """The index's rows with those replaced or removed of which this endpoint knows better."""
+    servers = {server.id: server for server in indexed}
+    for note in notes:
+        server = note.server
+        if server is None:
+            if (held := servers.get(note.server_id)) and held.project_id == note.project_id:
+                del servers[note.server_id]
+        elif server.revision > ages.revisions.get(note.site, -1):
+            servers.pop(server.id, None)
+            position = order.position_of(server, query.sort)
+            if filters.admit(server) and order.is_past(position, after, query.descending):
+                servers[server.id] = server
+    return list(servers.values())
+
+
+def unpack_within(found: Found, other: Batch, query: ListQuery) -> Batch:
+    """The found rows that can still be on the page: those before the other source stops."""
+    if other.is_all or not other.servers:
+        return Batch(list(map(rows.unpack, found.rows)), found.is_all)
+    end = order.position_of(other.servers[-1], query.sort)
+    servers: list[Server] = []
+    for row in found.rows:
+        if order.is_past(order.position_of_row(row, query.sort), end, query.descending):
+            return Batch(servers, True)
+        servers.append(rows.unpack(row))
+    return Batch(servers, found.is_all)
+
+
+def cut_page(
+    servers: list[Server], sources: list[Batch], query: ListQuery
+) -> tuple[list[Server], str | None]:
+    """The first page of these servers, and the marker of the next."""
+    sort, descending = query.sort, query.descending
+
+    def position(server: Server) -> bytes:
+        return order.position_of(server, sort)
+
+    # An id's text sorts as its bytes do, and is already at hand.
+    servers.sort(key=_id_of if order.is_by_id(sort) else position, reverse=descending)
+    del servers[query.limit :]
+    ends = [source.servers[-1] for source in sources if source.servers and not source.is_all]
+    end = (max if descending else min)(ends, key=position, default=None)
+    while end and servers and order.is_past(position(servers[-1]), position(end), descending):
+        servers.pop()
+    last = servers[-1] if len(servers) == query.limit else end
+    return servers, order.marker_of(last, sort) if last else None
+
+
+def _id_of(server: Server) -> str:
+    return server.id
+
+
+class Dating:
+    """An index's ages, with all the time added that has passed here since it was asked."""
+
+    def __init__(self, ages: Ages, asked_at: float, now: float) -> None:
+        self._ages, self._now = ages, now
+        self._elapsed_ms = at_most_ms(now - asked_at)
+        self._held = int.from_bytes(ages.held)
+
+    def site_age_ms(self, site: int) -> float:
+        if not self._held >> site & 1:
+            return math.inf
+        return max(self._ages.by_site.get(site, self._ages.others) + self._elapsed_ms, 0)
+
+    def has_passed(self, note: Note) -> bool:
+        """Whether every index that does not name the note's site as unavailable has its change."""
+        note_age_ms = (self._now - note.noted_at) * 1000
+        return note_age_ms > BOUND_MS and self.site_age_ms(note.site) < note_age_ms
+
+    def listed(self, servers: list[Server], notes: list[Note], exact_site: int) -> list[Listed]:
+        age_by_group: dict[str, float] = {f"{0x8000 + exact_site:04x}": 0}
+        listed = []
+        for server in servers:
+            age_ms = age_by_group.get(group := server.id[19:23])
+            if age_ms is None:
+                age_ms = age_by_group[group] = self.site_age_ms(int(group, 16) - 0x8000)
+            is_unavailable = age_ms > BOUND_MS
+            if age_ms == math.inf:
+                noted_at = min(note.noted_at for note in notes if note.server_id == server.id)
+                age_ms = at_most_ms(self._now - noted_at + LONGEST_CALL_S)
+            listed.append(Listed(server, int(age_ms), is_unavailable))
+        return listed
+
+    def freshness(self, sites: int, topology: Topology) -> Freshness:
+        """Of the sites whose bits are set in `sites`."""
+        named = [site for site in self._ages.by_site if sites >> site & 1]
+        others = sites & self._held & ~sum(1 << site for site in named)
+        ages = [self._ages.by_site[site] + self._elapsed_ms for site in named]
+        stale = sites & ~self._held
+        stale |= sum(1 << site for site, age in zip(named, ages, strict=True) if age > BOUND_MS)
+        if others:
+            ages.append(self._ages.others + self._elapsed_ms)
+            stale |= others if ages[-1] > BOUND_MS else 0
+        age_ms = max((age for age in ages if 0 < age <= BOUND_MS), default=0)
+        names = (
+            [site.name for site in topology.sites() if stale >> site.number & 1] if stale else []
+        )
+        return Freshness(age_ms, BOUND_MS, tuple(names))

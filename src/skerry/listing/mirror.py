@@ -1,0 +1,87 @@
+"""A site's own servers, shelved as an index shelves them, so that one search serves both.
+
+It catches up with the store only when it is read, so a replica that nobody lists from does no
+work, and a server that changed five times meanwhile is packed once.
+"""
+
+import asyncio
+
+from skerry.listing import rows
+from skerry.listing.index import Index, SiteCopy, Update
+from skerry.mapper import Homes
+from skerry.models.servers import Server
+from skerry.runtime.errors import Unavailable
+
+LOAD_ROWS_PER_TURN = 200
+
+
+class Mirror:
+    def __init__(self, homes: Homes, site_number: int) -> None:
+        self.index = Index(homes.runtime.clock)
+        self.copy = SiteCopy(site_number)
+        self._homes, self._clock = homes, homes.runtime.clock
+        self._is_loaded = False
+        self._loading = asyncio.Lock()
+
+    async def refresh(self, timeout_s: float) -> None:
+        """Make it hold all that was acknowledged before this call, or raise Unavailable."""
+        began_at = self._clock.monotonic()
+        await self._homes.sync(timeout_s)
+        if not self._catch_up():
+            async with self._loading:
+                if not self._catch_up():
+                    await self._load()
+        self.copy.as_of = max(self.copy.as_of, began_at)
+        self.index.hold(self.copy)
+
+    def _catch_up(self) -> bool:
+        changed = self._changed_since(self.copy.revision) if self._is_loaded else None
+        if changed is None:
+            self._is_loaded = False
+            return False
+        self.copy.revision = self._homes.local.revision
+        if changed:
+            self._change(changed)
+        return True
+
+    def _changed_since(self, revision: int) -> dict[bytes, rows.Row | None] | None:
+        """Each changed server's row, or None for one that is gone, in order of revision."""
+        changes = self._homes.changes(Server, revision)
+        if changes is None:
+            return None
+        latest = {change.stored.key: change for change in changes}
+        changed: dict[bytes, rows.Row | None] = {}
+        for change in sorted(latest.values(), key=lambda change: change.revision):
+            if server := change.after:
+                changed[rows.id_bytes(server.id)] = rows.pack(server)
+            elif server := change.before:
+                changed[rows.id_bytes(server.id)] = None
+        return changed
+
+    def _change(self, changed: dict[bytes, rows.Row | None]) -> None:
+        packed = tuple(row for row in changed.values() if row)
+        gone = [server_id for server_id, row in changed.items() if row is None]
+        digest = self.copy.digest_after(packed, gone)
+        self.index.change(self.copy, packed, gone, self.copy.revision, digest)
+
+    async def _load(self) -> None:
+        """Read the table in turns, and then the changes that were made meanwhile."""
+        homes = self._homes
+        homes.runtime.counts["listing_mirror_loads"] += 1
+        revision, cursor = homes.local.revision, None
+        homes.changes(Server, revision)  # The store keeps a table's feed once it has been asked.
+        table: dict[bytes, rows.Row | None] = {}
+        while True:
+            servers, cursor = homes.local.query(Server).page(LOAD_ROWS_PER_TURN, cursor)
+            table.update((rows.id_bytes(server.id), rows.pack(server)) for server in servers)
+            if cursor is None:
+                break
+            await asyncio.sleep(0)
+        changed = self._changed_since(revision)
+        if changed is None:
+            raise Unavailable(f"{homes.rpc.name} is reloading its servers. Try again.")
+        packed = sorted(filter(None, (table | changed).values()), key=lambda r: r[rows.REVISION])
+        digest = SiteCopy(self.copy.number).digest_after(tuple(packed), [])
+        whole = Update(self.copy.number, homes.local.revision, digest, 0, tuple(packed), b"", True)
+        self.index.install(self.copy, whole)
+        self._is_loaded = True

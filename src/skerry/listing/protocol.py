@@ -1,0 +1,126 @@
+"""The messages between sites and index nodes."""
+
+import msgspec
+import zstandard
+
+from skerry.listing.index import Update
+from skerry.listing.query import ListQuery, SiteSummary
+from skerry.net.channel import MALFORMED, encode
+from skerry.net.rpc import Method
+from skerry.runtime.errors import Invalid
+
+MAX_EXPANDED_BYTES = 8 << 20
+COMPRESSION_LEVEL = 1
+
+
+class Subscribe(msgspec.Struct, array_like=True):
+    run: int
+    # Sites of which the subscriber has no fresh copy.
+    lacking: list[int]
+
+
+class Subscribed(msgspec.Struct, array_like=True):
+    # Names one run of the publisher's process, and so one monotonic clock.
+    run: int
+    clock: float
+    # A watermark for each lacking site that the publisher holds.
+    offers: list[Update]
+
+
+class Push(msgspec.Struct, array_like=True):
+    run: int
+    updates: bytes
+
+
+class Pull(msgspec.Struct, array_like=True):
+    """Asks for a site's changes after a revision, or with None for all its rows."""
+
+    site: int
+    since: int | None
+    # After the first part: the transfer's number, and how many of its rows have arrived.
+    transfer: int = 0
+    offset: int = 0
+
+
+class Part(msgspec.Struct, array_like=True):
+    run: int
+    transfer: int
+    update: bytes
+    is_last: bool
+
+
+class PageRequest(msgspec.Struct, array_like=True):
+    token: str
+    query: ListQuery
+    after: bytes | None
+    count: int
+    # The asker has this site's rows itself.
+    without_site: int
+    # Sites whose revision and age it needs, whether or not they are on the page.
+    about_sites: list[int]
+
+
+class LookUp(msgspec.Struct, array_like=True):
+    token: str
+    server_id: str
+
+
+class Ages(msgspec.Struct, array_like=True):
+    """Milliseconds before the request arrived; negative if a watermark came later than it."""
+
+    # Bit n is set if the index holds site n.
+    held: bytes
+    by_site: dict[int, int]
+    # No held site that is missing from `by_site` is older than this.
+    others: int
+    revisions: dict[int, int]
+
+
+class Answer(msgspec.Struct, array_like=True):
+    index: str
+    # Another index may well know more than this one.
+    is_behind: bool
+    ages: Ages
+    servers: bytes
+    is_all: bool
+
+
+class SitePage(msgspec.Struct, array_like=True):
+    servers: bytes
+    is_all: bool
+
+
+SUBSCRIBE: Method[Subscribe, Subscribed] = Method("listing.subscribe", Subscribe, Subscribed)
+PUSH: Method[Push, None] = Method("listing.push", Push, None)
+PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part)
+PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer)
+SITE_PAGE: Method[PageRequest, SitePage] = Method("listing.site_page", PageRequest, SitePage)
+LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer)
+SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
+
+_decode_updates = msgspec.msgpack.Decoder(list[Update]).decode
+
+
+class Codec:
+    """Compression. A lost packet costs a quarter of a second, so fewer packets shorten the tail."""
+
+    def __init__(self) -> None:
+        self.compress = zstandard.ZstdCompressor(COMPRESSION_LEVEL).compress
+        self._decompress = zstandard.ZstdDecompressor().decompress
+
+    def expand(self, compressed: bytes) -> bytes:
+        try:
+            if not 0 <= zstandard.frame_content_size(compressed) <= MAX_EXPANDED_BYTES:
+                raise Invalid(f"A listing message expands past {MAX_EXPANDED_BYTES} bytes.")
+            return self._decompress(compressed)
+        except zstandard.ZstdError as error:
+            raise Invalid(f"Cannot expand a listing message: {error}") from None
+
+    def pack_updates(self, updates: list[Update]) -> bytes:
+        return self.compress(encode(updates))
+
+    def unpack_updates(self, packed: bytes) -> list[Update]:
+        try:
+            return _decode_updates(self.expand(packed))
+        except MALFORMED as error:
+            raise Invalid(f"Cannot read a listing update: {error}") from None

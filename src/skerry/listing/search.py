@@ -1,0 +1,134 @@
+"""One page of an index.
+
+A page is the index as it stood when `Search.run` began, even if a rare filter makes the search
+take many turns: rows that change meanwhile are seen as they were.
+"""
+
+from typing import NamedTuple
+
+from skerry.listing import order
+from skerry.listing.filters import Filters
+from skerry.listing.index import EVERY_PROJECT, Index
+from skerry.listing.pacing import TURN_US, Pacer
+from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
+from skerry.listing.rows import ID_BYTES, Row, site_of
+from skerry.listing.shelf import Shelf
+from skerry.listing.views import Views
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Overloaded
+
+MAX_FOUND_ROWS = 2 * MAX_PAGE_ROWS
+MAX_PAGE_BYTES = 4 << 20
+MAX_SEARCH_S = 4.0
+# No id has room for this number.
+NO_SITE = 0x4000
+
+
+class Found(NamedTuple):
+    rows: list[Row]
+    # False if more may follow the last row.
+    is_all: bool
+
+
+class Searcher:
+    def __init__(self, runtime: Runtime, index: Index) -> None:
+        self.runtime, self.index, self.pacer = runtime, index, Pacer()
+        self._views = Views(runtime, index, self.pacer)
+
+    async def prepare(self, query: ListQuery, filters: Filters) -> "Search":
+        """Run the result before yielding to the event loop."""
+        project = EVERY_PROJECT if query.project_id is None else query.project_id.encode()
+        shelf = await self._views.shelf(project, query.sort)
+        return Search(self, query, filters, project, shelf)
+
+
+class Search:
+    def __init__(
+        self, searcher: Searcher, query: ListQuery, filters: Filters, project: bytes, shelf: Shelf
+    ) -> None:
+        self._searcher, self._query, self._filters = searcher, query, filters
+        self._project, self._shelf = project, shelf
+        self._found: list[Row] = []
+        self._originals: dict[bytes, Row | None] = {}
+        self._reached: bytes | None = None
+
+    async def run(self, after: bytes | None, count: int, without_site: int = NO_SITE) -> Found:
+        count = max(1, min(count, MAX_FOUND_ROWS))
+        self._reached = after
+        if not self._take_turn(count, without_site):
+            await self._take_more_turns(count, without_site)
+            self._restore_changed(after, without_site)
+        found = self._found[:count]
+        is_all = len(found) < count
+        size = sum(map(len, found))
+        while size > MAX_PAGE_BYTES and len(found) > 1:
+            size -= len(found.pop())
+            is_all = False
+        return Found(found, is_all)
+
+    def _take_turn(self, count: int, without_site: int) -> bool:
+        """Returns whether the search is over. Otherwise it goes on from `_reached`."""
+        query, filters, found, changed = self._query, self._filters, self._found, self._originals
+        is_filtered = not filters.is_empty
+        filters.spent_us = 0
+        for block in self._shelf.blocks_from(self._reached, query.descending):
+            filters.spent_us += 10 if block.labels else len(block.rows) / 4
+            if filters.reads_labels and not filters.may_admit_labels(block.joined_labels()):
+                if filters.spent_us > TURN_US and block.rows:
+                    self._advance((min if query.descending else max)(block.rows))
+                    return False
+                continue
+            for row in block.rows_past(self._reached, query.descending):
+                if (
+                    site_of(row) != without_site
+                    and not (changed and row[:ID_BYTES] in changed)
+                    and (not is_filtered or filters.admit_row(row))
+                ):
+                    found.append(row)
+                    if len(found) >= count:
+                        return True
+                if filters.spent_us > TURN_US:
+                    self._advance(order.position_of_row(row, query.sort))
+                    return False
+        return True
+
+    def _advance(self, position: bytes) -> None:
+        if order.is_past(position, self._reached, self._query.descending):
+            self._reached = position
+
+    async def _take_more_turns(self, count: int, without_site: int) -> None:
+        index, pacer, runtime = self._searcher.index, self._searcher.pacer, self._searcher.runtime
+        deadline = runtime.clock.monotonic() + MAX_SEARCH_S
+        runtime.counts["listing_long_searches"] += 1
+        index.watch(self._project, self._note_change)
+        try:
+            with pacer.admit(self._project):
+                while runtime.clock.monotonic() < deadline:
+                    await pacer.next_turn()
+                    if self._take_turn(count, without_site):
+                        return
+        finally:
+            index.unwatch(self._project, self._note_change)
+        raise Overloaded(
+            f"The search took over {MAX_SEARCH_S:.0f} s. Try again, or name a project or a site."
+        )
+
+    def _note_change(self, server_id: bytes, old: Row | None, _new: Row | None) -> None:
+        self._originals.setdefault(server_id, old)
+
+    def _restore_changed(self, after: bytes | None, without_site: int) -> None:
+        query = self._query
+        rows = {row[:ID_BYTES]: row for row in self._found}
+        for server_id, row in self._originals.items():
+            if (
+                row
+                and site_of(row) != without_site
+                and self._filters.admit_row(row)
+                and order.is_past(order.position_of_row(row, query.sort), after, query.descending)
+            ):
+                rows[server_id] = row
+        self._found = sorted(
+            rows.values(),
+            key=lambda row: order.position_of_row(row, query.sort),
+            reverse=query.descending,
+        )

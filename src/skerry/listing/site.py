@@ -1,0 +1,276 @@
+"""Listings at a site's node: it feeds the index, and answers its own clients with one request."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from skerry.directory import Caller, Tokens
+from skerry.listing import merge, order, rows
+from skerry.listing.access import check_query, require_reader
+from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Indexes
+from skerry.listing.clocks import at_most_ms
+from skerry.listing.filters import Filters
+from skerry.listing.forwarded import Forwarded
+from skerry.listing.merge import NO_AGES, Batch, Dating
+from skerry.listing.mirror import Mirror
+from skerry.listing.protocol import (
+    LOOK_UP,
+    PAGE,
+    SITE_PAGE,
+    SUBSCRIBE,
+    SUMMARIES,
+    Codec,
+    LookUp,
+    PageRequest,
+    SitePage,
+    Subscribe,
+    Subscribed,
+)
+from skerry.listing.publisher import Publisher, index_nodes
+from skerry.listing.query import Freshness, Listed, ListQuery, Page, SiteSummary
+from skerry.listing.search import NO_SITE, Found, Searcher
+from skerry.mapper import Homes
+from skerry.models.servers import Server, site_number_of
+from skerry.net.rpc import any_node
+from skerry.net.topology import Group, Identity
+from skerry.runtime.errors import Elsewhere, Invalid, Unavailable
+
+PUSH_EVERY_S = 0.3
+# Long enough to ride out an election.
+SYNC_TIMEOUT_S = 2.0
+SITE_TIMEOUT_S = 3.0
+MAX_PAGE_S = 9.0
+MAX_SITES_IN_AN_ERROR = 10
+
+
+class SiteListing:
+    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+        self._rpc, self._topology, self._tokens = homes.rpc, homes.topology, tokens
+        self._clock, self._counts = homes.runtime.clock, homes.runtime.counts
+        self._number = homes.topology.group(homes.site).number
+        self._codec = Codec()
+        self._mirror = Mirror(homes, self._number)
+        self._searcher = Searcher(homes.runtime, self._mirror.index)
+        self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
+        self._indexes = Indexes(homes.rpc)
+        self._forwarded = Forwarded(self._clock)
+        # Bit n is set for each live site n.
+        self._sites = sum(1 << site.number for site in homes.topology.sites())
+        homes.topology.watch(self._note_site)
+        homes.rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(homes.topology))
+        homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
+        homes.runtime.spawn(self._feed(), "feed the listing index")
+
+    async def page(self, caller: Caller, query: ListQuery) -> Page:
+        require_reader(caller, query.project_id)
+        filters = check_query(query)
+        try:
+            async with asyncio.timeout(MAX_PAGE_S):
+                page = await self._page(caller, query, filters)
+        except TimeoutError:
+            raise Unavailable("No listing index answered in time. Try again.") from None
+        if names := page.freshness.unavailable_sites:
+            self._counts["listing_partial_pages"] += 1
+            if query.complete:
+                more = len(names) - MAX_SITES_IN_AN_ERROR
+                listed = ", ".join(names[:MAX_SITES_IN_AN_ERROR]) + f" and {more} more" * (more > 0)
+                raise Unavailable(
+                    f"Cannot list every server, as nothing recent is known of {listed}. "
+                    "Try again later, or leave out complete=true to see what is known."
+                )
+        return page
+
+    async def last_known(self, caller: Caller, server_id: str) -> Listed | None:
+        """A server whose home is out of reach. None does not mean that it does not exist."""
+        if site_number_of(server_id) is None:
+            return None
+        asked = await self._indexes.ask(LOOK_UP, LookUp(caller.token, server_id), FOR_A_PAGE)
+        now = self._clock.monotonic()
+        ages, asked_at = (asked.answer.ages, asked.asked_at) if asked else (NO_AGES, now)
+        query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
+        notes = [
+            n for n in self._forwarded.of_project(query.project_id) if n.server_id == server_id
+        ]
+        indexed = self._expand(asked.answer.servers) if asked else []
+        servers = merge.overlay(indexed, notes, ages, query, Filters(query), None)
+        return next(iter(Dating(ages, asked_at, now).listed(servers, notes, NO_SITE)), None)
+
+    async def summaries(self, caller: Caller) -> list[SiteSummary]:
+        """Each site's age and size at the nearest index. A cut site knows only its own."""
+        caller.require("admin")
+        asked_at = self._clock.monotonic()
+        known = {s.site: s for s in await self._indexes.ask_any(SUMMARIES, caller.token) or ()}
+        is_fresh = await self._refresh()
+        elapsed_ms = at_most_ms(self._clock.monotonic() - asked_at)
+        summaries = []
+        for site in self._topology.sites():
+            summary = known.get(site.name) or SiteSummary(site.name, None, 0)
+            if site.number == self._number and is_fresh:
+                summary = SiteSummary(site.name, 0, len(self._mirror.copy.rows))
+            elif summary.age_ms is not None:
+                summary = replace(summary, age_ms=summary.age_ms + elapsed_ms)
+            summaries.append(summary)
+        return summaries
+
+    def note_write(self, server: Server) -> None:
+        """Another site returned this server to this endpoint."""
+        self._note(server.id, server.project_id, server)
+
+    def note_gone(self, server_id: str, project_id: str) -> None:
+        """Another site told a member of this project that the server does not exist."""
+        self._note(server_id, project_id, None)
+
+    def _note(self, server_id: str, project_id: str, server: Server | None) -> None:
+        site = site_number_of(server_id)
+        if site is not None and site != self._number:
+            self._forwarded.add(server_id, site, project_id, server)
+
+    def _note_site(self, group: Group) -> None:
+        if group.kind == "site":
+            bit = 1 << group.number
+            self._sites = self._sites & ~bit if group.retired else self._sites | bit
+
+    async def _page(self, caller: Caller, query: ListQuery, filters: Filters) -> Page:
+        after = await self._position(caller, query)
+        if query.site is None:
+            page = await self._from_index(caller, query, filters, after, self._sites, self._number)
+            sites = self._sites
+        else:
+            site = self._topology.find(query.site)
+            if site is None or site.kind != "site" or site.retired:
+                return Page([], Freshness(), None)
+            page = await self._from_site(caller, query, filters, after, site)
+            sites = 1 << site.number
+        # The site that should have answered for itself cannot, so the index stands in for it.
+        page = page or await self._from_index(caller, query, filters, after, sites, NO_SITE)
+        if page is None:
+            raise Unavailable(
+                f"Cannot list servers: neither {query.site or self._rpc.site} nor a listing index "
+                "answers. Try again later, or at another site."
+            )
+        return page
+
+    async def _position(self, caller: Caller, query: ListQuery) -> bytes | None:
+        if query.marker is None:
+            return None
+        position = order.parse_marker(query.marker, query.sort)
+        if position is not None:
+            return position
+        is_here = site_number_of(query.marker) == self._number and await self._refresh()
+        if is_here and (row := self._mirror.index.get(rows.id_bytes(query.marker))):
+            server = rows.unpack(row)
+            if caller.has("reader", server.project_id):
+                return order.position_of(server, query.sort)
+        if known := await self.last_known(caller, query.marker):
+            return order.position_of(known.server, query.sort)
+        raise Invalid(
+            f"The marker {query.marker} is not a server that this endpoint can find. In a listing "
+            f"sorted by {query.sort}, use the link to the next page, which survives a deletion."
+        )
+
+    async def _from_site(
+        self, caller: Caller, query: ListQuery, filters: Filters, after: bytes | None, site: Group
+    ) -> Page | None:
+        if site.number == self._number:
+            found = await self._search_here(query, filters, after)
+            if found is None:
+                return None
+            batch = Batch(list(map(rows.unpack, found.rows)), found.is_all)
+        else:
+            request = PageRequest(caller.token, query, after, query.limit, NO_SITE, [])
+            try:
+                reply = await self._rpc.call_group(site.name, SITE_PAGE, request, SITE_TIMEOUT_S, 1)
+            except NO_ANSWER:
+                return None
+            batch = Batch(self._expand(reply.servers), reply.is_all)
+        own = [
+            server
+            for server in batch.servers
+            if site_number_of(server.id) == site.number
+            and query.project_id in (None, server.project_id)
+        ]
+        servers, next_marker = merge.cut_page(own, [Batch(list(own), batch.is_all)], query)
+        return Page([Listed(server, 0, False) for server in servers], Freshness(), next_marker)
+
+    async def _from_index(
+        self,
+        caller: Caller,
+        query: ListQuery,
+        filters: Filters,
+        after: bytes | None,
+        sites: int,
+        exact_site: int,
+    ) -> Page | None:
+        """A page of `sites`. None if `exact_site` is this one and cannot be read, or if nothing can."""
+        notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
+        about = sorted({note.site for note in notes})
+        if sites.bit_count() == 1:
+            about = [sites.bit_length() - 1]
+        sites &= ~(1 << exact_site)
+        # A note can take a row out of the page, so the index is asked for one more for each.
+        count = query.limit + len(notes)
+        request = PageRequest(caller.token, query, after, count, exact_site, about)
+        is_quick = filters.is_quick and query.project_id and order.is_by_id(query.sort)
+        patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
+        asked = await self._indexes.ask(PAGE, request, patience) if sites else None
+        if asked is None and exact_site == NO_SITE:
+            return None
+        ages, asked_at = (asked.answer.ages, asked.asked_at) if asked else (NO_AGES, 0.0)
+        indexed = Batch([], True)
+        if asked:
+            indexed = Batch(self._expand(asked.answer.servers), asked.answer.is_all)
+        sources, servers = (
+            [indexed],
+            merge.overlay(indexed.servers, notes, ages, query, filters, after),
+        )
+        if exact_site != NO_SITE:
+            found = await self._search_here(query, filters, after)
+            if found is None:
+                return None
+            sources.append(merge.unpack_within(found, indexed, query))
+            servers += sources[-1].servers
+        servers, next_marker = merge.cut_page(servers, sources, query)
+        dating = Dating(ages, asked_at, self._clock.monotonic())
+        for note in notes:
+            if dating.has_passed(note):
+                self._forwarded.drop(note)
+        listed = dating.listed(servers, notes, exact_site)
+        return Page(listed, dating.freshness(sites, self._topology), next_marker)
+
+    def _expand(self, servers: bytes) -> list[Server]:
+        return rows.split_bodies(self._codec.expand(servers))
+
+    async def _refresh(self) -> bool:
+        try:
+            await self._mirror.refresh(SYNC_TIMEOUT_S)
+        except Unavailable:
+            return False
+        return True
+
+    async def _search_here(
+        self, query: ListQuery, filters: Filters, after: bytes | None
+    ) -> Found | None:
+        """This site's linearizable rows, or None if it has no quorum."""
+        if not await self._refresh():
+            return None
+        search = await self._searcher.prepare(query, filters)
+        return await search.run(after, query.limit)
+
+    async def _serve_site_page(self, _peer: Identity, request: PageRequest) -> SitePage:
+        query = request.query
+        require_reader(await self._tokens.authenticate(request.token), query.project_id)
+        found = await self._search_here(query, check_query(query), request.after)
+        if found is None:
+            raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
+        return SitePage(self._codec.compress(rows.join_bodies(found.rows)), found.is_all)
+
+    async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
+        return self._publisher.subscribe(peer, request)
+
+    async def _feed(self) -> None:
+        """Any replica can feed the index, as its watermark is a linearizable read's."""
+        while True:
+            await self._publisher.has_subscribers.wait()
+            is_fresh = await self._refresh()
+            self._publisher.publish([self._mirror.copy] if is_fresh else [])
+            await asyncio.sleep(PUSH_EVERY_S)

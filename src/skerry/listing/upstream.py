@@ -1,0 +1,195 @@
+"""The receiving end of a stream of updates: an index node's subscription to one publisher.
+
+Another index node is trusted for any site. A site is believed only about its own rows, and each of
+them is checked once, here, so that the other index nodes need never decode it.
+"""
+
+import logging
+import math
+
+from skerry.listing import rows
+from skerry.listing.clocks import PeerClock
+from skerry.listing.index import Fit, Index, Update
+from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Pull, Push, Subscribe
+from skerry.listing.query import BOUND_MS
+from skerry.net.rpc import Rpc
+from skerry.runtime.errors import Invalid, SkerryError, Unavailable
+
+RENEW_S = 5.0
+RETRY_S = 0.5
+SUBSCRIBE_TIMEOUT_S = 2.0
+PULL_TIMEOUT_S = 8.0
+MAX_PULLS_PER_PUBLISHER = 3
+MAX_SITE_BYTES = 512 << 20
+MAX_REVISION = 2**63
+log = logging.getLogger(__name__)
+
+
+class Intake:
+    """What all of an index node's subscriptions share."""
+
+    def __init__(self, rpc: Rpc, index: Index, codec: Codec, run: int) -> None:
+        self.rpc, self.index, self.codec, self.run = rpc, index, codec, run
+        self.live_sites: dict[int, str] = {}
+        self.pulling: set[int] = set()
+        # Sites heard from directly since this node last published.
+        self.collected: dict[int, None] = {}
+
+    def lacking(self) -> list[int]:
+        """The sites that this node has no copy of, or only one that is past the bound."""
+        copies, oldest = self.index.copies, self.rpc.runtime.clock.monotonic() - BOUND_MS / 1000
+        return [n for n in self.live_sites if n not in copies or copies[n].as_of < oldest]
+
+
+class Upstream:
+    def __init__(self, intake: Intake, publisher: str, only_site: int | None = None) -> None:
+        self.publisher = publisher
+        self.is_subscribing = False
+        # When each site last came in a push.
+        self.pushed_at: dict[int, float] = {}
+        self._intake, self._runtime, self._only_site = intake, intake.rpc.runtime, only_site
+        self._clock: PeerClock | None = None
+        self._renew_at = -math.inf
+        self._gaps: dict[int, Update] = {}
+        self._pullers = 0
+
+    @property
+    def is_pulling(self) -> bool:
+        return self._pullers > 0
+
+    def tend(self, now: float) -> None:
+        if now >= self._renew_at and not self.is_subscribing:
+            self.is_subscribing = True
+            self._runtime.spawn(self._subscribe(), "subscribe to listing updates")
+
+    def notice_run(self, run: int) -> None:
+        """A publisher that has restarted has forgotten its subscribers."""
+        if self._clock is None or self._clock.run != run:
+            self._renew_at = -math.inf
+
+    def receive(self, push: Push) -> None:
+        try:
+            updates = self._unpack(push.run, push.updates)
+        except SkerryError:
+            self._runtime.counts["listing_pushes_dropped"] += 1
+            return
+        now = self._runtime.clock.monotonic()
+        for update in updates:
+            self.pushed_at[update.site] = now
+            self._take(update)
+
+    async def _subscribe(self) -> None:
+        intake, clock = self._intake, self._runtime.clock
+        lacking = intake.lacking() if self._only_site is None else []
+        asked_at = clock.monotonic()
+        try:
+            reply = await intake.rpc.call(
+                self.publisher, SUBSCRIBE, Subscribe(intake.run, lacking), SUBSCRIBE_TIMEOUT_S
+            )
+            if not math.isfinite(reply.clock):
+                raise Invalid("Its clock reading is not a number.")
+            if self._clock and self._clock.run == reply.run:
+                self._clock.refine(asked_at, reply.clock)
+            else:
+                self._clock = PeerClock(reply.run, asked_at, reply.clock)
+            for offer in self._admit(reply.run, reply.offers):
+                self._take(offer)
+            self._renew_at = asked_at + RENEW_S * self._runtime.random.uniform(0.8, 1)
+        except SkerryError:
+            self._renew_at = clock.monotonic() + RETRY_S
+        finally:
+            self.is_subscribing = False
+
+    def _unpack(self, run: int, packed: bytes) -> list[Update]:
+        return self._admit(run, self._intake.codec.unpack_updates(packed))
+
+    def _admit(self, run: int, updates: list[Update]) -> list[Update]:
+        """The updates for live sites, with their watermarks moved to this node's clock."""
+        if self._clock is None or self._clock.run != run:
+            self.notice_run(run)
+            raise Unavailable(f"{self.publisher} has restarted.")
+        now = self._runtime.clock.monotonic()
+        for update in updates:
+            if self._only_site is not None and not _is_own(update, self._only_site):
+                log.warning("%s sent listing rows that are not its site's", self.publisher)
+                raise Invalid(f"{self.publisher} may send only its own site's rows.")
+            update.as_of = min(self._clock.no_later_than(update.as_of), now)
+        return [update for update in updates if update.site in self._intake.live_sites]
+
+    def _take(self, update: Update) -> None:
+        if self._apply(update) is Fit.GAP:
+            self._gaps[update.site] = Update(update.site, update.revision, 0, update.as_of)
+            if self._pullers < MAX_PULLS_PER_PUBLISHER:
+                self._pullers += 1
+                self._runtime.spawn(self._fill_gaps(), "pull listing rows")
+        elif self._gaps:
+            self._gaps.pop(update.site, None)
+
+    def _apply(self, update: Update) -> Fit:
+        if update.site not in self._intake.live_sites:
+            return Fit.OUTDATED
+        fit = self._intake.index.apply(update)
+        if fit is Fit.APPLIED and self._only_site is not None:
+            self._intake.collected[update.site] = None
+        return fit
+
+    async def _fill_gaps(self) -> None:
+        intake = self._intake
+        try:
+            while self._gaps:
+                offer = self._gaps.pop(next(iter(self._gaps)))
+                copy = intake.index.copies.get(offer.site)
+                if offer.site in intake.pulling or (copy and not copy.is_behind(offer)):
+                    continue
+                intake.pulling.add(offer.site)
+                try:
+                    if not copy or await self._pull(offer.site, copy.revision) is Fit.GAP:
+                        await self._pull(offer.site, None)
+                finally:
+                    intake.pulling.discard(offer.site)
+        except SkerryError:
+            # The next push or renewal shows the gaps again.
+            self._runtime.counts["listing_pulls_failed"] += 1
+            self._gaps.clear()
+        finally:
+            self._pullers -= 1
+
+    async def _pull(self, site: int, since: int | None) -> Fit:
+        self._runtime.counts["listing_whole_pulls" if since is None else "listing_pulls"] += 1
+        request = Pull(site, since)
+        arrived: list[rows.Row] = []
+        size = 0
+        while size <= MAX_SITE_BYTES:
+            part = await self._intake.rpc.call(self.publisher, PULL, request, PULL_TIMEOUT_S)
+            updates = self._unpack(part.run, part.update)
+            if len(updates) != 1 or updates[0].site != site:
+                break
+            update = updates[0]
+            arrived += update.rows
+            size += sum(map(len, update.rows))
+            if part.is_last:
+                update.rows = tuple(arrived)
+                if self._only_site is not None and _repeats_an_id(update):
+                    break
+                return self._apply(update)
+            if not update.rows:
+                break
+            request = Pull(site, since, part.transfer, len(arrived))
+        raise Invalid(f"{self.publisher} sent a transfer that is malformed or too large.")
+
+
+def _is_own(update: Update, site: int) -> bool:
+    return (
+        update.site == site
+        and 0 <= update.revision < MAX_REVISION
+        and math.isfinite(update.as_of)
+        and len(update.gone) % rows.ID_BYTES == 0
+        and all(rows.is_well_formed(row, site) for row in update.rows)
+        and not _repeats_an_id(update)
+    )
+
+
+def _repeats_an_id(update: Update) -> bool:
+    """A repeat would cancel out of the digest."""
+    ids = [row[: rows.ID_BYTES] for row in update.rows] + update.gone_ids()
+    return len(set(ids)) < len(ids)
