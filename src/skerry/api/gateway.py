@@ -25,7 +25,7 @@ class Gateway:
     def __init__(self, runtime: Runtime, tokens: Tokens, routes: Routes) -> None:
         self.routes = routes
         self._runtime, self._tokens = runtime, tokens
-        self._admission = Admission()
+        self._admission = Admission(runtime.clock)
 
     async def handle(self, request: Request) -> Response:
         request.id = f"req-{uuid.UUID(int=self._runtime.random.getrandbits(128), version=4)}"
@@ -55,11 +55,13 @@ class Gateway:
             request.authenticated = caller = await self._tokens.authenticate(token)
             _check_role(caller, route.access)
             project_id = caller.project_id or ""
-        self._admission.enter(project_id)
+        turn = self._admission.enter(project_id)
         try:
+            if turn.granted:
+                await turn.granted
             return await route.handler(request)
         finally:
-            self._admission.leave(project_id)
+            self._admission.leave(turn)
 
 
 def _check_role(caller: Caller, access: Access) -> None:

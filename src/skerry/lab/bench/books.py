@@ -113,9 +113,10 @@ class Books:
             vm = self.live.get(row.id) or self._gone.get(row.id)
             if row.tenant_id != self.project_id:
                 return f"a listing of {self.project_id} shows {row}"
-            if vm and row.status != "UNKNOWN":
-                if vm.gone_at < true_at or (row.status == "BUILD" and vm.active_at < true_at):
-                    return f"{vm.id} is listed as {row.status}, which is older than the stated age"
+            if vm is None or row.status == "UNKNOWN":
+                continue
+            if vm.gone_at < true_at or (row.status == "BUILD" and vm.active_at < true_at):
+                return f"{vm.id} is listed as {row.status}, which is older than the stated age"
         if not every_site_fresh:
             return None
         newer_than = -NEVER

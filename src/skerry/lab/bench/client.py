@@ -48,7 +48,8 @@ class Endpoint:
         payload = b"" if body is None else msgspec.json.encode(body)
         if payload:
             head += f"Content-Type: application/json\r\nContent-Length: {len(payload)}\r\n"
-        connection.answer = answer = loop.create_future()
+        answer: asyncio.Future[Answer] = loop.create_future()
+        connection.answer = answer
         connection.transport.write(head.encode() + b"\r\n" + payload)
         timer = loop.call_later(TIMEOUT_S, connection.transport.abort)
         try:

@@ -1,0 +1,49 @@
+"""The load's checks can fail: each kind of wrong answer is noticed."""
+
+import msgspec
+import pytest
+
+from skerry.lab.bench.books import Books, Shown, Vm
+from skerry.lab.bench.workload import Tenant
+
+
+def shown(vm_id="a", status="ACTIVE", project="p", cores=2):
+    row = {"id": vm_id, "status": status, "tenant_id": project, "flavor": {"vcpus": cores}}
+    return msgspec.convert(row | {"OS-EXT-AZ:availability_zone": "s"}, Shown)
+
+
+@pytest.fixture
+def books():
+    books = Books(Tenant(0, 1.0, 2, False, [0], [1.0], [], 2, 4), "p", "token")
+    books.live["a"] = Vm("a", 0, 2, sent_at=1, acked_at=2, active_at=3)
+    books.live["b"] = Vm("b", 0, 2, sent_at=5, acked_at=6)
+    return books
+
+
+@pytest.mark.parametrize(
+    "answer", [None, shown("b"), shown(status="BUILD"), shown(project="q"), shown(cores=4)]
+)
+def test_a_wrong_status_is_noticed(books, answer):
+    assert books.fault_in_status(books.live["a"], shown(), "s", sent_at=4) is None
+    assert books.fault_in_status(books.live["a"], answer, "s", sent_at=4)
+
+
+def test_a_vm_that_returns_after_its_404_is_noticed(books):
+    vm = books.live["a"]
+    books.note_gone(vm, now=7)
+    assert books.fault_in_status(vm, shown(), "s", sent_at=8)
+    assert books.fault_in_listing([shown("b"), shown()], 9, 6.5, True) is None
+    assert books.fault_in_listing([shown("b"), shown()], 9, 7.5, True)
+
+
+@pytest.mark.parametrize("limit", [1, 100])
+def test_a_listing_older_than_its_age_is_noticed(books, limit):
+    assert books.fault_in_listing([shown()], limit, 5.5, True) is None
+    assert books.fault_in_listing([shown()], limit, 6.5, True)
+
+
+def test_a_grant_past_the_quota_and_a_refusal_with_room_are_noticed(books):
+    assert books.had_room(books.ask(1, 4))
+    assert books.charge(1, 4) is None
+    assert not books.had_room(books.ask(1, 1))
+    assert books.charge(1, 1)

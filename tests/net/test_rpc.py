@@ -1,0 +1,121 @@
+"""Unavailable is a promise that nothing was done; everything unanswered is OutcomeUnknown."""
+
+import asyncio
+
+import pytest
+
+from skerry.net.rpc import Method, Rpc, any_node
+from skerry.net.topology import Group, Identity, Member, Topology
+from skerry.runtime.errors import Elsewhere, Invalid, OutcomeUnknown, Unavailable
+
+WORK = Method("work", int, str)
+SERVERS = ("b/1", "b/2", "b/3")
+
+
+class Group3:
+    """A caller at site a, and a group at site b in which only `leader` serves."""
+
+    def __init__(self, world):
+        self.leader, self.served = "b/3", []
+        groups = [
+            Group(site, "site", number, "r", tuple(Member(n, site, n, n) for n in names))
+            for number, (site, names) in enumerate({"a": ["a/1"], "b": SERVERS}.items())
+        ]
+
+        async def main(process):
+            async def work(_peer, seconds):
+                if process.name != self.leader:
+                    raise Elsewhere("Not the leader.", self.leader)
+                self.served.append(process.name)
+                await asyncio.sleep(seconds)
+                return process.name
+
+            rpc = Rpc(process.runtime, process.network, Topology(groups))
+            rpc.serve(WORK, work, any_node)
+            await rpc.listen(process.name)
+            return rpc
+
+        self.nodes = {
+            n: world.add(Identity("site", n[0], n), main).start() for n in ("a/1", *SERVERS)
+        }
+        world.run_until(lambda: all(node.program for node in self.nodes.values()))
+        self.caller = self.nodes["a/1"]
+
+    def begin(self, seconds=0, timeout_s=8, **options):
+        return self.caller.begin(
+            self.caller.program.call_group("b", WORK, seconds, timeout_s, **options)
+        )
+
+
+@pytest.fixture
+def group(world):
+    group = Group3(world)
+    assert group.begin().result() == "b/3"
+    group.served.clear()
+    return group
+
+
+def test_a_call_rides_out_an_election(world, group):
+    group.leader = None
+    call = group.begin()
+    world.run_for(1)
+    group.leader = "b/1"
+    assert call.result() == "b/1"
+
+
+def test_a_group_without_a_leader_is_unavailable(group):
+    group.leader = None
+    with pytest.raises(Unavailable):
+        group.begin().result()
+    assert group.served == []
+
+
+def test_after_an_unanswered_attempt_giving_up_is_never_a_refusal(world, group):
+    call = group.begin(seconds=1)
+    world.run_until(lambda: group.served)
+    group.leader = None
+    group.nodes["b/3"].kill()
+    with pytest.raises(OutcomeUnknown):
+        call.result()
+
+
+def test_a_hedged_call_passes_a_paused_member(group):
+    group.nodes["b/3"].pause()
+    group.leader = "b/2"
+    call = group.begin(hedge_after_s=0.3)
+    assert call.result() == "b/2"
+    assert call.ended_at - call.began_at < 1
+
+
+def test_a_cut_group_is_soon_refused_at_once_and_nothing_lands_later(world, group):
+    world.internet.partition(["a/1"], SERVERS)
+    with pytest.raises(OutcomeUnknown):
+        group.begin().result()
+    world.run_for(5)
+    with pytest.raises(Unavailable):
+        group.begin().result()
+    call = group.begin()
+    with pytest.raises(Unavailable):
+        call.result()
+    assert call.ended_at - call.began_at < 0.01
+    world.internet.heal()
+    world.run_for(6)
+    assert len(group.served) <= 1
+    assert group.begin().result() == "b/3"
+
+
+def test_a_silently_dead_connection_is_replaced_within_seconds(world, group):
+    world.internet.swallow_links("a/1")
+    rpc = group.caller.program
+    with pytest.raises(OutcomeUnknown):
+        group.caller.run(rpc.call("b/3", WORK, 0, 9))
+    world.run_for(1)
+    assert group.caller.run(rpc.call("b/3", WORK, 0, 1)) == "b/3"
+
+
+def test_an_unknown_method_or_a_malformed_request_gets_an_error_reply(group):
+    rpc = group.caller.program
+    with pytest.raises(Unavailable, match="does not serve 'newer'"):
+        group.caller.run(rpc.call("b/3", Method("newer", int, str), 0, 1))
+    with pytest.raises(Invalid, match="Expected `int`"):
+        group.caller.run(rpc.call("b/3", WORK, "text", 1))
