@@ -48,10 +48,15 @@ class ServerGroups:
 
     def all(self, caller: Caller, all_projects: bool = False) -> list[ServerGroup]:
         """Newest first."""
-        query = self._homes.local.query(ServerGroup)
-        if not (all_projects and caller.is_admin):
-            query = query.where(project_id=caller.project_id)
-        return sorted(query, key=lambda group: -group.created_at)
+        if all_projects and caller.is_admin:
+            groups = self._homes.local.query(ServerGroup).all()
+        else:
+            groups = self.of_project(caller, caller.project_id)
+        return sorted(groups, key=lambda group: -group.created_at)
+
+    def of_project(self, caller: Caller, project_id: str) -> list[ServerGroup]:
+        caller.require("reader", project_id)
+        return self._homes.local.query(ServerGroup).where(project_id=project_id).all()
 
     async def create(self, caller: Caller, group: ServerGroup) -> ServerGroup:
         """Store it under a fresh id."""

@@ -105,7 +105,7 @@ def append(
 
 def read(reader: Reader, cursors: list[Cursor]) -> list[Batch]:
     """At a region: what it has past these cursors, up to one batch's worth in all."""
-    batches = []
+    batches: list[Batch] = []
     room_entries, room_bytes = MAX_BATCH_ENTRIES, MAX_BATCH_BYTES
     for cursor in cursors:
         held = position(reader, cursor.origin)

@@ -1,11 +1,14 @@
-"""Changes to the fleet map. A group is as the map file has it until its first record overrides it."""
+"""Changes to the fleet map. A group is as the map file has it until a record overrides that."""
 
 from collections.abc import Callable
 
 from skerry.directory.editor import Editor
-from skerry.mapper import Homes, RecordChange
+from skerry.directory.procedures import may_read
+from skerry.mapper import Homes, Procedure, RecordChange
 from skerry.models.directory import Membership
 from skerry.net.topology import Group
+
+_GROUPS = Procedure[None, list[Group]]("directory.groups", None, list[Group])
 
 
 def keep_topology_current(homes: Homes) -> None:
@@ -15,6 +18,9 @@ def keep_topology_current(homes: Homes) -> None:
             if membership is not None:
                 homes.topology.put(membership.group)
 
+    homes.serve_read(
+        _GROUPS, lambda reader, _: [m.group for m in reader.query(Membership)], may_read
+    )
     homes.watch(Membership, adopt)
     adopt(None)
 
@@ -23,7 +29,11 @@ class Memberships:
     """`token` is an admin's, or None on a process with an operator's certificate."""
 
     def __init__(self, homes: Homes, editor: Editor | None = None) -> None:
-        self._topology, self._editor = homes.topology, editor or Editor(homes)
+        self._homes, self._editor = homes, editor or Editor(homes)
+
+    async def everything(self, asked: str) -> list[Group]:
+        """Every group that has a record, as the copy at the group `asked` has them."""
+        return await self._homes.read(asked, _GROUPS, None)
 
     async def get(self, name: str) -> Group | None:
         """The group as its home has it."""
@@ -46,4 +56,4 @@ class Memberships:
         return stored.group
 
     def _current(self, name: str, record: Membership | None) -> Group | None:
-        return record.group if record else self._topology.find(name)
+        return record.group if record else self._homes.topology.find(name)

@@ -1,0 +1,223 @@
+"""Projects and users."""
+
+from typing import Any, Literal
+
+import msgspec
+from msgspec import UNSET, UnsetType
+
+from skerry.api.identity import views
+from skerry.api.identity.fixed import refusal
+from skerry.api.identity.views import DOMAIN, V3, Json
+from skerry.api.messages import Request, Response, json_response
+from skerry.api.routing import Access, Routes
+from skerry.directory import Directory
+from skerry.directory.accounts import Account
+from skerry.mapper import replace
+from skerry.models.directory import LongText, Name, Project, Tags, Text, User
+from skerry.runtime.errors import Invalid
+
+_ACCOUNT_FILTERS = ("name", "enabled", "domain_id")
+_PROJECT_FILTERS = (*_ACCOUNT_FILTERS, "parent_id", "is_domain", "tags", "tags-any")
+
+
+class _Fields(msgspec.Struct, forbid_unknown_fields=True):
+    id: str | UnsetType = UNSET
+    name: Name | UnsetType = UNSET
+    description: LongText | None | UnsetType = UNSET
+    enabled: bool | UnsetType = UNSET
+    domain_id: Literal["default"] | None = None
+    options: dict[str, Any] | None = None
+
+    def given(self, request: Request, *names: str) -> Json:
+        if self.id not in (UNSET, request.params.get("id")):
+            raise Invalid("An id cannot be chosen or changed.")
+        if any((self.options or {}).values()):
+            raise Invalid("Skerry supports no options on projects or users.")
+        if self.name is not UNSET and not self.name.strip():
+            raise Invalid("A name cannot be blank.")
+        values = {name: getattr(self, name) for name in ("name", "description", "enabled", *names)}
+        return {name: value for name, value in values.items() if value is not UNSET}
+
+
+class _ProjectFields(_Fields):
+    tags: Tags | UnsetType = UNSET
+    parent_id: str | None = None
+    is_domain: bool = False
+
+
+class _UserFields(_Fields):
+    password: str | None | UnsetType = UNSET
+    email: Text | None | UnsetType = UNSET
+    default_project_id: Name | None | UnsetType = UNSET
+    # Keystone v2's name for the default project, which Tempest still sends.
+    project_id: Name | None = None
+
+
+class _ProjectBody(msgspec.Struct):
+    project: _ProjectFields
+
+
+class _UserBody(msgspec.Struct):
+    user: _UserFields
+
+
+class _PasswordChange(msgspec.Struct):
+    original_password: str
+    password: str
+
+
+class _PasswordBody(msgspec.Struct):
+    user: _PasswordChange
+
+
+class AccountRoutes:
+    def __init__(self, directory: Directory) -> None:
+        self._directory, self._accounts = directory, directory.accounts
+
+    def add_to(self, routes: Routes) -> None:
+        for method, path, handler, access in (
+            ("GET", "projects", self._list_projects, Access.ADMIN),
+            ("POST", "projects", self._create_project, Access.ADMIN),
+            ("GET", "projects/{id}", self._show_project, Access.TOKEN),
+            ("PATCH", "projects/{id}", self._update_project, Access.ADMIN),
+            ("DELETE", "projects/{id}", self._delete_project, Access.ADMIN),
+            ("GET", "projects/{id}/tags", self._show_tags, Access.TOKEN),
+            ("PUT", "projects/{id}/tags", self._set_tags, Access.ADMIN),
+            ("GET", "users", self._list_users, Access.ADMIN),
+            ("POST", "users", self._create_user, Access.ADMIN),
+            ("GET", "users/{id}", self._show_user, Access.TOKEN),
+            ("PATCH", "users/{id}", self._update_user, Access.ADMIN),
+            ("DELETE", "users/{id}", self._delete_user, Access.ADMIN),
+            ("POST", "users/{id}/password", self._change_password, Access.PUBLIC),
+            ("GET", "users/{id}/projects", self._projects_of_user, Access.TOKEN),
+            ("GET", "users/{id}/groups", refusal("user groups"), Access.TOKEN),
+        ):
+            routes.add(method, f"{V3}/{path}", handler, access)
+
+    async def _list_projects(self, request: Request) -> Response:
+        wanted = views.filters(request, _PROJECT_FILTERS)
+        return _projects(request, await self._candidates(Project, wanted), wanted)
+
+    async def _projects_of_user(self, request: Request) -> Response:
+        request.caller.require_user(request.params["id"])
+        user = await self._accounts.get(User, request.params["id"])
+        projects = [project for _, project, _ in self._accounts.grants(None, user.id)]
+        return _projects(request, projects, views.filters(request, _PROJECT_FILTERS))
+
+    async def _create_project(self, request: Request) -> Response:
+        fields = _named(_project_fields(request))
+        project = await self._accounts.create(request.caller, Project(id="", **fields))
+        return json_response({"project": views.project(request, project)}, 201)
+
+    async def _show_project(self, request: Request) -> Response:
+        return json_response({"project": views.project(request, await self._project(request))})
+
+    async def _update_project(self, request: Request) -> Response:
+        project = await self._update(request, Project, _project_fields(request))
+        return json_response({"project": views.project(request, project)})
+
+    async def _delete_project(self, request: Request) -> Response:
+        await self._accounts.delete(request.caller, Project, request.params["id"])
+        return Response(204)
+
+    async def _show_tags(self, request: Request) -> Response:
+        return json_response({"tags": (await self._project(request)).tags})
+
+    async def _set_tags(self, request: Request) -> Response:
+        project = await self._update(request, Project, {"tags": request.json(_TagsBody).tags})
+        return json_response({"tags": project.tags})
+
+    async def _list_users(self, request: Request) -> Response:
+        wanted = views.filters(request, _ACCOUNT_FILTERS)
+        users = [user for user in await self._candidates(User, wanted) if _passes(user, wanted)]
+        return views.collection(request, "users", [views.user(request, user) for user in users])
+
+    async def _create_user(self, request: Request) -> Response:
+        fields = _named(await self._user_fields(request))
+        user = await self._accounts.create(request.caller, User(id="", **fields))
+        return json_response({"user": views.user(request, user)}, 201)
+
+    async def _show_user(self, request: Request) -> Response:
+        request.caller.require_user(request.params["id"])
+        user = await self._accounts.get(User, request.params["id"])
+        return json_response({"user": views.user(request, user)})
+
+    async def _update_user(self, request: Request) -> Response:
+        user = await self._update(request, User, await self._user_fields(request))
+        return json_response({"user": views.user(request, user)})
+
+    async def _delete_user(self, request: Request) -> Response:
+        await self._accounts.delete(request.caller, User, request.params["id"])
+        return Response(204)
+
+    async def _change_password(self, request: Request) -> Response:
+        change = request.json(_PasswordBody).user
+        await self._directory.sign_in.change_password(
+            request.params["id"], change.original_password, change.password
+        )
+        return Response(204)
+
+    async def _project(self, request: Request) -> Project:
+        request.caller.require("reader", request.params["id"])
+        return await self._accounts.get(Project, request.params["id"])
+
+    async def _candidates(self, kind: type[Account], wanted: dict[str, str]) -> list[Account]:
+        if "name" not in wanted:
+            return self._accounts.all(kind)
+        found = await self._accounts.named(kind, wanted["name"])
+        return [] if found is None else [found]
+
+    async def _update(self, request: Request, kind: type[Account], fields: Json) -> Account:
+        return await self._accounts.update(
+            request.caller, kind, request.params["id"], lambda old: replace(old, **fields)
+        )
+
+    async def _user_fields(self, request: Request) -> Json:
+        user = request.json(_UserBody).user
+        fields = user.given(request, "password", "email", "default_project_id")
+        if user.project_id is not None:
+            fields.setdefault("default_project_id", user.project_id)
+        if fields.get("password") is not None:
+            fields["password"] = await self._directory.passwords.hash(fields["password"])
+        return fields
+
+
+class _TagsBody(msgspec.Struct):
+    tags: Tags
+
+
+def _project_fields(request: Request) -> Json:
+    project = request.json(_ProjectBody).project
+    if project.is_domain or project.parent_id not in (None, DOMAIN["id"]):
+        raise Invalid("Skerry has one domain, and its projects do not nest.")
+    fields = project.given(request, "tags")
+    if "description" in fields:
+        fields["description"] = fields["description"] or ""
+    return fields
+
+
+def _named(fields: Json) -> Json:
+    if "name" not in fields:
+        raise Invalid("Invalid request body: a name is required.")
+    return fields
+
+
+def _passes(account: Project | User, wanted: dict[str, str]) -> bool:
+    return (
+        wanted.get("name", account.name) == account.name
+        and ("enabled" not in wanted or views.is_true(wanted["enabled"]) == account.enabled)
+        and all(wanted.get(name, "default") == DOMAIN["id"] for name in ("domain_id", "parent_id"))
+        and not views.is_true(wanted.get("is_domain", "false"))
+    )
+
+
+def _projects(request: Request, projects: list[Project], wanted: dict[str, str]) -> Response:
+    every, some = (set(filter(None, wanted.get(n, "").split(","))) for n in ("tags", "tags-any"))
+    rows = [
+        views.project(request, project)
+        for project in projects
+        if _passes(project, wanted)
+        and every.issubset(project.tags)
+        and (not some or some.intersection(project.tags))
+    ]
+    return views.collection(request, "projects", rows)

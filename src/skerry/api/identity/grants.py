@@ -1,0 +1,87 @@
+"""Roles of users in projects."""
+
+from skerry.api.identity import views
+from skerry.api.identity.fixed import refusal
+from skerry.api.identity.views import V3, Json
+from skerry.api.messages import Request, Response
+from skerry.api.routing import Access, Routes
+from skerry.directory.accounts import Accounts
+from skerry.directory.caller import implied_roles, strongest
+from skerry.models.directory import ROLES, Project, Role, User
+from skerry.runtime.errors import NotFound
+
+_FILTERS = ("user.id", "scope.project.id", "role.id", "effective", "include_names")
+_NEVER_MATCHED = ("group.id", "scope.domain.id", "scope.system", "scope.OS-INHERIT:inherited_to")
+"""Kinds of assignment of which Skerry has none."""
+
+
+class GrantRoutes:
+    def __init__(self, accounts: Accounts) -> None:
+        self._accounts = accounts
+
+    def add_to(self, routes: Routes) -> None:
+        roles = f"{V3}/projects/{{project}}/users/{{user}}/roles"
+        routes.add("GET", roles, self._list, Access.ADMIN)
+        routes.add("GET", f"{roles}/{{role}}", self._check, Access.ADMIN)
+        routes.add("PUT", f"{roles}/{{role}}", self._grant, Access.ADMIN)
+        routes.add("DELETE", f"{roles}/{{role}}", self._withdraw, Access.ADMIN)
+        routes.add("GET", f"{V3}/role_assignments", self._assignments, Access.ADMIN)
+        elsewhere = refusal("roles on a domain or the system; grant the role in a project")
+        for scope in ("domains/{domain}", "system"):
+            routes.add(
+                "PUT", f"{V3}/{scope}/users/{{user}}/roles/{{role}}", elsewhere, Access.ADMIN
+            )
+
+    async def _list(self, request: Request) -> Response:
+        held = await self._accounts.roles(*_pair(request))
+        return views.collection(request, "roles", [views.role(request, role) for role in held])
+
+    async def _check(self, request: Request) -> Response:
+        if _role(request) not in await self._accounts.roles(*_pair(request)):
+            raise NotFound("The user does not have that role in that project.")
+        return Response(204)
+
+    async def _grant(self, request: Request) -> Response:
+        await self._accounts.grant(request.caller, *_pair(request), _role(request))
+        return Response(204)
+
+    async def _withdraw(self, request: Request) -> Response:
+        await self._accounts.withdraw(request.caller, *_pair(request), _role(request))
+        return Response(204)
+
+    async def _assignments(self, request: Request) -> Response:
+        wanted = views.filters(request, _FILTERS + _NEVER_MATCHED)
+        is_effective, with_names = (
+            views.is_true(wanted.get(flag, "false")) for flag in ("effective", "include_names")
+        )
+        grants = self._accounts.grants(wanted.get("scope.project.id"), wanted.get("user.id"))
+        rows = [
+            _assignment(request, project, user, role, with_names)
+            for grant, project, user in grants
+            for role in (implied_roles(strongest(grant.roles)) if is_effective else grant.roles)
+            if wanted.get("role.id", role) == role and wanted.keys().isdisjoint(_NEVER_MATCHED)
+        ]
+        return views.collection(request, "role_assignments", rows)
+
+
+def _pair(request: Request) -> tuple[str, str]:
+    return request.params["project"], request.params["user"]
+
+
+def _role(request: Request) -> Role:
+    for role in ROLES:
+        if role == request.params["role"]:
+            return role
+    raise NotFound(f"There is no such role. The roles are {', '.join(ROLES)}.")
+
+
+def _assignment(
+    request: Request, project: Project, user: User, role: Role, with_names: bool
+) -> Json:
+    link = views.links(request, f"projects/{project.id}/users/{user.id}/roles/{role}")["self"]
+    return {
+        "role": {"id": role, "name": role} if with_names else {"id": role},
+        "user": views.mention(user) if with_names else {"id": user.id},
+        "scope": {"project": views.mention(project) if with_names else {"id": project.id}},
+        "links": {"assignment": link},
+    }

@@ -1,0 +1,121 @@
+"""Keystone's shapes for records, lists and the service catalog."""
+
+from collections.abc import Collection
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+from skerry.api.messages import Request, Response, json_response
+from skerry.models.directory import Project, User
+from skerry.runtime.errors import Invalid
+
+V3 = "/identity/v3"
+DOMAIN = {"id": "default", "name": "Default"}
+REGION = "RegionOne"
+"""OpenStack's word: the whole fleet is one of its regions."""
+SERVICES = {
+    "identity": ("keystone", V3),
+    "compute": ("nova", "/compute/v2.1"),
+    "image": ("glance", "/image"),
+    "network": ("neutron", "/network"),
+}
+INTERFACES = ("public", "internal", "admin")
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+Json = dict[str, Any]
+
+
+def links(request: Request, path: str) -> Json:
+    return {"self": f"{request.base_url}{V3}/{path}"}
+
+
+def collection(request: Request, name: str, rows: list[Json]) -> Response:
+    paging = {"self": request.base_url + request.path, "next": None, "previous": None}
+    return json_response({name: rows, "links": paging})
+
+
+def filters(request: Request, supported: Collection[str]) -> dict[str, str]:
+    """The query's fields. Stock clients spell an absent one as None."""
+    given = {name: value for name, value in request.args.items() if value != "None"}
+    if unknown := sorted(given.keys() - set(supported)):
+        raise Invalid(
+            f"This list cannot be filtered by {unknown[0][:50]!r}. "
+            f"It takes: {', '.join(supported) or 'no filters'}."
+        )
+    return given
+
+
+def is_true(flag: str) -> bool:
+    return flag.lower() not in ("false", "0")
+
+
+def timestamp(seconds: float) -> str:
+    return (EPOCH + timedelta(seconds=seconds)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def role(request: Request, name: str) -> Json:
+    """A role's id is its name."""
+    return {
+        "id": name,
+        "name": name,
+        "domain_id": None,
+        "description": None,
+        "options": {"immutable": True},
+        "links": links(request, f"roles/{name}"),
+    }
+
+
+def project(request: Request, record: Project) -> Json:
+    return {
+        "id": record.id,
+        "name": record.name,
+        "description": record.description,
+        "enabled": record.enabled,
+        "tags": record.tags,
+        "domain_id": DOMAIN["id"],
+        "parent_id": DOMAIN["id"],
+        "is_domain": False,
+        "options": {},
+        "links": links(request, f"projects/{record.id}"),
+    }
+
+
+def user(request: Request, record: User) -> Json:
+    optional = {
+        "email": record.email,
+        "description": record.description,
+        "default_project_id": record.default_project_id,
+    }
+    return {
+        "id": record.id,
+        "name": record.name,
+        "enabled": record.enabled,
+        "domain_id": DOMAIN["id"],
+        "password_expires_at": None,
+        "options": {},
+        "links": links(request, f"users/{record.id}"),
+    } | {name: value for name, value in optional.items() if value is not None}
+
+
+def mention(record: Project | User) -> Json:
+    return {"id": record.id, "name": record.name, "domain": DOMAIN}
+
+
+def endpoints(request: Request, service: str) -> list[Json]:
+    """Every service is at the address that the client is already talking to."""
+    return [
+        {
+            "id": f"{service}-{interface}",
+            "interface": interface,
+            "region": REGION,
+            "region_id": REGION,
+            "url": request.base_url + SERVICES[service][1],
+        }
+        for interface in INTERFACES
+    ]
+
+
+def catalog(request: Request) -> list[Json]:
+    return [
+        {"id": service, "type": service, "name": name, "endpoints": endpoints(request, service)}
+        for service, (name, _) in SERVICES.items()
+    ]

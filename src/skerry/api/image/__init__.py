@@ -1,0 +1,9 @@
+"""Glance's v2 API, as a catalog: Skerry stores no image data."""
+
+from skerry.api.image.routes import ImageRoutes
+from skerry.api.routing import Routes
+from skerry.api.services import Services
+
+
+def add_routes(routes: Routes, services: Services) -> None:
+    ImageRoutes(services.directory.images).add_to(routes)

@@ -1,0 +1,107 @@
+"""An image as Glance shows it: one flat object, whose unknown members are free properties."""
+
+from datetime import UTC, datetime
+from typing import Any, Literal
+
+import msgspec
+
+from skerry.mapper import replace
+from skerry.models.directory import Count, Image, Name, Properties, Tags, Text, Visibility
+from skerry.runtime.errors import Conflict, Forbidden, Invalid
+
+Json = dict[str, Any]
+
+DiskFormat = Literal[
+    "ami", "ari", "aki", "vhd", "vhdx", "vmdk", "raw", "qcow2", "vdi", "iso", "ploop"
+]
+ContainerFormat = Literal["ami", "ari", "aki", "bare", "ovf", "ova", "docker", "compressed"]
+_NO_DATA = dict.fromkeys(("size", "virtual_size", "checksum", "os_hash_algo", "os_hash_value"))
+_READ_ONLY = frozenset(
+    [*_NO_DATA, "id", "status", "created_at", "updated_at", "self", "file", "schema", "locations"]
+)
+
+
+class Attributes(msgspec.Struct):
+    """What a client may set, by Glance's names."""
+
+    owner: Name
+    name: Text | None = None
+    visibility: Visibility = "shared"
+    disk_format: DiskFormat | None = None
+    container_format: ContainerFormat | None = None
+    min_disk_gb: Count = msgspec.field(default=0, name="min_disk")
+    min_ram_mb: Count = msgspec.field(default=0, name="min_ram")
+    protected: bool = False
+    hidden: bool = msgspec.field(default=False, name="os_hidden")
+    tags: Tags = ()
+
+
+_ATTRIBUTES = {field.encode_name: field.name for field in msgspec.structs.fields(Attributes)}
+
+
+class Operation(msgspec.Struct):
+    """One step of Glance's subset of JSON Patch."""
+
+    op: Literal["add", "replace", "remove"]
+    path: str
+    value: Any = None
+
+
+def view(image: Image) -> Json:
+    path = f"/v2/images/{image.id}"
+    return {
+        **_writable(image),
+        **_NO_DATA,
+        "id": image.id,
+        "status": image.status,
+        "created_at": _timestamp(image.created_at),
+        "updated_at": _timestamp(image.updated_at),
+        "self": path,
+        "file": f"{path}/file",
+        "schema": "/v2/schemas/image",
+    }
+
+
+def filled(image: Image, members: Json) -> Image:
+    """The image with exactly these attributes and properties."""
+    for name in members:
+        _check_writable(name)
+    free = {name: value for name, value in members.items() if name not in _ATTRIBUTES}
+    try:
+        attributes = msgspec.convert(members, Attributes)
+        properties = msgspec.convert(free, Properties)
+    except msgspec.ValidationError as error:
+        raise Invalid(f"Invalid image attribute or property: {error}") from None
+    attributes.tags = tuple(dict.fromkeys(attributes.tags))
+    return replace(image, **msgspec.structs.asdict(attributes), properties=properties)
+
+
+def patched(image: Image, operations: list[Operation]) -> Image:
+    members = _writable(image)
+    for operation in operations:
+        if not operation.path.startswith("/") or "/" in operation.path[1:]:
+            raise Invalid("A patch path must name one member of the image, as in /name.")
+        name = operation.path[1:].replace("~1", "/").replace("~0", "~")
+        _check_writable(name)
+        if operation.op != "add" and name not in members:
+            raise Conflict(f"The image has no property {name[:255]!r}.")
+        if operation.op != "remove":
+            members[name] = operation.value
+        elif name in _ATTRIBUTES:
+            raise Forbidden(f"The attribute {name} cannot be removed.")
+        else:
+            del members[name]
+    return filled(image, members)
+
+
+def _writable(image: Image) -> Json:
+    return image.properties | {name: getattr(image, field) for name, field in _ATTRIBUTES.items()}
+
+
+def _check_writable(name: str) -> None:
+    if name in _READ_ONLY:
+        raise Forbidden(f"The attribute {name} is read-only.")
+
+
+def _timestamp(at_ms: int) -> str:
+    return datetime.fromtimestamp(at_ms // 1000, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

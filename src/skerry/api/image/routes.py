@@ -1,0 +1,129 @@
+"""The image catalog's routes."""
+
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from skerry.api.errors import HttpRefusal
+from skerry.api.image import document, listing
+from skerry.api.messages import Request, Response, json_response
+from skerry.api.routing import Access, Routes
+from skerry.directory.catalog import Images
+from skerry.directory.placement import UUID_ID
+from skerry.mapper import replace
+from skerry.models.directory import Image
+from skerry.runtime.errors import Invalid, NotFound
+
+IMAGES = "/image/v2/images"
+
+
+class ImageRoutes:
+    def __init__(self, images: Images) -> None:
+        self._images = images
+
+    def add_to(self, routes: Routes) -> None:
+        one = f"{IMAGES}/{{id}}"
+        for method, path, handler, access in (
+            ("GET", "/image", _versions, Access.PUBLIC),
+            ("GET", "/image/versions", _versions, Access.PUBLIC),
+            ("GET", "/image/v2/schemas/image", _schema, Access.READER),
+            ("GET", IMAGES, self._list, Access.READER),
+            ("POST", IMAGES, self._create, Access.MEMBER),
+            ("GET", one, self._show, Access.READER),
+            ("PATCH", one, self._patch, Access.MEMBER),
+            ("DELETE", one, self._delete, Access.MEMBER),
+            ("PUT", f"{one}/tags/{{tag}}", self._add_tag, Access.MEMBER),
+            ("DELETE", f"{one}/tags/{{tag}}", self._remove_tag, Access.MEMBER),
+            ("POST", f"{one}/actions/deactivate", self._deactivate, Access.MEMBER),
+            ("POST", f"{one}/actions/reactivate", self._reactivate, Access.MEMBER),
+            ("GET", f"{one}/file", _no_data, Access.READER),
+            ("PUT", f"{one}/file", _no_data, Access.MEMBER),
+            ("PUT", f"{one}/stage", _no_data, Access.MEMBER),
+            ("POST", f"{one}/import", _no_data, Access.MEMBER),
+            ("GET", f"{one}/members", _no_members, Access.READER),
+            ("POST", f"{one}/members", _no_members, Access.MEMBER),
+        ):
+            routes.add(method, path, handler, access)
+
+    async def _list(self, request: Request) -> Response:
+        caller = request.caller
+        rows = [document.view(image) for image in self._images.all(caller)]
+        project_id = None if caller.is_admin else caller.project_id
+        return json_response(listing.page(rows, request.query_pairs, project_id))
+
+    async def _create(self, request: Request) -> Response:
+        members = {"owner": request.caller.project_id} | request.json(dict[str, Any])
+        image_id = members.pop("id", "")
+        if image_id != "" and not (isinstance(image_id, str) and UUID_ID.fullmatch(image_id)):
+            raise Invalid("An image's id must be a UUID in lower case.")
+        draft = document.filled(Image(id=image_id, owner=""), members)
+        image = await self._images.create(request.caller, draft)
+        location = {"Location": f"{request.base_url}{IMAGES}/{image.id}"}
+        return json_response(document.view(image), 201, location)
+
+    async def _show(self, request: Request) -> Response:
+        image = await self._images.get(request.caller, request.params["id"])
+        return json_response(document.view(image))
+
+    async def _patch(self, request: Request) -> Response:
+        operations = request.json(list[document.Operation])
+        image = await self._update(request, lambda old: document.patched(old, operations))
+        return json_response(document.view(image))
+
+    async def _delete(self, request: Request) -> Response:
+        await self._images.delete(request.caller, request.params["id"])
+        return Response(204)
+
+    async def _add_tag(self, request: Request) -> Response:
+        tag = request.params["tag"]
+        await self._update(request, lambda old: _with_tags(old, [*old.tags, tag]))
+        return Response(204)
+
+    async def _remove_tag(self, request: Request) -> Response:
+        def remove(image: Image) -> Image:
+            if request.params["tag"] not in image.tags:
+                raise NotFound("The image has no such tag.")
+            return _with_tags(image, [tag for tag in image.tags if tag != request.params["tag"]])
+
+        await self._update(request, remove)
+        return Response(204)
+
+    async def _deactivate(self, request: Request) -> Response:
+        await self._update(request, lambda old: replace(old, status="deactivated"))
+        return Response(204)
+
+    async def _reactivate(self, request: Request) -> Response:
+        await self._update(request, lambda old: replace(old, status="active"))
+        return Response(204)
+
+    async def _update(self, request: Request, change: Callable[[Image], Image]) -> Image:
+        return await self._images.update(request.caller, request.params["id"], change)
+
+
+def _with_tags(image: Image, tags: list[str]) -> Image:
+    return document.patched(image, [document.Operation("replace", "/tags", tags)])
+
+
+async def _versions(request: Request) -> Response:
+    links = [{"rel": "self", "href": f"{request.base_url}/image/v2/"}]
+    versions = [{"id": "v2.7", "status": "CURRENT", "links": links}]
+    return json_response({"versions": versions}, 200 if "versions" in request.path else 300)
+
+
+async def _schema(request: Request) -> Response:
+    properties = msgspec.json.schema(document.Attributes)["$defs"]["Attributes"]["properties"]
+    free = {"type": "string"}
+    return json_response({"name": "image", "properties": properties, "additionalProperties": free})
+
+
+async def _no_data(request: Request) -> Response:
+    raise HttpRefusal(
+        400,
+        "Skerry keeps the image catalog, but no image data. An image is active once it is "
+        "created; put the place of its data in a property that your hypervisor driver reads.",
+    )
+
+
+async def _no_members(request: Request) -> Response:
+    raise HttpRefusal(400, "Skerry does not support image members. Ask an admin to publish it.")
