@@ -1,0 +1,79 @@
+"""Makes a lab's fleet with the same code that installs a real one, all on this machine."""
+
+import asyncio
+import secrets
+import shutil
+from collections.abc import Callable
+from typing import Any
+
+from skerry.lab.folder import Folder
+from skerry.lab.plan import Plan, extend, region_sizes
+from skerry.lab.reservations import AddressBlock
+from skerry.lab.settings import Settings
+from skerry.node.config import NodeConfig, save_fleet_map
+from skerry.node.install.enrolment import issue_secret, redeem
+from skerry.node.install.inventory import Machine
+from skerry.node.install.machine import MachineKeys, install
+from skerry.node.install.register import Register
+from skerry.node.private_files import make_private_directory
+from skerry.node.process import boot_memory_path
+from skerry.runtime.errors import Conflict
+
+Progress = Callable[[str], None]
+_UNFINISHED = ".unfinished"
+REPORT_EVERY = 200
+
+
+def claim_directory(folder: Folder) -> None:
+    """A new lab needs an empty directory, or one where making a lab was interrupted."""
+    marker = folder.path / _UNFINISHED
+    if marker.exists():
+        for made in (folder.fleet, folder.machines):
+            shutil.rmtree(made, ignore_errors=True)
+    elif any(folder.path.iterdir()):
+        raise Conflict(f"{folder.path} is not empty and holds no lab. Name another with --dir.")
+    folder.path.chmod(0o700)
+    marker.touch()
+
+
+def create_lab(
+    folder: Folder, settings: Settings, block: AddressBlock, api_ports: list[int], tell: Progress
+) -> Plan:
+    plan = Plan(settings, block, secrets.token_hex(16))
+    extend(plan, dict(enumerate(region_sizes(settings), 1)), api_ports)
+    with Register.create(folder.fleet, plan.inventory) as register:
+        enrol(folder, plan, register, plan.processes, tell)
+    (folder.path / _UNFINISHED).unlink()
+    return plan
+
+
+def enrol(
+    folder: Folder, plan: Plan, register: Register, machines: list[Machine], tell: Progress
+) -> None:
+    source_ips = plan.source_ips()
+
+    async def enrol_each() -> None:
+        for done, machine in enumerate(machines, 1):
+            keys = MachineKeys()
+            grant = redeem(register, keys.application(issue_secret(register, machine.name)))
+            settings: dict[str, Any] = {"fleet_map": folder.fleet_map}
+            if machine.role == "agent":
+                settings["boot_ms"] = plan.settings.boot_ms
+            elif plan.relays:
+                settings["source_host"] = source_ips[machine.site]
+            directory = folder.config(machine.name).parent
+            config = await install(
+                grant, keys, directory, folder.data_dir(machine.name), **settings
+            )
+            if isinstance(config, NodeConfig):
+                # The directory may be copied elsewhere or never started, so leave no mark here.
+                boot_memory_path(config).unlink(missing_ok=True)
+            if done % REPORT_EVERY == 0 or done == len(machines):
+                tell(f"enrolled {done} of {len(machines)} nodes and agents")
+
+    make_private_directory(folder.machines)
+    with register.transaction():
+        asyncio.run(enrol_each())
+    # One map for all: a copy each would grow with the square of the fleet.
+    save_fleet_map(folder.fleet_map, register.groups())
+    plan.save(folder)

@@ -1,0 +1,146 @@
+"""Waits until a lab serves, seeding it on the way if it is new.
+
+Serving means that a script's next line may be `lab cut`: every replica has a leader, every host is
+attached, and every node has its own copy of the accounts and the catalog, and lists every site.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from skerry.lab.catalog import add_catalog
+from skerry.lab.client import SERVERS, Client
+from skerry.lab.control import START_TIMEOUT_S, Lab
+from skerry.lab.creation import Progress
+from skerry.lab.plan import Plan
+from skerry.node.health import health_of
+from skerry.node.operator import operate
+from skerry.runtime.errors import Refused, SkerryError, Unavailable
+
+T = TypeVar("T")
+
+RETRY_EVERY_S = 0.1
+REPORT_EVERY_S = 3.0
+CHECKS_AT_ONCE = 16
+COPIED_LISTS = {
+    "/compute/v2.1/flavors": "flavors",
+    "/image/v2/images": "images",
+    "/identity/v3/users?name=demo": "users",
+    "/identity/v3/projects?name=demo": "projects",
+    "/identity/v3/role_assignments?scope.project.id={demo}": "role_assignments",
+}
+
+
+def wait_until_serving(
+    lab: Lab, plan: Plan, machine: int, tell: Progress, only: Collection[str] | None = None
+) -> None:
+    """`only` names the sites to wait for, when others may have been cut or killed on purpose."""
+    wait = _Wait(lab, tell, only)
+    here = [p for p in plan.on_machine(machine) if only is None or p.site in only]
+    nodes = [process.name for process in here if process.role != "agent"]
+    if only is not None:
+        wait.until("the fleet map to be published", lambda: asyncio.run(_publish(lab)))
+    wait.until("elections", lambda: asyncio.run(_check_replicas(lab, nodes)))
+    tell("every group has a leader")
+
+    cluster = lab.cluster
+    apis = [process.api for process in here if process.api]
+    entry = Client(apis[0] if apis else cluster["sites"][0]["api"][0], cluster["cacert"])
+    is_new = not lab.folder.seeded.exists()
+    if is_new and machine == 0:
+        wait.until("the fleet map to be published", lambda: asyncio.run(_publish(lab)))
+        admin = wait.until("the admin to log in", lambda: entry.log_in(**cluster["admin"]))
+        wait.until("flavors and images", lambda: add_catalog(admin, plan.demo_password))
+        tell("added the accounts, flavors and images")
+    wait.until("hosts", lambda: _check_agents(lab, [p.name for p in here if p.role == "agent"]))
+    tell("every host is attached")
+
+    def log_in() -> tuple[Client, Client] | None:
+        try:
+            return entry.log_in(**cluster["admin"]), entry.log_in(**cluster["demo"])
+        except Refused as error:
+            if is_new or isinstance(error, Unavailable):
+                raise
+            return None  # Somebody has changed a password, as they may.
+
+    if clients := wait.until("the accounts", log_in):
+        admin, demo = clients
+        expected = wait.until("the catalog", lambda: _copied(admin, demo))
+        wait.until(
+            "the directory and listings",
+            lambda: _check_apis(admin, demo, apis, expected, complete=only is None),
+        )
+    lab.folder.seeded.touch()
+
+
+class _Wait:
+    def __init__(self, lab: Lab, tell: Progress, only: Collection[str] | None) -> None:
+        self._lab, self._tell, self._sites = lab, tell, only or ()
+        self._deadline = time.monotonic() + START_TIMEOUT_S
+
+    def until(self, what: str, attempt: Callable[[], T]) -> T:
+        reported = time.monotonic()
+        while True:
+            try:
+                return attempt()
+            except SkerryError as error:
+                self._lab.require_alive(self._lab.processes(*self._sites))
+                if time.monotonic() > self._deadline:
+                    raise Unavailable(
+                        f"Gave up waiting for {what}: {error} The lab is still running: "
+                        f"see `skerry lab status` and {self._lab.folder.logs}."
+                    ) from None
+                if time.monotonic() - reported > REPORT_EVERY_S:
+                    reported = time.monotonic()
+                    self._tell(f"waiting for {what}: {error}")
+            time.sleep(RETRY_EVERY_S)
+
+
+async def _publish(lab: Lab) -> None:
+    async with operate(lab.folder.fleet) as operator:
+        await operator.publish()
+
+
+async def _check_replicas(lab: Lab, waiting: list[str]) -> None:
+    """Takes those that serve out of `waiting`."""
+    async with operate(lab.folder.fleet) as operator:
+        healths = {name: health_of(s) for name, s in (await operator.statuses(waiting)).items()}
+    waiting[:] = [name for name in waiting if healths[name].health != "ok"]
+    if waiting:
+        first = healths[waiting[0]]
+        raise Unavailable(f"{len(waiting)} to go; {waiting[0]}: {first.detail or first.health}")
+
+
+def _check_agents(lab: Lab, names: list[str]) -> None:
+    if names and (waiting := [p.name for p in lab.processes(*names) if not p.attached]):
+        raise Unavailable(f"{len(waiting)} to go, such as {waiting[0]}.")
+
+
+def _copied(admin: Client, demo: Client) -> dict[str, int]:
+    return {
+        key: len(admin.get(path.format(demo=demo.project_id)).expect(200).json[key])
+        for path, key in COPIED_LISTS.items()
+    }
+
+
+def _check_apis(
+    admin: Client, demo: Client, waiting: list[str], expected: dict[str, int], *, complete: bool
+) -> None:
+    """Takes those that serve out of `waiting`."""
+
+    def fault(api: str) -> str | None:
+        try:
+            if any(count < expected[key] for key, count in _copied(admin.at(api), demo).items()):
+                return f"{api} has not copied the directory yet."
+            demo.at(api).get(f"{SERVERS}?limit=1&complete={str(complete).lower()}").expect(200)
+        except SkerryError as error:
+            return error.message
+        return None
+
+    with ThreadPoolExecutor(CHECKS_AT_ONCE) as pool:
+        faults = dict(zip(waiting, pool.map(fault, waiting), strict=True))
+    waiting[:] = [api for api in waiting if faults[api]]
+    if waiting:
+        raise Unavailable(f"{len(waiting)} to go; {faults[waiting[0]]}")

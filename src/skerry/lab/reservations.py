@@ -1,0 +1,80 @@
+"""Keeps labs on one machine apart.
+
+A lab holds its addresses and ports by binding abstract Unix sockets named after them. That is
+atomic, works between users, covers the port of a killed node, and ends with the holder.
+"""
+
+import random
+import socket
+
+from msgspec import Struct
+
+from skerry.runtime.errors import Conflict
+
+# Both ranges lie below the ports that Linux gives to outgoing connections.
+API_PORTS = range(16384, 30000)
+NODE_PORTS = range(30000, 32768 - 32, 32)
+PORTS_A_BLOCK = 32
+API_PORTS_A_HOLD = 16
+BLOCK_TRIES = 100
+
+
+class AddressBlock(Struct, frozen=True):
+    """4,096 loopback addresses, one a site, and the ports that its nodes use on them."""
+
+    number: int
+    first_port: int
+
+    @classmethod
+    def at_random(cls) -> "AddressBlock":
+        # Random, so that a stopped lab is unlikely to find its block taken when it restarts.
+        return cls(random.randrange(32, 4080), random.choice(NODE_PORTS))
+
+    def ip(self, site_number: int) -> str:
+        return socket.inet_ntoa((127 << 24 | self.number << 12 | site_number).to_bytes(4, "big"))
+
+
+class Reservations:
+    def __init__(self) -> None:
+        self._held: dict[str, socket.socket] = {}
+        self._given: set[int] = set()
+
+    def block(self, wanted: AddressBlock | None) -> AddressBlock:
+        for block in [wanted] if wanted else (AddressBlock.at_random() for _ in range(BLOCK_TRIES)):
+            if self._hold(f"block-{block.number}-{block.first_port}"):
+                return block
+        raise Conflict(
+            "Another running lab has this lab's addresses, as a copy of its directory would. "
+            "Bring that one down first."
+        )
+
+    def ports(self, wanted: list[int]) -> list[int]:
+        """Each of those API ports if it is free, and otherwise, or for 0, another."""
+        start = random.randrange(0, len(API_PORTS), API_PORTS_A_HOLD)
+        others = filter(self._take, [*API_PORTS[start:], *API_PORTS[:start]])
+        kept = [port if port and self._take(port) else 0 for port in wanted]
+        ports = [port or next(others, 0) for port in kept]
+        if not all(ports):
+            raise Conflict("This machine has too few free ports. Bring another lab down.")
+        return ports
+
+    def _take(self, port: int) -> bool:
+        if port in self._given or not self._hold(f"ports-{port // API_PORTS_A_HOLD}"):
+            return False
+        try:
+            socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            return False
+        self._given.add(port)
+        return True
+
+    def _hold(self, name: str) -> bool:
+        if name not in self._held:
+            hold = socket.socket(socket.AF_UNIX)
+            try:
+                hold.bind(f"\0skerry-lab-{name}")
+            except OSError:
+                hold.close()
+                return False
+            self._held[name] = hold
+        return True

@@ -1,0 +1,29 @@
+"""What `skerry lab up` is asked for."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+MAX_SITES = 4000
+MAX_HOSTS = 1000
+MAX_RELAYS = 256
+SITES_A_REGION = 20
+
+
+class Settings(Struct, frozen=True, kw_only=True):
+    sites: int
+    regions: int | None = None
+    hosts: int = 40
+    host_size: tuple[int, int, int] = (144, 589824, 4000)
+    replicas: int = 3
+    boot_ms: int = 0
+    loss: float = 0.0
+    seed: int = 1
+    relays: int | None = None
+    # Addresses, for a lab over several machines.
+    machines: tuple[str, ...] = ()
+    wan: Literal["relay", "direct"] = "relay"
+
+
+# The rest is fixed when the lab is made.
+CHANGEABLE = ("boot_ms", "loss", "relays")

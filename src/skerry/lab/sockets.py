@@ -1,0 +1,64 @@
+"""One request and one reply over a Unix socket in the lab's directory, which only its owner enters."""
+
+import contextlib
+import logging
+import os
+import socket
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+TIMEOUT_S = 120.0
+REQUEST_TIMEOUT_S = 2.0
+
+log = logging.getLogger(__name__)
+
+
+def listen(path: Path) -> socket.socket:
+    path.unlink(missing_ok=True)
+    listener = socket.socket(socket.AF_UNIX)
+    with _short(path) as address:
+        listener.bind(address)
+    listener.listen()
+    return listener
+
+
+def answer(listener: socket.socket, respond: Callable[[bytes], bytes]) -> None:
+    connection, _ = listener.accept()
+    with connection:
+        try:
+            connection.settimeout(REQUEST_TIMEOUT_S)
+            request = _read_all(connection)
+        except OSError as error:
+            log.warning("no request came: %s", error)
+            return
+        reply = respond(request)
+        with contextlib.suppress(OSError):
+            connection.sendall(reply)
+
+
+def ask(path: Path, request: bytes) -> bytes:
+    """Raises OSError if nobody answers."""
+    with socket.socket(socket.AF_UNIX) as connection:
+        with _short(path) as address:
+            connection.connect(address)
+        connection.settimeout(TIMEOUT_S)
+        connection.sendall(request)
+        connection.shutdown(socket.SHUT_WR)
+        if reply := _read_all(connection):
+            return reply
+    raise ConnectionResetError(f"{path} closed without an answer")
+
+
+def _read_all(connection: socket.socket) -> bytes:
+    with connection.makefile("rb") as stream:
+        return stream.read()
+
+
+@contextlib.contextmanager
+def _short(path: Path) -> Iterator[str]:
+    """A socket's path may have only 107 bytes, and a lab may lie anywhere."""
+    directory = os.open(path.parent, os.O_PATH)
+    try:
+        yield f"/proc/self/fd/{directory}/{path.name}"
+    finally:
+        os.close(directory)

@@ -1,0 +1,75 @@
+"""What each of a lab's processes is doing, as its supervisor and the process itself tell it."""
+
+import asyncio
+from typing import Any
+
+import msgspec
+
+from skerry.lab.control import Lab
+from skerry.lab.orders import Process
+from skerry.lab.wan.control import relay_report
+from skerry.lab.wan.routes import percentile_ms
+from skerry.node.health import Health, health_of
+from skerry.node.operator import operate
+from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.store.interface import Status
+
+
+def lab_status(lab: Lab, *names: str) -> dict[str, Any]:
+    """All of this machine's processes, or those named."""
+    processes, cuts = lab.processes(*names), lab.cuts
+    awake = [p.name for p in processes if p.role in ("site", "region") and p.pid and not p.paused]
+
+    async def ask() -> dict[str, Status | SkerryError]:
+        async with operate(lab.folder.fleet) as operator:
+            return await operator.statuses(awake)
+
+    statuses = asyncio.run(ask())
+    report: dict[str, Any] = {"nodes": [], "agents": [], "relays": [], "cut": cuts}
+    for process in processes:
+        health = health_of(statuses[process.name]) if process.name in statuses else _seen(process)
+        row = {
+            "name": process.name,
+            "role": process.role,
+            "site": process.site,
+            "pid": process.pid,
+            "cut": process.site in cuts,
+        }
+        kind = f"{process.role}s" if process.role in ("agent", "relay") else "nodes"
+        report[kind].append(row | msgspec.structs.asdict(health))
+    return report | {"wan": _wan(lab)}
+
+
+def leader_of(lab: Lab, group: str) -> str:
+    """Raises Unavailable during an election."""
+    nodes = lab_status(lab, group)["nodes"]
+    leaders = [node for node in nodes if node["leader"] and node["name"].startswith(f"{group}/")]
+    if not leaders:
+        raise Unavailable(f"{group} has no leader now.")
+    return str(max(leaders, key=lambda node: node["term"])["name"])
+
+
+def _seen(process: Process) -> Health:
+    if process.pid is None:
+        return Health("down", f"exit status {process.exit_code}")
+    if process.paused:
+        return Health("paused")
+    if process.state == "starting" or (process.role == "agent" and not process.attached):
+        return Health("starting")
+    return Health("ok")
+
+
+def _wan(lab: Lab) -> dict[str, float] | None:
+    try:
+        report = relay_report(lab.folder.path)
+    except Unavailable:
+        return None
+    return {
+        "connections": report.connections,
+        "messages": report.messages,
+        "bytes": report.bytes,
+        "lost_segments": report.lost_segments,
+        "late_p99_ms": percentile_ms(report.late, 99),
+        "late_max_ms": percentile_ms(report.late, 100),
+        "blind_p99_ms": percentile_ms(report.blind, 99),
+    }

@@ -1,0 +1,1 @@
+"""The network between sites: delay, loss and cuts, outside the nodes and without root."""

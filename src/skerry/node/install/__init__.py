@@ -1,0 +1,1 @@
+"""Creating a fleet, and bringing its machines into it."""

@@ -1,0 +1,97 @@
+"""The operator's side of enrolment: a secret that buys one machine its certificate, once.
+
+Only public keys arrive here. The register keeps a secret's hash, and forgets it in the transaction
+that redeems it.
+"""
+
+import hashlib
+import secrets
+import time
+from urllib.parse import urlsplit
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec import Struct
+from msgspec.structs import replace
+
+from skerry.net.topology import Identity
+from skerry.node.install.inventory import Machine
+from skerry.node.install.register import Register
+from skerry.runtime.errors import Invalid, Unauthenticated
+
+DEFAULT_TOKEN_MINUTES = 60
+MAX_TOKEN_MINUTES = 24 * 60
+SECRET_BYTES = 24
+
+
+class Application(Struct, frozen=True):
+    secret: bytes
+    tls_key: bytes
+    token_key: bytes
+    api_key: bytes
+
+
+class Grant(Struct, frozen=True):
+    machine: Machine
+    authorities: bytes
+    certificate: bytes
+    api_certificate: bytes | None
+    # The group's members, if this machine is to found it. That is granted once: a machine that
+    # enrols again may have voted before, and must learn the group's state from the others.
+    founders: list[str]
+
+
+def issue_secret(register: Register, name: str, minutes: float = DEFAULT_TOKEN_MINUTES) -> bytes:
+    """An earlier secret for the same machine stops working."""
+    register.machine(name)
+    secret = secrets.token_bytes(SECRET_BYTES)
+    register.db.execute(
+        "UPDATE machines SET token_hash = ?, token_expires_at = ? WHERE name = ?",
+        (hashlib.sha256(secret).digest(), time.time() + 60 * minutes, name),
+    )
+    return secret
+
+
+def redeem(register: Register, application: Application) -> Grant:
+    with register.transaction():
+        row = register.db.execute(
+            "SELECT body, founds FROM machines WHERE token_hash = ? AND token_expires_at > ?",
+            (hashlib.sha256(application.secret).digest(), time.time()),
+        ).fetchone()
+        if row is None:
+            raise Unauthenticated(
+                "This token has been used, has expired or is not this fleet's. "
+                "Make another with `skerry fleet token`."
+            )
+        machine = msgspec.json.decode(row[0], type=Machine)
+        try:
+            grant = _grant(register, machine, application, founds=bool(row[1]))
+        except ValueError as error:
+            raise Invalid(f"Cannot use the machine's public keys: {error}.") from None
+        register.db.execute(
+            "UPDATE machines SET token_hash = NULL, founds = 0, enrolled_at = ? WHERE name = ?",
+            (time.time(), machine.name),
+        )
+    return grant
+
+
+def _grant(register: Register, machine: Machine, keys: Application, *, founds: bool) -> Grant:
+    identity = Identity(machine.role, machine.site, machine.name)
+    certificate = register.authority.issue(
+        identity, Ed25519PublicKey.from_public_bytes(keys.tls_key)
+    )
+    api, api_certificate = urlsplit(machine.api), None
+    if api.scheme == "https" and api.hostname:
+        api_certificate = register.web_authority.issue(machine.name, api.hostname, keys.api_key)
+    founders: list[str] = []
+    if machine.group:
+        Ed25519PublicKey.from_public_bytes(keys.token_key)
+        group = register.group(machine.group)
+        members = tuple(
+            replace(member, token_keys=(keys.token_key,)) if member.name == machine.name else member
+            for member in group.members
+        )
+        register.put_group(replace(group, members=members))
+        founders = [member.name for member in members] if founds else []
+    authorities = register.tls.authorities.read_bytes()
+    return Grant(machine, authorities, certificate, api_certificate, founders)

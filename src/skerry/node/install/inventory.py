@@ -1,0 +1,67 @@
+"""What an operator says that a fleet consists of: sites, and the machines at them."""
+
+import re
+from typing import Literal
+from urllib.parse import urlsplit
+
+from msgspec import Struct
+
+from skerry.compute.orders import HostSpec
+from skerry.net.topology import group_of
+from skerry.node.config import check_api_url, parse_address
+
+GROUP_SIZES = (3, 5)
+# A certificate's common name holds 64 bytes, and a node's name is "GROUP/NODE".
+MAX_NAME_BYTES = 64
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
+
+
+class Site(Struct, frozen=True):
+    name: str
+    region: str
+    position: tuple[float, ...] = ()
+
+    def __post_init__(self) -> None:
+        check_name(self.name)
+        check_name(self.region)
+
+
+class Machine(Struct, frozen=True, omit_defaults=True):
+    """One process to enrol: a node of a site or a region, or the agent of one or more hosts."""
+
+    name: str
+    role: Literal["site", "region", "agent"]
+    site: str
+    address: str = ""
+    wan_address: str = ""
+    api: str = ""
+    keeps_index: bool = False
+    hosts: tuple[HostSpec, ...] = ()
+
+    def __post_init__(self) -> None:
+        if len(self.name.encode()) > MAX_NAME_BYTES:
+            raise ValueError(f"{self.name!r} is longer than {MAX_NAME_BYTES} bytes")
+        for part in self.name.split("/", 1):
+            check_name(part)
+        if self.role != "agent":
+            parse_address(self.address)
+            parse_address(self.wan_address or self.address)
+        if self.api:
+            check_api_url(self.api)
+            parse_address(urlsplit(self.api).netloc)
+
+    @property
+    def group(self) -> str:
+        return "" if self.role == "agent" else group_of(self.name)
+
+
+class Inventory(Struct, frozen=True):
+    sites: list[Site]
+    machines: list[Machine]
+
+
+def check_name(name: str) -> None:
+    if not _NAME.fullmatch(name) or len(name) > MAX_NAME_BYTES:
+        raise ValueError(
+            f"{name!r} is not a name: use up to {MAX_NAME_BYTES} letters, digits, '.', '_' and '-'"
+        )

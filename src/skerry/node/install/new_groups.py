@@ -1,0 +1,93 @@
+"""The sites and regions that an inventory adds to a fleet, once it is found to be sound."""
+
+from collections import Counter, defaultdict
+from statistics import fmean
+
+from skerry.net.topology import Group, Member
+from skerry.node.install.inventory import GROUP_SIZES, Inventory, Machine, Site
+from skerry.runtime.errors import Conflict, Invalid
+
+INDEX_NODES = 2
+_KINDS = ("site", "region")
+
+
+def plan_additions(
+    groups: list[Group], machines: list[Machine], inventory: Inventory
+) -> tuple[list[Group], list[Machine]]:
+    """What the fleet already has must be unchanged, so a longer inventory can be imported whole."""
+    known = {group.name: group for group in groups}
+    new_machines = _new_machines(machines, inventory)
+    new_sites = [site for site in inventory.sites if site.name not in known]
+    for site in inventory.sites:
+        if (old := known.get(site.name)) and (old.kind, old.region) != ("site", site.region):
+            raise Conflict(f"{site.name} is already a {old.kind} in {old.region}.")
+    live_sites = {g.name for g in groups if g.kind == "site" and not g.retired}
+    site_names = live_sites | {site.name for site in new_sites}
+    nodes: defaultdict[str, list[Machine]] = defaultdict(list)
+    for machine in new_machines:
+        if machine.site not in site_names:
+            raise Invalid(f"{machine.name} is at {machine.site}, which is not a site of the fleet.")
+        if machine.group in known:
+            raise Conflict(
+                f"{machine.name} would join {machine.group}, which exists. An import does not "
+                "change a group's replicas: see the repair commands."
+            )
+        nodes[machine.group].append(machine)
+    _check_addresses(machines + new_machines)
+
+    added: list[Group] = []
+    numbers = {
+        kind: max((g.number for g in groups if g.kind == kind), default=0) for kind in _KINDS
+    }
+    for region in dict.fromkeys(site.region for site in new_sites):
+        if region in site_names or (region in known and known[region].kind != "region"):
+            raise Invalid(f"{region} is the name of both a site and a region.")
+        if region not in known:
+            numbers["region"] += 1
+            members = _members(region, nodes[region], is_region=True)
+            centre = _centre([site for site in new_sites if site.region == region])
+            added.append(
+                Group(region, "region", numbers["region"], region, members, not groups, centre)
+            )
+    for number, site in enumerate(new_sites, numbers["site"] + 1):
+        members = _members(site.name, nodes[site.name], is_region=False)
+        added.append(Group(site.name, "site", number, site.region, members, False, site.position))
+    if not groups and not added:
+        raise Invalid("A fleet needs at least one site.")
+    return added, new_machines
+
+
+def _new_machines(machines: list[Machine], inventory: Inventory) -> list[Machine]:
+    known = {machine.name: machine for machine in machines}
+    for machine in inventory.machines:
+        if known.get(machine.name, machine) != machine:
+            raise Conflict(
+                f"The fleet already has {machine.name}, with other details. Nothing was imported."
+            )
+    return [machine for machine in inventory.machines if machine.name not in known]
+
+
+def _check_addresses(machines: list[Machine]) -> None:
+    """Two sites may use the same private addresses, but not the same ones on the WAN."""
+    nodes = [machine for machine in machines if machine.role != "agent"]
+    uses = Counter(("the WAN", node.wan_address or node.address) for node in nodes)
+    uses.update((node.site, node.address) for node in nodes)
+    for (network, address), count in uses.items():
+        if count > 1:
+            raise Invalid(f"{count} nodes have the address {address} on {network}.")
+
+
+def _members(group: str, nodes: list[Machine], *, is_region: bool) -> tuple[Member, ...]:
+    if len(nodes) not in GROUP_SIZES:
+        kind = "region nodes" if is_region else "nodes"
+        raise Invalid(f"{group} has {len(nodes)} {kind}, and needs 3 or 5.")
+    indexes = [node for node in nodes if node.keeps_index] or nodes[-INDEX_NODES:]
+    return tuple(
+        Member(n.name, n.site, n.address, n.wan_address or n.address, is_region and n in indexes)
+        for n in nodes
+    )
+
+
+def _centre(sites: list[Site]) -> tuple[float, ...]:
+    positions = [site.position for site in sites if site.position]
+    return tuple(round(fmean(axis), 2) for axis in zip(*positions, strict=True))

@@ -1,0 +1,180 @@
+"""The operator's directory: the fleet's authorities, its map, and the machines that may enrol.
+
+It stays with the operator. No node holds an authority's key, so a stolen node cannot admit another.
+The map is changed here first and published to the fleet's directory afterwards.
+"""
+
+import contextlib
+import secrets
+import sqlite3
+from collections.abc import Iterator
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from skerry.net.certificates import Authority, key_from_pem, key_to_pem
+from skerry.net.topology import Group, Identity
+from skerry.node.config import Tls
+from skerry.node.install.inventory import Inventory, Machine
+from skerry.node.install.new_groups import plan_additions
+from skerry.node.install.web_certificates import WebAuthority, new_web_key
+from skerry.node.private_files import make_private_directory, require_private, write_private
+from skerry.runtime.errors import Conflict, Invalid, NotFound
+
+FORMAT_VERSION = 1
+LOCK_TIMEOUT_S = 30.0
+_SCHEMA = f"""
+CREATE TABLE groups (name TEXT PRIMARY KEY, body BLOB NOT NULL, published INTEGER NOT NULL);
+CREATE TABLE machines (
+    name TEXT PRIMARY KEY, body BLOB NOT NULL, founds INTEGER NOT NULL, enrolled_at REAL,
+    token_hash BLOB UNIQUE, token_expires_at REAL
+);
+PRAGMA user_version = {FORMAT_VERSION};
+"""
+
+
+class Register:
+    def __init__(self, path: Path) -> None:
+        if not (path / "register.db").is_file():
+            raise NotFound(
+                f"{path} holds no fleet. Name its directory with --fleet, "
+                "or make one with `skerry fleet create`."
+            )
+        self.path = path
+        self.tls = Tls(
+            authorities=path / "authorities.crt",
+            certificate=path / "operator.crt",
+            key=path / "operator.key",
+        )
+        self.api_authority_file = path / "api-authority.crt"
+        self.db = sqlite3.connect(path / "register.db", LOCK_TIMEOUT_S, isolation_level=None)
+        try:
+            (version,) = self.db.execute("PRAGMA user_version").fetchone()
+        except sqlite3.DatabaseError as error:
+            raise Invalid(f"Cannot read {path / 'register.db'}: {error}.") from None
+        if version != FORMAT_VERSION:
+            raise Invalid(f"{path} has format {version}, and this program reads {FORMAT_VERSION}.")
+
+    @classmethod
+    def create(cls, path: Path, inventory: Inventory) -> "Register":
+        if path.exists() and any(path.iterdir()):
+            raise Conflict(f"{path} is not empty. Nothing was changed. Name a new directory.")
+        plan_additions([], [], inventory)  # A faulty inventory leaves nothing behind.
+        make_private_directory(path).chmod(0o700)
+        authority, operator_key = Authority.create(), Ed25519PrivateKey.generate()
+        operator = Identity("operator", "", "operator")
+        web_key, _ = new_web_key()
+        for name, data in {
+            "authority.key": key_to_pem(authority.key),
+            "authority.crt": authority.certificate_pem,
+            "authorities.crt": authority.certificate_pem,
+            "operator.key": key_to_pem(operator_key),
+            "operator.crt": authority.issue(operator, operator_key.public_key()),
+            "api-authority.key": web_key,
+            "api-authority.crt": WebAuthority(web_key).own_certificate(),
+            "admin-password": secrets.token_hex(16).encode() + b"\n",
+            "register.db": b"",
+        }.items():
+            write_private(path / name, data)
+        with contextlib.closing(sqlite3.connect(path / "register.db")) as db:
+            db.executescript(_SCHEMA)
+        register = cls(path)
+        register.add(inventory)
+        return register
+
+    def __enter__(self) -> "Register":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.db.close()
+
+    @cached_property
+    def authority(self) -> Authority:
+        key = key_from_pem(require_private(self.path / "authority.key").read_bytes())
+        return Authority(key, (self.path / "authority.crt").read_bytes())
+
+    @cached_property
+    def web_authority(self) -> WebAuthority:
+        return WebAuthority(require_private(self.path / "api-authority.key").read_bytes())
+
+    @property
+    def admin_password(self) -> str:
+        """The first one; it is not updated when the admin changes it."""
+        return require_private(self.path / "admin-password").read_text().strip()
+
+    @contextlib.contextmanager
+    def transaction(self) -> Iterator[None]:
+        """All or nothing, and alone among the programs that have the register open. It nests."""
+        if self.db.in_transaction:
+            yield
+            return
+        with self.db:
+            self.db.execute("BEGIN IMMEDIATE")
+            yield
+
+    def add(self, inventory: Inventory) -> list[Machine]:
+        """Add what is new in an inventory, and return its new machines."""
+        with self.transaction():
+            groups, machines = plan_additions(self.groups(), self.machines(), inventory)
+            for group in groups:
+                self.put_group(group)
+            for machine in machines:
+                self.put_machine(machine, founds=machine.role != "agent")
+        return machines
+
+    def groups(self, *, unpublished: bool = False) -> list[Group]:
+        rows = self.db.execute(
+            "SELECT body FROM groups WHERE NOT (? AND published) ORDER BY rowid", (unpublished,)
+        )
+        return [msgspec.json.decode(body, type=Group) for (body,) in rows]
+
+    def group(self, name: str) -> Group:
+        row = self.db.execute("SELECT body FROM groups WHERE name = ?", (name,)).fetchone()
+        if row is None:
+            raise NotFound(f"The fleet has no site or region {name}. See `skerry fleet list`.")
+        return msgspec.json.decode(row[0], type=Group)
+
+    def put_group(self, group: Group) -> None:
+        self.db.execute(
+            "INSERT INTO groups VALUES (?, ?, 0) "
+            "ON CONFLICT DO UPDATE SET body = excluded.body, published = 0",
+            (group.name, msgspec.json.encode(group)),
+        )
+
+    def mark_published(self, groups: list[Group]) -> None:
+        """A group that has changed again meanwhile stays unpublished."""
+        with self.transaction():
+            self.db.executemany(
+                "UPDATE groups SET published = 1 WHERE name = ? AND body = ?",
+                [(group.name, msgspec.json.encode(group)) for group in groups],
+            )
+
+    def machines(self, *, unenrolled: bool = False) -> list[Machine]:
+        rows = self.db.execute(
+            "SELECT body FROM machines WHERE NOT ? OR enrolled_at IS NULL ORDER BY rowid",
+            (unenrolled,),
+        )
+        return [msgspec.json.decode(body, type=Machine) for (body,) in rows]
+
+    def machine(self, name: str) -> Machine:
+        row = self.db.execute("SELECT body FROM machines WHERE name = ?", (name,)).fetchone()
+        if row is None:
+            raise NotFound(f"The fleet has no machine {name}. See `skerry fleet list`.")
+        return msgspec.json.decode(row[0], type=Machine)
+
+    def put_machine(self, machine: Machine, *, founds: bool = False) -> None:
+        """Await its enrolment. Only a new group's first members found it; later ones copy it."""
+        self.db.execute(
+            "INSERT OR REPLACE INTO machines (name, body, founds) VALUES (?, ?, ?)",
+            (machine.name, msgspec.json.encode(machine), founds),
+        )
+
+    def update_machine(self, machine: Machine) -> None:
+        """Change its details, and leave it enrolled."""
+        body = msgspec.json.encode(machine)
+        self.db.execute("UPDATE machines SET body = ? WHERE name = ?", (body, machine.name))
+
+    def remove_machine(self, name: str) -> None:
+        self.db.execute("DELETE FROM machines WHERE name = ?", (name,))

@@ -1,0 +1,156 @@
+"""An inventory as a CSV file, one row a machine, in the forms that spreadsheets save."""
+
+import csv
+import io
+import math
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+from skerry.compute.orders import HostSpec
+from skerry.node.install.inventory import Inventory, Machine, Site
+from skerry.runtime.errors import Invalid
+
+NODE_PORT = 7400
+API_PORT = 8774
+MAX_FILE_BYTES = 64 << 20
+MAX_ROWS_ABOVE_HEADER = 50
+MAX_REPORTED_FAULTS = 10
+REQUIRED_COLUMNS = ("site", "kind", "name")
+COLUMNS = (
+    *REQUIRED_COLUMNS,
+    *("region", "address", "wan_address", "api", "vcpus", "ram_mb", "disk_gb", "x_ms", "y_ms"),
+)
+KINDS = ("node", "region_node", "index_node", "host")
+# Sizes are whole, so a mark before each last three digits can only be a thousands separator.
+_WHOLE_NUMBER = re.compile(r"\+?(\d+|[1-9]\d{0,2}([ ,.'\u2019\u00a0\u202f])\d{3}(?:\2\d{3})*)")
+_ZERO_DECIMALS = re.compile(r"[.,]0{1,2}$")
+
+Row = dict[str, str]
+
+
+def read_inventory(path: Path) -> Inventory:
+    sites: dict[str, Site] = {}
+    machines: dict[str, tuple[int, Machine]] = {}
+    faults: list[str] = []
+    for line, row in _rows(path):
+        try:
+            if not row["site"]:
+                raise ValueError("`site` is empty; every row names its site")
+            _note_site(sites, row)
+            machine = _machine(row, sites.get(row["site"]))
+            if machine.name in machines:
+                raise ValueError(f"{machine.name} is also on line {machines[machine.name][0]}")
+            machines[machine.name] = line, machine
+        except ValueError as fault:
+            faults.append(f"{path}, line {line}: {fault}.")
+    if faults:
+        summary = f"Nothing was imported. Rows at fault: {len(faults)}."
+        raise Invalid("\n".join([*faults[:MAX_REPORTED_FAULTS], summary]))
+    if not machines:
+        raise Invalid(f"{path} has a header but no machines.")
+    return Inventory(list(sites.values()), [machine for _, machine in machines.values()])
+
+
+def _rows(path: Path) -> Iterator[tuple[int, Row]]:
+    if path.stat().st_size > MAX_FILE_BYTES:
+        raise Invalid(f"{path} is larger than {MAX_FILE_BYTES >> 20} MiB. Split it.")
+    try:
+        text = path.read_text(encoding="utf-8-sig")
+        delimiter, header_line, header = _find_header(path, text)
+        reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+        for cells in reader:
+            cells = [cell.strip() for cell in cells]
+            is_repeat = [_label(cell) for cell in cells] == header
+            if reader.line_num <= header_line or not any(cells) or is_repeat or cells[0][:1] == "#":
+                continue
+            if any(cells[len(header) :]):
+                raise Invalid(f"{path}, line {reader.line_num}: more cells than the header has.")
+            yield (
+                reader.line_num,
+                dict.fromkeys(COLUMNS, "") | dict(zip(header, cells, strict=False)),
+            )
+    except UnicodeDecodeError:
+        raise Invalid(f"{path} is not UTF-8 text. Save it as 'CSV UTF-8'.") from None
+    except csv.Error as error:
+        raise Invalid(f"{path} is not a CSV file: {error}.") from None
+
+
+def _find_header(path: Path, text: str) -> tuple[str, int, list[str]]:
+    """The header settles the delimiter, and whatever stands above it is a title."""
+    for number, line in enumerate(text.split("\n")[:MAX_ROWS_ABOVE_HEADER], 1):
+        for delimiter in ",;\t|":
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+            header = [_label(cell) for cell in cells]
+            if set(REQUIRED_COLUMNS) <= set(header):
+                if twice := [column for column in COLUMNS if header.count(column) > 1]:
+                    raise Invalid(f"{path}, line {number}: two columns are named {twice[0]}.")
+                return delimiter, number, header
+    raise Invalid(f"{path} has no header row with the columns {', '.join(REQUIRED_COLUMNS)}.")
+
+
+def _label(text: str) -> str:
+    """Both "RAM (MB)" and "ram-mb" mean ram_mb."""
+    return "_".join(re.findall(r"[a-z0-9]+", text.lower()))
+
+
+def _note_site(sites: dict[str, Site], row: Row) -> None:
+    name, known = row["site"], sites.get(row["site"])
+    region = row["region"] or (known.region if known else "")
+    position = (_decimal(row, "x_ms"), _decimal(row, "y_ms")) if row["x_ms"] or row["y_ms"] else ()
+    if known and region != known.region:
+        raise ValueError(f"{name} is in {known.region} on an earlier line, and in {region} here")
+    if known and position and known.position not in ((), position):
+        raise ValueError(f"{name} has another position on an earlier line")
+    if region:
+        sites[name] = Site(name, region, position or (known.position if known else ()))
+
+
+def _machine(row: Row, site: Site | None) -> Machine:
+    kind, name = _label(row["kind"]), row["name"]
+    if kind not in KINDS:
+        choices = ", ".join(known.replace("_", " ") for known in KINDS)
+        raise ValueError(f"`kind` is {row['kind']!r}; use one of: {choices}")
+    if not name:
+        raise ValueError("`name` is empty")
+    if kind == "host":
+        size = (_whole_number(row, column) for column in ("vcpus", "ram_mb", "disk_gb"))
+        return Machine(name, "agent", row["site"], hosts=(HostSpec(name, *size),))
+    if site is None:
+        raise ValueError(f"`region` is empty on the first row of {row['site']}")
+    if not row["address"]:
+        raise ValueError("a node needs an `address`")
+    group = site.name if kind == "node" else site.region
+    address = _with_port(row["address"])
+    default_api = f"https://{address.rpartition(':')[0]}:{API_PORT}"
+    return Machine(
+        name=f"{group}/{name.removeprefix(f'{group}/')}",
+        role="site" if kind == "node" else "region",
+        site=site.name,
+        address=address,
+        wan_address=_with_port(row["wan_address"]) if row["wan_address"] else "",
+        api=(row["api"].rstrip("/") or default_api) if kind == "node" else "",
+        keeps_index=kind == "index_node",
+    )
+
+
+def _with_port(address: str) -> str:
+    return address if re.search(r":[^\]]*$", address) else f"{address}:{NODE_PORT}"
+
+
+def _whole_number(row: Row, column: str) -> int:
+    match = _WHOLE_NUMBER.fullmatch(_ZERO_DECIMALS.sub("", row[column]))
+    if not match or not (number := int(re.sub(r"\D", "", match[1]))):
+        raise ValueError(f"`{column}` is {row[column]!r}; a host needs a whole number above 0")
+    return number
+
+
+def _decimal(row: Row, column: str) -> float:
+    """A position is under a second, so a comma in it is a decimal mark."""
+    try:
+        number = float(row[column].replace(",", ".").replace("\u2212", "-"))
+    except ValueError:
+        number = math.nan
+    if not math.isfinite(number):
+        raise ValueError(f"`{column}` is {row[column]!r}, which is not a number")
+    return number

@@ -1,0 +1,30 @@
+"""The systemd unit that runs an enrolled machine."""
+
+import getpass
+import sys
+from importlib import resources
+from pathlib import Path
+from string import Template
+
+from skerry.node.config import AgentConfig, ProcessConfig
+
+
+def write_unit(name: str, config_path: Path, config: ProcessConfig) -> Path:
+    """It runs this installation of Skerry, as the user who owns the machine's keys."""
+    unit = "skerry-" + name.replace("/", "-")
+    template = Template(resources.files(__package__).joinpath("skerry.service").read_text())
+    config_path = config_path.absolute()
+    path = config_path.with_name(f"{unit}.service")
+    path.write_text(
+        template.substitute(
+            name=name,
+            unit=unit,
+            command="agent" if isinstance(config, AgentConfig) else "node",
+            user=getpass.getuser(),
+            python=sys.executable,
+            config=config_path,
+            config_dir=config_path.parent,
+            data_dir=config.data_dir,
+        )
+    )
+    return path

@@ -1,0 +1,30 @@
+"""Files that hold secrets: written for their owner alone, and refused if anyone could read them."""
+
+import os
+import stat
+import tempfile
+from pathlib import Path
+
+from skerry.runtime.errors import Invalid
+
+
+def make_private_directory(path: Path) -> Path:
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return path
+
+
+def write_private(path: Path, data: bytes, *, sync: bool = True) -> None:
+    """Replace the file in one step, so that no reader sees a part of it or a wider mode."""
+    handle, draft = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    with open(handle, "wb") as file:
+        file.write(data)
+        if sync:
+            file.flush()
+            os.fsync(handle)
+    os.replace(draft, path)
+
+
+def require_private(path: Path) -> Path:
+    if path.stat().st_mode & stat.S_IRWXO:
+        raise Invalid(f"{path} holds a secret, but every user may open it. Run: chmod 600 {path}")
+    return path

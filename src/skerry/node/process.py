@@ -1,0 +1,201 @@
+"""What makes a node or an agent an operating-system process: files, signals, memory, readiness."""
+
+import asyncio
+import contextlib
+import fcntl
+import gc
+import hashlib
+import logging
+import os
+import resource
+import signal
+import socket
+import ssl
+import tempfile
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+import uvloop
+
+from skerry.agent.agent import Agent
+from skerry.agent.fake import FakeHypervisor, Faults
+from skerry.api.server import serve_http
+from skerry.net.certificates import key_from_pem
+from skerry.net.rpc import Rpc
+from skerry.net.tls import TlsNetwork
+from skerry.net.topology import Topology
+from skerry.node.config import (
+    AgentConfig,
+    Api,
+    NodeConfig,
+    ProcessConfig,
+    Tls,
+    load_config,
+    load_fleet_map,
+)
+from skerry.node.logs import log_as
+from skerry.node.private_files import make_private_directory, require_private
+from skerry.node.wiring import SiteNode, start_node
+from skerry.runtime import Runtime, real_runtime
+from skerry.runtime.disk import DirectoryDisk, FileBootMemory
+from skerry.runtime.errors import Conflict, Invalid, SkerryError
+
+# Nearly all garbage goes by reference counting. A young collection of 10,000 objects stays near a
+# millisecond, and a full one, which walks the whole store, comes a hundred times less often.
+GC_THRESHOLDS = (10_000, 10, 100)
+HAND_OVER_TIMEOUT_S = 2.0
+READY = "READY=1"
+ATTACHED = "STATUS=attached to its site"
+
+log = logging.getLogger(__name__)
+
+
+def run_node(config_path: Path) -> None:
+    config = load_config(config_path, NodeConfig)
+    network = open_network(config.tls, config.source_host)
+    if network.identity.role not in ("site", "region"):
+        raise Invalid(f"{config.tls.certificate} is not a node's certificate.")
+    _run(config, network, lambda runtime, topology: _node(config, network, runtime, topology))
+
+
+def run_agent(config_path: Path) -> None:
+    config = load_config(config_path, AgentConfig)
+    network = open_network(config.tls)
+    if network.identity.role != "agent":
+        raise Invalid(f"{config.tls.certificate} is not an agent's certificate.")
+    _run(config, network, lambda runtime, topology: _agent(config, network, runtime, topology))
+
+
+def open_network(files: Tls, source_host: str | None = None) -> TlsNetwork:
+    for path in (files.authorities, files.certificate):
+        path.stat()  # OpenSSL's error for a missing file does not name it.
+    try:
+        key = require_private(files.key)
+        return TlsNetwork(files.authorities, files.certificate, key, source_host)
+    except ssl.SSLError as error:
+        raise Invalid(f"Cannot use {files.certificate} with {files.key}: {error}.") from None
+
+
+def boot_memory_path(config: NodeConfig) -> Path:
+    """By default a file in memory, named for the data directory whose writes it counts."""
+    if config.boot_memory is not None:
+        return config.boot_memory
+    name = "skerry-" + hashlib.sha256(bytes(config.data_dir.resolve())).hexdigest()[:24]
+    shared_memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else tempfile.gettempdir()
+    return Path(os.environ.get("RUNTIME_DIRECTORY", shared_memory), name)
+
+
+def open_boot_memory(config: NodeConfig) -> FileBootMemory:
+    path = boot_memory_path(config)
+    # Its directory may be writable by all, and a planted file could vouch for an old disk.
+    with open(os.open(path, os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)) as file:
+        if os.fstat(file.fileno()).st_uid != os.geteuid():
+            raise Invalid(f"{path} belongs to another user. Remove it, or set `boot_memory`.")
+    return FileBootMemory(path)
+
+
+def allow_many_files() -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+@contextlib.asynccontextmanager
+async def _node(
+    config: NodeConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
+) -> AsyncIterator[None]:
+    signing_key = key_from_pem(require_private(config.token_key).read_bytes())
+    api_context = _api_context(config.api) if config.api else None
+    disk, boot_memory = DirectoryDisk(config.data_dir), open_boot_memory(config)
+    node = await start_node(
+        runtime, network, disk, boot_memory, topology, signing_key, config.listen
+    )
+    if config.api is not None and isinstance(node, SiteNode):
+        await serve_http(node.api.handle, config.api.listen, config.api.url, api_context)
+    yield
+    with contextlib.suppress(TimeoutError, SkerryError):
+        await asyncio.wait_for(node.homes.replica.hand_over(), HAND_OVER_TIMEOUT_S)
+
+
+@contextlib.asynccontextmanager
+async def _agent(
+    config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
+) -> AsyncIterator[None]:
+    hypervisor = FakeHypervisor(list(config.hosts), config.data_dir, Faults(boot_ms=config.boot_ms))
+    agent = Agent(Rpc(runtime, network, topology), hypervisor)
+
+    async def tell_when_attached() -> None:
+        await agent.attached.wait()
+        notify(ATTACHED)
+
+    runtime.spawn(tell_when_attached(), "tell when attached")
+    yield
+
+
+def _api_context(api: Api) -> ssl.SSLContext | None:
+    if api.certificate is None or api.key is None:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    api.certificate.stat()
+    try:
+        context.load_cert_chain(api.certificate, require_private(api.key))
+    except ssl.SSLError as error:
+        raise Invalid(f"Cannot use {api.certificate} with {api.key}: {error}.") from None
+    return context
+
+
+def _run(
+    config: ProcessConfig,
+    network: TlsNetwork,
+    services: Callable[[Runtime, Topology], contextlib.AbstractAsyncContextManager[None]],
+) -> None:
+    topology = Topology(load_fleet_map(config.fleet_map))
+    if not topology.admits(network.identity):
+        raise Invalid(f"{config.fleet_map} does not list {network.identity.name}. Enrol it again.")
+    os.umask(0o077)
+    allow_many_files()
+    _lock(config.data_dir)
+    log_as(network.identity.name, config.log_level)
+    gc.set_threshold(*GC_THRESHOLDS)
+
+    async def serve() -> None:
+        loop, stopping = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_signal_handler(signal.SIGTERM, stopping.set)
+        loop.add_signal_handler(signal.SIGINT, stopping.set)
+        loop.add_signal_handler(signal.SIGHUP, _reload, network)
+        async with services(real_runtime(), topology):
+            gc.freeze()
+            log.info("started")
+            notify(READY)
+            await stopping.wait()
+        log.info("stopped")
+        # All that was acknowledged is on disk, so a stop takes the path that a crash does.
+        logging.shutdown()
+        os._exit(0)
+
+    uvloop.run(serve())
+
+
+def _reload(network: TlsNetwork) -> None:
+    try:
+        network.reload()
+    except (OSError, ValueError, SkerryError) as error:
+        log.error("cannot read the new certificates: %s", error)
+    else:
+        log.info("read the certificates again")
+
+
+def _lock(data_dir: Path) -> None:
+    """Hold the directory until the process ends."""
+    handle = os.open(make_private_directory(data_dir), os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(handle, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise Conflict(f"Another process is running on {data_dir}. Stop it first.") from None
+
+
+def notify(state: str) -> None:
+    """Tell systemd, or the lab's supervisor, how far the process has come."""
+    if address := os.environ.get("NOTIFY_SOCKET"):
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sock:
+            target = "\0" + address[1:] if address.startswith("@") else address
+            sock.sendto(f"{state}\nMAINPID={os.getpid()}".encode(), target)
