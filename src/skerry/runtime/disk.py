@@ -1,0 +1,172 @@
+"""A replica's files, and the memory that outlives its process but not the boot."""
+
+import asyncio
+import os
+import threading
+from collections.abc import Awaitable, Iterable
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Protocol
+
+PARTIAL_SUFFIX = ".partial"
+# A large file is synced as it grows, or its one final sync would hold up the log's for as long.
+SYNC_EVERY_BYTES = 4 << 20
+MAX_MARK_BYTES = 64
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+
+
+class Disk(Protocol):
+    """One flat directory. No call blocks the event loop, and failures are OSError."""
+
+    def names(self) -> Awaitable[list[str]]: ...
+
+    def read(self, name: str, offset: int = 0, length: int | None = None) -> Awaitable[bytes]: ...
+
+    def write_synced(self, name: str, offset: int, data: bytes) -> Awaitable[None]:
+        """Write into an existing file and sync it. A crash before the end may tear the write."""
+
+    def replace(self, name: str, chunks: Iterable[bytes]) -> Awaitable[None]:
+        """Create or replace a whole file, durably and atomically."""
+
+    def remove(self, name: str) -> Awaitable[None]: ...
+
+
+class BootMemory(Protocol):
+    """A few bytes outside the data directory that survive a restart but not a reboot."""
+
+    def read(self) -> bytes | None: ...
+
+    def write(self, data: bytes) -> None: ...
+
+
+class DirectoryDisk:
+    """Synced writes have a thread of their own, so they never queue behind slower work."""
+
+    def __init__(self, path: Path | str) -> None:
+        self._path = Path(path)
+        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _sync_directory(self._path.parent)
+        self._writes: SimpleQueue[tuple[str, int, bytes, asyncio.Future[None]]] = SimpleQueue()
+        self._writer: threading.Thread | None = None
+        self._open: dict[str, int] = {}
+
+    async def names(self) -> list[str]:
+        return await asyncio.to_thread(os.listdir, self._path)
+
+    async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
+        return await asyncio.to_thread(self._read, name, offset, length)
+
+    def write_synced(self, name: str, offset: int, data: bytes) -> Awaitable[None]:
+        if self._writer is None:
+            self._writer = threading.Thread(target=self._keep_writing, name="disk", daemon=True)
+            self._writer.start()
+        done: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._writes.put((name, offset, data, done))
+        return done
+
+    async def replace(self, name: str, chunks: Iterable[bytes]) -> None:
+        await asyncio.to_thread(self._replace, name, chunks)
+
+    async def remove(self, name: str) -> None:
+        await asyncio.to_thread(self._remove, name)
+
+    def _read(self, name: str, offset: int, length: int | None) -> bytes:
+        with (self._path / name).open("rb") as file:
+            file.seek(offset)
+            return file.read(length)
+
+    def _keep_writing(self) -> None:
+        while True:
+            name, offset, data, done = self._writes.get()
+            failure = None
+            try:
+                self._write(name, offset, data)
+            except OSError as error:
+                failure = error
+            try:
+                done.get_loop().call_soon_threadsafe(_finish, done, failure)
+            except RuntimeError:
+                continue  # The loop has closed, so nobody is waiting.
+
+    def _write(self, name: str, offset: int, data: bytes) -> None:
+        descriptor = self._open.get(name)
+        if descriptor is None:
+            # O_DSYNC makes each write also an fdatasync of its own bytes. The explicit one covers
+            # whatever an earlier process left in the page cache.
+            descriptor = os.open(self._path / name, os.O_WRONLY | os.O_DSYNC)
+            try:
+                os.fdatasync(descriptor)
+            except OSError:
+                os.close(descriptor)
+                raise
+            self._open[name] = descriptor
+        written = 0
+        while written < len(data):
+            written += os.pwrite(descriptor, data[written:], offset + written)
+
+    def _replace(self, name: str, chunks: Iterable[bytes]) -> None:
+        for leftover in self._path.glob(f"*{PARTIAL_SUFFIX}"):
+            leftover.unlink()
+        partial = self._path / (name + PARTIAL_SUFFIX)
+        try:
+            with open(partial, "wb", opener=_private) as file:
+                unsynced = 0
+                for chunk in chunks:
+                    unsynced += file.write(chunk)
+                    if unsynced >= SYNC_EVERY_BYTES:
+                        os.fdatasync(file.fileno())
+                        unsynced = 0
+                file.flush()
+                os.fsync(file.fileno())
+            partial.replace(self._path / name)
+        finally:
+            partial.unlink(missing_ok=True)
+        self._close(name)
+        _sync_directory(self._path)
+
+    def _remove(self, name: str) -> None:
+        self._close(name)
+        (self._path / name).unlink(missing_ok=True)
+
+    def _close(self, name: str) -> None:
+        if (descriptor := self._open.pop(name, None)) is not None:
+            os.close(descriptor)
+
+
+class FileBootMemory:
+    """A file that is never synced, best on a tmpfs. It names its boot, so any place is safe."""
+
+    def __init__(self, path: Path | str) -> None:
+        Path(path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._descriptor = _private(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW)
+        # Where the system does not name its boots, no mark outlives its process.
+        self._boot = BOOT_ID.read_bytes() if BOOT_ID.exists() else os.urandom(16)
+
+    def read(self) -> bytes | None:
+        stored = os.pread(self._descriptor, len(self._boot) + 1 + MAX_MARK_BYTES, 0)
+        boot, mark = stored[: len(self._boot)], stored[len(self._boot) :]
+        return mark[1 : 1 + mark[0]] if boot == self._boot and mark else None
+
+    def write(self, data: bytes) -> None:
+        os.pwrite(self._descriptor, self._boot + bytes((len(data),)) + data, 0)
+
+
+def _private(path: Path | str, flags: int) -> int:
+    return os.open(path, flags, 0o600)
+
+
+def _sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _finish(done: asyncio.Future[None], failure: OSError | None) -> None:
+    if done.done():
+        return
+    if failure:
+        done.set_exception(failure)
+    else:
+        done.set_result(None)

@@ -1,0 +1,28 @@
+"""An ordered, transactional key-value store over many small replicated groups."""
+
+from skerry.net.rpc import Rpc
+from skerry.runtime import Runtime
+from skerry.runtime.disk import BootMemory, Disk
+from skerry.store import timing
+from skerry.store.files import ReplicaFiles
+from skerry.store.founding import init_replica, restore_replica
+from skerry.store.interface import Store
+from skerry.store.operations import Operations
+from skerry.store.replica import Replica
+from skerry.store.routing import RoutingStore
+
+__all__ = ["Store", "client_store", "init_replica", "open_store", "restore_replica"]
+
+
+async def open_store(runtime: Runtime, rpc: Rpc, disk: Disk, boot_memory: BootMemory) -> Store:
+    """Start this member's replica on whatever the disk holds, without waiting for the others."""
+    files = ReplicaFiles(runtime, disk, boot_memory, rpc.group)
+    pace = timing.REGION if rpc.identity.role == "region" else timing.SITE
+    replica = Replica(runtime, rpc, pace, files, await files.load())
+    Operations(rpc, replica)
+    return RoutingStore(runtime, rpc, replica)
+
+
+def client_store(runtime: Runtime, rpc: Rpc) -> Store:
+    """For a process that holds no replica."""
+    return RoutingStore(runtime, rpc, None)

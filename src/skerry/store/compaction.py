@@ -1,0 +1,144 @@
+"""Keeps the log bounded, on disk and in memory, and fetches a snapshot when the log has a gap.
+
+Both kinds of snapshot take one path: the file is written beside the live ones while the replica
+goes on working, and the next write to the log switches to it. One is under way at a time.
+"""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from skerry.net.rpc import Rpc
+from skerry.runtime import Runtime
+from skerry.runtime.errors import SkerryError
+from skerry.store.files import ReplicaFiles
+from skerry.store.machine import Machine
+from skerry.store.raft import Raft
+from skerry.store.snapshot import Snapshot, SnapshotHead
+from skerry.store.transfer import Exports, download
+
+# A log is compacted when it outgrows both this and its snapshot, which bounds the extra writing.
+MIN_LOG_FILE_BYTES = 8 << 20
+TRIM_EVERY_S = 2.0
+# In memory, enough for a follower that restarts; and at most this for one that is catching up.
+KEPT_ENTRIES = 2048
+KEPT_BYTES = 4 << 20
+MAX_LOG_MEMORY_BYTES = 256 << 20
+RETRY_S = 1.0
+SWITCH_POLL_S = 0.02
+logger = logging.getLogger(__name__)
+
+
+class Compaction:
+    def __init__(
+        self,
+        runtime: Runtime,
+        rpc: Rpc,
+        raft: Raft,
+        machine: Machine,
+        files: ReplicaFiles,
+        wake: Callable[[], None],
+    ) -> None:
+        self._runtime, self._rpc, self._raft, self._machine = runtime, rpc, raft, machine
+        self._files, self._wake = files, wake
+        self.fault: str | None = None
+        self.is_installing = False
+        self._exports = Exports(runtime, rpc, self._capture)
+        self._is_busy = False
+        self._pinned: float = math.inf
+        self._trim_at = 0.0
+        self._applied_at_last_trim = 0
+        # Replicas hold the same log, and should not all stop to copy their state at one moment.
+        self._slack = runtime.random.uniform(1.0, 1.5)
+
+    def check(self, now: float) -> None:
+        if now >= self._trim_at:
+            self._trim_memory(now)
+        raft, files = self._raft, self._files
+        source, raft.snapshot_source = raft.snapshot_source, None
+        if self._is_busy or not files.log_bytes:
+            return
+        if source:
+            self._start(lambda: self._install(source))
+        elif self.fault or (
+            files.log_bytes > self._slack * max(MIN_LOG_FILE_BYTES, files.snapshot_bytes)
+        ):
+            self._start(self._compact)
+
+    def _capture(self) -> Snapshot:
+        tables = self._machine.tables
+        head = SnapshotHead(
+            self._rpc.group,
+            self._raft.log.base_at(tables.revision),
+            self._raft.state.term,
+            self._machine.outcomes.highest_ms,
+            len(tables.values),
+        )
+        return Snapshot(head, tables.values.copy())
+
+    def _start(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        self._is_busy = True
+        self._runtime.spawn(self._run(work), "snapshot")
+
+    async def _run(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        try:
+            await self._files.remove_other_generations()
+            await work()
+            await self._files.remove_other_generations()
+            self.fault = None
+        except (OSError, SkerryError) as error:
+            logger.warning("a snapshot failed and will be tried again: %s", error)
+            if isinstance(error, OSError):
+                self.fault = f"cannot write a snapshot: {error}"
+            self._pinned, self.is_installing = math.inf, False
+            await asyncio.sleep(RETRY_S)
+        self._is_busy, self._pinned, self.is_installing = False, math.inf, False
+
+    async def _compact(self) -> None:
+        snapshot = self._capture()
+        self._pinned = snapshot.head.base.index
+        await self._files.prepare(snapshot.pieces(self._files.new_salt()))
+        self._raft.stable.rebase(snapshot.head.base)
+        self._runtime.counts["store_snapshots_made"] += 1
+        await self._switch()
+
+    async def _install(self, source: str) -> None:
+        self.is_installing = True
+        snapshot, pieces = await download(self._runtime, self._rpc, source)
+        await self._files.prepare(pieces)
+        head, now = snapshot.head, self._runtime.clock.monotonic()
+        self._wake()
+        if self._raft.install(head.base, head.term, now):
+            self._machine.load(snapshot, now)
+            self._runtime.counts["store_snapshots_installed"] += 1
+            logger.info("installed a snapshot from %s at index %d", source, head.base.index)
+            await self._switch()
+
+    async def _switch(self) -> None:
+        self._wake()
+        while not self._files.has_switched:
+            await asyncio.sleep(SWITCH_POLL_S)
+
+    def _trim_memory(self, now: float) -> None:
+        log, applied = self._raft.log, self._machine.tables.revision
+        self._trim_at = now + TRIM_EVERY_S
+        self._machine.feeds.trim(self._applied_at_last_trim)
+        kept = KEPT_BYTES * (log.last - log.base.index) // max(log.size_bytes, 1)
+        needs = [applied, log.durable, self._pinned]
+        receivers = self._exports.indexes(now)
+        if log.size_bytes < MAX_LOG_MEMORY_BYTES:
+            needs += [log.last - min(kept, KEPT_ENTRIES), self._applied_at_last_trim]
+            leadership = self._raft.leadership
+            for follower in leadership.followers.values() if leadership else ():
+                is_live = follower.silent_beats <= self._raft.timing.silent_beats
+                if is_live and follower.match >= log.base.index:
+                    needs.append(follower.match)
+                    receivers.pop(follower.name, None)
+            needs += [index for name, index in receivers.items() if name in self._members()]
+        self._applied_at_last_trim = applied
+        log.forget_through(int(min(needs)))
+
+    def _members(self) -> tuple[str, ...]:
+        return self._raft.log.config.voters + self._raft.log.config.learners

@@ -1,0 +1,60 @@
+"""When a replica gives up on its leader, and the votes that it then gathers."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from skerry.store.timing import Timing
+
+LATE_TICK_S = 0.05
+STRAIN_HALF_LIFE_S = 5.0
+MAX_BACKOFF_DOUBLINGS = 5
+
+
+@dataclass
+class Campaign:
+    is_pre_vote: bool
+    votes: set[str] = field(default_factory=set)
+
+
+class ElectionTimer:
+    """Stretches when heartbeats come late, so that a busy machine does not look like a dead one."""
+
+    def __init__(self, timing: Timing, random: Random, now: float) -> None:
+        self._timing, self._random = timing, random
+        self._heard_at = now - timing.election_s[1]
+        self._strain_s = 0.0
+        self._candidacies = 0
+        self.restart(now)
+
+    def restart(self, now: float) -> None:
+        self._timeout_s = self._random.uniform(*self._timing.election_s)
+        self._was_forgiven = False
+        self.deadline = now + self._timeout_s
+
+    def hear_leader(self, now: float, is_same_leader: bool) -> None:
+        gap_s = now - self._heard_at
+        if self._strain_s:
+            self._strain_s *= 0.5 ** (gap_s / STRAIN_HALF_LIFE_S)
+        late_s = gap_s - 1.5 * self._timing.heartbeat_s
+        if is_same_leader and late_s > self._strain_s:
+            self._strain_s = min(late_s, self._timing.election_s[1])
+        self._heard_at, self._was_forgiven, self._candidacies = now, False, 0
+        self.deadline = now + self._timeout_s + 2 * self._strain_s
+
+    def heard_leader_lately(self, now: float) -> bool:
+        return now - self._heard_at < 0.8 * self._timing.election_s[0]
+
+    def has_expired(self, now: float) -> bool:
+        if now - self.deadline > LATE_TICK_S and not self._was_forgiven:
+            # This process was not running, so the leader's messages may be waiting in a socket.
+            self._was_forgiven = True
+            self.deadline = now + self._timing.heartbeat_s
+        return now >= self.deadline
+
+    def await_votes(self, now: float, is_pre_vote: bool) -> None:
+        """A split vote is retried soon; one that keeps failing may be waiting for slow disks."""
+        wait_s = self._timing.election_s[0] / 3 * self._random.uniform(0.5, 1.0)
+        if not is_pre_vote:
+            wait_s *= 2 ** min(self._candidacies, MAX_BACKOFF_DOUBLINGS)
+            self._candidacies += 1
+        self.deadline = now + wait_s

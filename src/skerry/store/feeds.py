@@ -1,0 +1,80 @@
+"""Recent changes to the tables that somebody follows.
+
+A feed holds every change with a revision above its `floor`. A reader from further back, or from
+a revision that this replica has not reached, is told to take a snapshot.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from skerry.store.interface import Change
+from skerry.store.tables import KeyWrites
+
+MIN_KEPT_CHANGES = 2048
+MAX_KEPT_CHANGES = 100_000
+
+Notify = Callable[[list[Change] | None], None]
+
+
+@dataclass(slots=True)
+class _Feed:
+    floor: int
+    changes: list[Change] = field(default_factory=list)
+    watchers: list[Notify] = field(default_factory=list)
+    notified: int = 0
+
+    def start_after(self, revision: int) -> int:
+        return bisect_right(self.changes, revision, key=lambda change: change.revision)
+
+
+class Feeds:
+    def __init__(self) -> None:
+        self._feeds: dict[bytes, _Feed] = {}
+
+    def watch(self, prefix: bytes, notify: Notify, applied: int) -> None:
+        self._feed(prefix, applied).watchers.append(notify)
+
+    def since(self, prefix: bytes, revision: int, applied: int) -> list[Change] | None:
+        feed = self._feed(prefix, applied)
+        if feed.floor <= revision <= applied:
+            return feed.changes[feed.start_after(revision) :]
+        return None
+
+    def record(self, revision: int, writes: KeyWrites, before: dict[bytes, bytes]) -> None:
+        feeds = self._feeds
+        for key, after in writes.items():
+            feed = feeds.get(key[: key.find(0) + 1])
+            if feed is not None and (old := before.get(key)) != after:
+                feed.changes.append(Change(revision, key, old, after))
+
+    def notify(self) -> None:
+        for feed in list(self._feeds.values()):
+            if feed.notified < len(feed.changes):
+                news, feed.notified = feed.changes[feed.notified :], len(feed.changes)
+                for notify in feed.watchers:
+                    notify(news)
+
+    def restart(self, revision: int) -> None:
+        """A snapshot has replaced the state, and the changes that led to it are unknown."""
+        feeds = list(self._feeds.values())
+        for feed in feeds:
+            feed.floor, feed.changes, feed.notified = revision, [], 0
+        for feed in feeds:
+            for notify in feed.watchers:
+                notify(None)
+
+    def trim(self, keep_after: int) -> None:
+        for feed in self._feeds.values():
+            size = len(feed.changes)
+            wanted_from = min(feed.start_after(keep_after), size - MIN_KEPT_CHANGES)
+            dropped = min(max(wanted_from, size - MAX_KEPT_CHANGES), feed.notified)
+            if dropped > 0:
+                feed.floor = feed.changes[dropped - 1].revision
+                feed.notified -= dropped
+                del feed.changes[:dropped]
+
+    def _feed(self, prefix: bytes, applied: int) -> _Feed:
+        if prefix not in self._feeds:
+            self._feeds[prefix] = _Feed(applied)
+        return self._feeds[prefix]

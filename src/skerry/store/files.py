@@ -1,0 +1,188 @@
+"""A replica's data directory, and the boot mark that shows whether it has forgotten anything.
+
+A generation is `log-N` and, unless that log starts from nothing, `snapshot-N`. The newest one whose
+log holds a write is the state. So a snapshot takes effect, atomically, with the first write to its
+log, and older generations are deleted only after that.
+
+The mark is the epoch and the count of synced writes. It is set after each sync and before anything
+that depends on the sync is sent, so a disk with that epoch and at least that count has kept every
+promise. Any other disk may have been rolled back, however valid its checksums are.
+"""
+
+import logging
+import re
+import struct
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from skerry.runtime import Runtime
+from skerry.runtime.disk import BootMemory, Disk
+from skerry.runtime.errors import Conflict
+from skerry.store.frames import SALT_BYTES, Damaged, FrameReader, FrameWriter
+from skerry.store.log import Log
+from skerry.store.messages import Base, Count, HardState, Write
+from skerry.store.snapshot import Snapshot, read_snapshot
+
+MAGIC = b"SKERRLOG"
+# Syncing bytes that overwrite zeros needs no change to the file's metadata, so it is cheaper.
+# The zeros ahead grow with the file, which keeps a quiet group's files small.
+MIN_ZEROS_AHEAD_BYTES = 4 << 10
+MAX_ZEROS_AHEAD_BYTES = 512 << 10
+
+_NAME = re.compile(r"(log|snapshot)-(\d{1,18})")
+_MARK = struct.Struct(">QQ")
+_LABEL = msgspec.msgpack.Decoder(str)
+_RECORD = msgspec.msgpack.Decoder(tuple[Count, Write])
+logger = logging.getLogger(__name__)
+
+
+class Loaded(NamedTuple):
+    state: HardState
+    log: Log
+    snapshot: Snapshot | None
+
+
+class _LogFile:
+    def __init__(self, generation: int, writer: FrameWriter, used: int, size: int) -> None:
+        self.generation, self.name, self.writer = generation, f"log-{generation}", writer
+        self.used, self.size = used, size
+        self.has_clean_tail = used == size
+
+
+class ReplicaFiles:
+    def __init__(self, runtime: Runtime, disk: Disk, boot_memory: BootMemory, group: str) -> None:
+        self._runtime, self._disk, self._boot_memory = runtime, disk, boot_memory
+        self._group = group
+        self._current: _LogFile | None = None
+        self._prepared: _LogFile | None = None
+        self._newest_generation = 0
+        self._count = 0
+        self._unfinished: bytes | None = None
+        self.snapshot_bytes = 0
+
+    @property
+    def log_bytes(self) -> int:
+        return self._current.used if self._current else 0
+
+    async def is_empty(self) -> bool:
+        return not await self._stored()
+
+    async def load(self) -> Loaded:
+        """What the disk holds. The epoch is 0 unless the mark vouches for it."""
+        stored = await self._stored()
+        self._newest_generation = max(stored.values(), default=0)
+        loaded = Loaded(HardState(damaged=True), Log(Base()), None)
+        for generation in sorted((g for n, g in stored.items() if n == f"log-{g}"), reverse=True):
+            try:
+                found = await self._load_generation(generation, f"snapshot-{generation}" in stored)
+            except Damaged as error:
+                logger.error("generation %d of the data is damaged: %s", generation, error)
+                break
+            if found:
+                loaded = found
+                break
+        state, mark = loaded.state, self._boot_memory.read()
+        epoch, count = _MARK.unpack(mark) if mark and len(mark) == _MARK.size else (0, 0)
+        state.damaged |= self._count < count
+        if state.damaged or state.epoch != epoch:
+            state.epoch = 0
+        return loaded
+
+    async def prepare(self, snapshot: Iterable[bytes] | None) -> None:
+        """Write the next generation's files. The next write that has a base will start it."""
+        self._newest_generation += 1
+        generation = self._newest_generation
+        if snapshot is not None:
+            self.snapshot_bytes = 0
+            await self._disk.replace(f"snapshot-{generation}", map(self._measure, snapshot))
+        writer = FrameWriter(self.new_salt())
+        start = writer.header(MAGIC) + writer.frame(self._group)
+        await self._disk.replace(f"log-{generation}", [start])
+        self._prepared = _LogFile(generation, writer, len(start), len(start))
+
+    def new_salt(self) -> bytes:
+        return self._runtime.secret_bytes(SALT_BYTES)
+
+    async def append(self, write: Write) -> None:
+        """After an OSError the same write must be given again, and no other before it."""
+        if write.base is None and self._current is None:
+            await self.prepare(None)
+            self._current = self._prepared
+        file = self._prepared if write.base else self._current
+        assert file is not None
+        if self._unfinished is None:
+            self._unfinished = file.writer.frame((self._count + 1, write))
+        data, frame_end = self._unfinished, file.used + len(self._unfinished)
+        if frame_end > file.size:
+            ahead = min(max(file.size, MIN_ZEROS_AHEAD_BYTES), MAX_ZEROS_AHEAD_BYTES)
+            data += bytes(ahead)
+        elif not file.has_clean_tail:
+            data += bytes(file.size - frame_end)
+        await self._disk.write_synced(file.name, file.used, data)
+        file.size = max(file.size, file.used + len(data))
+        file.used, file.has_clean_tail = frame_end, True
+        self._current, self._unfinished = file, None
+        self._count += 1
+        self._boot_memory.write(_MARK.pack(write.state.epoch, self._count))
+
+    @property
+    def has_switched(self) -> bool:
+        """Whether the generation that was last prepared has taken effect."""
+        return self._current is self._prepared
+
+    async def remove_other_generations(self) -> None:
+        for name, generation in (await self._stored()).items():
+            if self._current and generation != self._current.generation:
+                await self._disk.remove(name)
+
+    def _measure(self, piece: bytes) -> bytes:
+        self.snapshot_bytes += len(piece)
+        return piece
+
+    async def _stored(self) -> dict[str, int]:
+        matches = map(_NAME.fullmatch, sorted(await self._disk.names()))
+        return {match[0]: int(match[2]) for match in matches if match}
+
+    async def _load_generation(self, generation: int, has_snapshot: bool) -> Loaded | None:
+        data = await self._disk.read(f"log-{generation}")
+        frames = FrameReader(MAGIC, data)
+        group = frames.next(_LABEL)
+        if group not in (None, self._group):
+            raise Conflict(
+                f"This data directory belongs to {group}, not to {self._group}. Nothing was"
+                " changed. Check the node's configuration."
+            )
+        log, state, count = None, HardState(), 0
+        while record := frames.next(_RECORD):
+            count, write = record
+            log = log or Log(write.base or Base())
+            if not log.commit <= write.after <= log.last:
+                raise Damaged(f"Write {count} does not continue the log.")
+            if write.after < log.last:
+                log.truncate(write.after)
+            log.merge(write.after, write.entries, write.commit)
+            state = write.state
+        state.damaged |= frames.has_stranded_frame()
+        if log is None:
+            if state.damaged or group is None:
+                raise Damaged("The log's first write fails its checksum.")
+            return None
+        snapshot = await self._load_snapshot(generation, has_snapshot, log.base)
+        log.handed = log.last
+        self._current = _LogFile(generation, frames.writer(), frames.offset, len(data))
+        self._count = count
+        return Loaded(state, log, snapshot)
+
+    async def _load_snapshot(self, generation: int, exists: bool, base: Base) -> Snapshot | None:
+        if not base.index:
+            return None
+        if not exists:
+            raise Damaged("The log's snapshot is missing.")
+        data = await self._disk.read(f"snapshot-{generation}")
+        snapshot = read_snapshot(data)
+        if (snapshot.head.group, snapshot.head.base) != (self._group, base):
+            raise Damaged("The snapshot does not belong to the log.")
+        self.snapshot_bytes = len(data)
+        return snapshot

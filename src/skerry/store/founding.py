@@ -1,0 +1,78 @@
+"""The only two ways in which a group comes to exist: `init`, and a restore from a backup.
+
+Neither sets the boot mark. Founders start by recovering, so one that is initialised again by
+mistake is only a replica with an old disk, and copies the group's log before it counts.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from skerry.net.topology import group_of
+from skerry.runtime import Runtime
+from skerry.runtime.disk import BootMemory, Disk
+from skerry.runtime.errors import Conflict, Invalid
+from skerry.store.files import ReplicaFiles
+from skerry.store.messages import Base, Config, Entry, HardState, Write
+from skerry.store.snapshot import Snapshot, read_snapshot
+from skerry.store.tables import RESTORED_AT
+
+# A restored group must be ahead of every revision and term that its former self handed out, also
+# after an earlier restore of the same backup. No group commits a million entries a second.
+RESTORE_JUMP = 1 << 32
+REVISIONS_PER_SECOND = 1 << 20
+
+
+async def init_replica(
+    disk: Disk, boot_memory: BootMemory, group_name: str, voters: Sequence[str], runtime: Runtime
+) -> None:
+    """Every founder runs this, with the same voters. The group starts when all of them are up."""
+    config = _config(group_name, voters)
+    files = await _empty_files(disk, boot_memory, group_name, runtime)
+    await files.append(Write(HardState(term=1), 0, [Entry(1, b"", config)], 1))
+    boot_memory.write(b"")
+
+
+async def restore_replica(
+    disk: Disk,
+    boot_memory: BootMemory,
+    group_name: str,
+    voters: Sequence[str],
+    runtime: Runtime,
+    backup: bytes,
+) -> int:
+    """Every member runs this in place of `init_replica`. Returns the revision that it jumped to."""
+    config = _config(group_name, voters)
+    head, values = read_snapshot(backup)
+    if head.group != group_name:
+        raise Invalid(f"This is a backup of {head.group}, not of {group_name}.")
+    files = await _empty_files(disk, boot_memory, group_name, runtime)
+    wall_s = int(runtime.clock.wall())
+    index = max(head.base.index + RESTORE_JUMP, wall_s * REVISIONS_PER_SECOND)
+    term = max(head.term + RESTORE_JUMP, wall_s * REVISIONS_PER_SECOND)
+    base = Base(index, term, config)
+    head = replace(
+        head, base=base, term=term, stamp_floor_ms=max(head.stamp_floor_ms, wall_s * 1000)
+    )
+    values[RESTORED_AT] = b"%d" % index
+    head = replace(head, keys=len(values))
+    await files.prepare(Snapshot(head, values).pieces(files.new_salt()))
+    await files.append(Write(HardState(term=term), index, [], index, base))
+    boot_memory.write(b"")
+    return index
+
+
+def _config(group_name: str, voters: Sequence[str]) -> Config:
+    names = tuple(sorted(set(voters)))
+    if not names or len(names) != len(voters) or any(group_of(n) != group_name for n in names):
+        raise Invalid(f"The voters must be distinct members of {group_name}, not {list(voters)}.")
+    return Config(names)
+
+
+async def _empty_files(
+    disk: Disk, boot_memory: BootMemory, group_name: str, runtime: Runtime
+) -> ReplicaFiles:
+    files = ReplicaFiles(runtime, disk, boot_memory, group_name)
+    if not await files.is_empty():
+        raise Conflict("The data directory already holds a replica. Nothing was changed.")
+    return files

@@ -1,0 +1,182 @@
+"""What the store offers the mapper: ordered keys, in groups that each commit alone.
+
+A transaction has exactly one home and runs at its leader, serially, over committed state plus the
+writes still in flight. Nothing that it read, a refusal included, leaves the node before it is
+committed and leadership was confirmed after the request arrived.
+"""
+
+import asyncio
+import random
+from collections.abc import Callable, Coroutine, Iterator
+from typing import Any, NamedTuple, Protocol, TypeVar
+
+import msgspec
+
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Refused
+
+T = TypeVar("T")
+
+
+class View(Protocol):
+    """One state of a group's keys. It is valid until the caller next yields to the event loop."""
+
+    @property
+    def revision(self) -> int:
+        """The log index of this state; in a transaction, the index that it will commit at."""
+
+    @property
+    def restored_at(self) -> int:
+        """The revision that the latest restore from a backup jumped to; 0 if there was none."""
+
+    def get(self, key: bytes) -> bytes | None: ...
+
+    def scan(
+        self, start: bytes, end: bytes, reverse: bool = False
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Lazily yield the pairs with start <= key < end. Do not write while iterating."""
+
+
+class Writes(View, Protocol):
+    """A running transaction. It sees its own writes, and an exception discards them."""
+
+    @property
+    def now_ms(self) -> int:
+        """The leader's wall clock, for timestamps only."""
+
+    @property
+    def random(self) -> random.Random: ...
+
+    @property
+    def was_postponed(self) -> bool: ...
+
+    def put(self, key: bytes, value: bytes) -> None: ...
+
+    def delete(self, key: bytes) -> None: ...
+
+
+class Parked(Protocol):
+    """A postponed transaction. Its deadline, or the loss of leadership, ends it."""
+
+    @property
+    def done(self) -> bool: ...
+
+    def retry(self) -> None:
+        """Run the transaction again, before returning. It may postpone itself again."""
+
+    def refuse(self, error: Refused) -> None:
+        """End it with this refusal, which commits like any other outcome."""
+
+
+class Postponed(Exception):
+    """Raised by a transaction that cannot decide yet; `hold` is given the handle to it."""
+
+    def __init__(self, hold: Callable[[Parked], None]) -> None:
+        self.hold = hold
+
+
+class Change(NamedTuple):
+    revision: int
+    key: bytes
+    before: bytes | None
+    after: bytes | None
+
+
+class Status(msgspec.Struct, frozen=True):
+    """One replica's own account of itself."""
+
+    name: str
+    # leader, follower, candidate, learner, recovering, or outsider if it is not a member.
+    role: str
+    term: int
+    leader: str | None
+    # What it is waiting for, and what an operator can do about it; None once it has recovered.
+    recovering: str | None
+    is_damaged: bool
+    voters: tuple[str, ...]
+    learners: tuple[str, ...]
+    commit: int
+    applied: int
+    keys: int
+    disk_trouble: str | None
+
+    @property
+    def can_serve(self) -> bool:
+        return self.leader is not None and self.recovering is None
+
+
+Allow = Callable[[Identity], bool]
+
+
+class LocalReplica(Protocol):
+    """This process's replica of its own group."""
+
+    @property
+    def view(self) -> View:
+        """Applied state: committed, but possibly stale."""
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether it leads and has applied an entry of its own term."""
+
+    @property
+    def leader(self) -> str | None: ...
+
+    @property
+    def is_recovering(self) -> bool: ...
+
+    def status(self) -> Status: ...
+
+    async def hand_over(self, to: str | None = None) -> bool:
+        """Pass leadership on, as before a clean stop. Returns False if this replica still leads."""
+
+    async def sync(self, timeout_s: float) -> None:
+        """Wait until `view` has all that was acknowledged before now, or raise Unavailable."""
+
+    def write_now(self, transaction: Callable[[Writes], T]) -> asyncio.Future[T]:
+        """Run a transaction before returning; the future ends when its outcome is committed.
+
+        On a replica that does not lead, nothing runs and the future fails with Unavailable.
+        """
+
+    def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """Start `work` each time this replica starts to lead, and cancel it when that ends."""
+
+    def watch(self, prefix: bytes, notify: Callable[[list[Change] | None], None]) -> None:
+        """Call `notify` after changes to a table are applied; with None after loading a snapshot.
+
+        `prefix` is a key's bytes up to and including its first zero byte.
+        """
+
+    def changes(self, prefix: bytes, after_revision: int) -> list[Change] | None:
+        """Applied changes since a revision, or None if the reader must start from a snapshot.
+
+        A table's changes are kept from the first call of this or of `watch` that names it.
+        """
+
+
+class Store(Protocol):
+    """Named transactions and reads on any group of the fleet.
+
+    Handlers are given the identity of the process that first asked, however the request travelled.
+    """
+
+    @property
+    def replica(self) -> LocalReplica | None: ...
+
+    def serve_write(
+        self, name: str, handler: Callable[[Writes, Identity, bytes], bytes], allow: Allow
+    ) -> None: ...
+
+    def serve_read(
+        self, name: str, handler: Callable[[View, Identity, bytes], bytes], allow: Allow
+    ) -> None: ...
+
+    async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
+        """Run it once at the group's leader, riding out a change of leader.
+
+        Any Refused means that nothing was or will be done; OutcomeUnknown means that it may be.
+        """
+
+    async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
+        """Run it on linearizable state, or raise Unavailable."""

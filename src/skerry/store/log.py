@@ -1,0 +1,110 @@
+"""The entries after a base, in memory, and how much of them the disk has.
+
+base.index <= commit <= last, and a committed entry never changes.
+"""
+
+from skerry.store.messages import Base, Config, Entry, Position
+
+MAX_BATCH_BYTES = 1 << 20
+ENTRY_OVERHEAD_BYTES = 120
+
+
+class BrokenInvariant(AssertionError):
+    """Going on could give a wrong answer, so the replica must stop."""
+
+
+class Log:
+    def __init__(self, base: Base) -> None:
+        self.handed = base.index  # Given to the disk, perhaps not yet synced.
+        self.durable = base.index
+        self.restart_at(base)
+
+    def restart_at(self, base: Base) -> None:
+        self.base = base
+        self.last = self.commit = base.index
+        self.size_bytes = 0
+        self._entries: list[Entry] = []
+        self._configs = [(base.index, base.config)]
+
+    @property
+    def position(self) -> Position:
+        return self.term_at(self.last), self.last
+
+    @property
+    def config(self) -> Config:
+        """The newest members in the log. They are in force even before they are committed."""
+        return self._configs[-1][1]
+
+    @property
+    def config_is_committed(self) -> bool:
+        return self._configs[-1][0] <= self.commit
+
+    def entry(self, index: int) -> Entry:
+        return self._entries[index - self.base.index - 1]
+
+    def term_at(self, index: int) -> int:
+        offset = index - self.base.index
+        return self._entries[offset - 1].term if offset else self.base.term
+
+    def has(self, index: int, term: int) -> bool:
+        """Whether the log agrees up to here with a leader's, as its committed part always does."""
+        return index < self.base.index or (index <= self.last and self.term_at(index) == term)
+
+    def base_at(self, index: int) -> Base:
+        config = next(config for at, config in reversed(self._configs) if at <= index)
+        return Base(index, self.term_at(index), config)
+
+    def entries_after(self, index: int) -> list[Entry]:
+        return self._entries[index - self.base.index :]
+
+    def batch_after(self, index: int) -> tuple[list[Entry], int]:
+        """As many entries as suit one message, and their size."""
+        entries, size = self._entries, 0
+        start = end = index - self.base.index
+        while end < len(entries) and size < MAX_BATCH_BYTES:
+            size += len(entries[end].data) + ENTRY_OVERHEAD_BYTES
+            end += 1
+        return entries[start:end], size
+
+    def append(self, entry: Entry) -> None:
+        self._entries.append(entry)
+        self.last += 1
+        self.size_bytes += len(entry.data) + ENTRY_OVERHEAD_BYTES
+        if entry.config is not None:
+            self._configs.append((self.last, entry.config))
+
+    def merge(self, after: int, entries: list[Entry], commit: int) -> int:
+        """Take another log's entries after a shared one. Returns how far the two now agree."""
+        index = after
+        for entry in entries:
+            index += 1
+            if index <= self.last:
+                if self.has(index, entry.term):
+                    continue
+                self.truncate(index - 1)
+            self.append(entry)
+        self.commit = max(self.commit, min(commit, index))
+        return index
+
+    def truncate(self, last: int) -> None:
+        if last < self.commit:
+            raise BrokenInvariant(
+                f"Entry {last + 1} is committed here, but the group has a different one. A majority"
+                " of its disks went back in time. Move this data directory aside."
+            )
+        self._drop(slice(last - self.base.index, None))
+        self.last = last
+        self.handed, self.durable = min(self.handed, last), min(self.durable, last)
+        self._configs = [(at, config) for at, config in self._configs if at <= last]
+
+    def forget_through(self, index: int) -> None:
+        """Free the memory of entries that are applied and on disk."""
+        if index > self.base.index:
+            base = self.base_at(index)
+            self._drop(slice(index - self.base.index))
+            self.base = base
+            self._configs = [(index, base.config), *(c for c in self._configs if c[0] > index)]
+
+    def _drop(self, span: slice) -> None:
+        self.size_bytes -= sum(len(e.data) + ENTRY_OVERHEAD_BYTES for e in self._entries[span])
+        del self._entries[span]

@@ -1,0 +1,136 @@
+"""What replicas store and send. Fields are positional: add new ones last, with a default."""
+
+from typing import Annotated
+
+import msgspec
+
+Count = Annotated[int, msgspec.Meta(ge=0)]
+# The term and then the index of a log's last entry. The greater is the more up to date.
+Position = tuple[int, int]
+# How many times each replica is known to have recovered. Never changed in place.
+Incarnations = dict[str, int]
+
+
+class Config(msgspec.Struct, array_like=True, frozen=True):
+    voters: tuple[str, ...] = ()
+    learners: tuple[str, ...] = ()
+
+    @property
+    def quorum(self) -> int:
+        return len(self.voters) // 2 + 1
+
+
+class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A transaction's effect, a change of members, or neither: a new leader's first entry."""
+
+    term: Count
+    data: bytes = b""
+    config: Config | None = None
+
+
+class Base(msgspec.Struct, array_like=True, frozen=True):
+    """The entry that a snapshot ends with, and the members at that point."""
+
+    index: Count = 0
+    term: Count = 0
+    config: Config = Config()
+
+
+class HardState(msgspec.Struct, array_like=True):
+    term: Count = 0
+    voted_for: str | None = None
+    incarnations: Incarnations = {}
+    # Random, and renewed by each recovery; 0 during one.
+    epoch: int = 0
+    # This disk is known to have lost something, and the replica has not recovered since.
+    damaged: bool = False
+
+
+class Write(msgspec.Struct, array_like=True, frozen=True):
+    """One atomic write: `entries` replace whatever follows `after`.
+
+    With a `base` it starts a new log file, on top of the snapshot that ends there.
+    """
+
+    state: HardState
+    after: Count
+    entries: list[Entry]
+    commit: Count
+    base: Base | None = None
+
+
+class _Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    term: Count
+    incarnations: Incarnations
+
+
+class Append(_Message, frozen=True, tag=1):
+    after: Count
+    after_term: Count
+    entries: list[Entry]
+    commit: Count
+    round: Count
+    wants_ack: bool
+    # The leader holds nothing before `after`, so a follower that lacks it needs a snapshot.
+    is_oldest: bool
+    # Answers the follower's reads up to this ticket: `commit` is their read index.
+    read_ticket: Count
+
+
+class Ack(_Message, frozen=True, tag=2):
+    round: Count
+    # If accepted, the last index that is both the leader's and synced; if not, where to resume.
+    index: Count
+    accepted: bool
+    recovering: bool
+    disk_trouble: bool
+
+
+class ReadRequest(_Message, frozen=True, tag=3):
+    ticket: Count
+
+
+class VoteRequest(_Message, frozen=True, tag=4):
+    """A pre-vote asks about the term after `term`, and binds nobody."""
+
+    last: Position
+    is_pre_vote: bool
+
+
+class Vote(_Message, frozen=True, tag=5):
+    is_pre_vote: bool
+
+
+class TakeOver(_Message, frozen=True, tag=6):
+    pass
+
+
+class Survey(_Message, frozen=True, tag=7):
+    nonce: int
+
+
+class SurveyReply(_Message, frozen=True, tag=8):
+    nonce: int
+    last: Position
+    config: Config
+    recovering: bool
+    damaged: bool
+
+
+class Fetch(_Message, frozen=True, tag=9):
+    nonce: int
+    after: Count
+
+
+class Copy(_Message, frozen=True, tag=10):
+    nonce: int
+    after: Count
+    after_term: Count
+    entries: list[Entry]
+    commit: Count
+    last: Position
+
+
+Message = (
+    Append | Ack | ReadRequest | VoteRequest | Vote | TakeOver | Survey | SurveyReply | Fetch | Copy
+)

@@ -1,0 +1,140 @@
+"""What an operator asks of a group's replicas: health, repairs, a change of members, a backup.
+
+STATUS and VOUCH concern one replica, so send them with `Rpc.call`. The others go to the leader,
+with `Rpc.call_group`, and are safe to repeat.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from skerry.net.rpc import Method, Rpc, any_node, operators
+from skerry.net.topology import Identity, group_of
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Conflict, Elsewhere, Invalid
+from skerry.store.interface import Status
+from skerry.store.leadership import Leadership
+from skerry.store.messages import Config
+from skerry.store.replica import Replica
+from skerry.store.transfer import download
+
+MAX_VOTERS = 7
+MAX_LEARNERS = 4
+MAX_LAG_TO_PROMOTE = 10_000
+CONFIRM_TIMEOUT_S = 5.0
+
+
+class Vouch(msgspec.Struct, frozen=True):
+    """The operator's word that this disk has lost nothing, or that its loss is accepted."""
+
+    accept_loss: bool = False
+
+
+class MemberChange(msgspec.Struct, frozen=True):
+    action: Literal["add_learner", "promote", "remove"]
+    member: str
+
+
+STATUS: Method[None, Status] = Method("store.status", None, Status)
+VOUCH: Method[Vouch, Status] = Method("store.vouch", Vouch, Status)
+# The request is the member to hand over to, or None for the most up to date.
+HAND_OVER: Method[str | None, Status] = Method("store.hand_over", str | None, Status)
+CHANGE_MEMBERS: Method[MemberChange, Status] = Method("store.members", MemberChange, Status)
+FIND_LEADER: Method[None, Status] = Method("store.find_leader", None, Status)
+
+
+async def download_backup(runtime: Runtime, rpc: Rpc, group: str) -> bytes:
+    """A snapshot with all that the group acknowledged before this call, for `restore_replica`."""
+    leader = await rpc.call_group(group, FIND_LEADER, None, 2 * CONFIRM_TIMEOUT_S)
+    snapshot, pieces = await download(runtime, rpc, leader.name)
+    if snapshot.head.base.index < leader.applied:
+        raise Conflict(f"{leader.name} restarted during the backup. Take it again.")
+    return b"".join(pieces)
+
+
+class Operations:
+    def __init__(self, rpc: Rpc, replica: Replica) -> None:
+        self._rpc, self._replica, self._raft = rpc, replica, replica.raft
+        rpc.serve(STATUS, self._status, lambda peer: operators(peer) or any_node(peer))
+        rpc.serve(VOUCH, self._vouch, operators)
+        rpc.serve(HAND_OVER, self._hand_over, operators)
+        rpc.serve(CHANGE_MEMBERS, self._change_members, operators)
+        rpc.serve(FIND_LEADER, self._find_leader, operators)
+
+    async def _status(self, _: Identity, __: None) -> Status:
+        return self._replica.status()
+
+    async def _vouch(self, _: Identity, vouch: Vouch) -> Status:
+        if recovery := self._raft.recovery:
+            if self._raft.state.damaged and not vouch.accept_loss:
+                raise Conflict(
+                    f"The disk of {self._rpc.name} is known to be empty, damaged or rolled back, so"
+                    " going on without the other replicas may lose acknowledged writes. Nothing was"
+                    " changed. Bring them back, or vouch again and accept the loss."
+                )
+            recovery.vouched = True
+        return self._replica.status()
+
+    async def _find_leader(self, _: Identity, __: None) -> Status:
+        await self._confirmed_leadership()
+        return self._replica.status()
+
+    async def _hand_over(self, _: Identity, to: str | None) -> Status:
+        await self._confirmed_leadership()
+        if to != self._rpc.name and not await self._replica.hand_over(to):
+            raise Conflict(
+                f"{to or 'No other replica'} could {'not ' if to else ''}take over: that needs a"
+                f" healthy voter. {self._rpc.name} still leads."
+            )
+        return self._replica.status()
+
+    async def _change_members(self, _: Identity, change: MemberChange) -> Status:
+        leadership, log = await self._confirmed_leadership(), self._raft.log
+        if not log.config_is_committed:
+            raise Elsewhere("An earlier change of members has not committed yet.")
+        if change.action == "remove" and change.member == self._rpc.name:
+            await self._hand_over(_, None)
+            raise Elsewhere("It has handed over, so that it can be removed.")
+        config = self._changed(leadership, log.config, change)
+        if config != log.config:
+            leadership.reconfigure(config)
+            # Entries commit in order, so this one's commit proves the change's.
+            await self._replica.write_now(lambda _: None)
+        return self._replica.status()
+
+    async def _confirmed_leadership(self) -> Leadership:
+        if self._replica.is_leader:
+            await self._replica.sync(CONFIRM_TIMEOUT_S)
+        if transactions := self._replica.transactions:
+            return transactions.leadership
+        if self._replica.is_stranded:
+            raise self._replica.unavailable()
+        raise Elsewhere(f"{self._rpc.name} does not lead its group.", self._replica.leader)
+
+    def _changed(self, leadership: Leadership, config: Config, change: MemberChange) -> Config:
+        name = change.member
+        voters = tuple(voter for voter in config.voters if voter != name)
+        learners = tuple(learner for learner in config.learners if learner != name)
+        healthy = [follower.name for follower in leadership.successors()]
+        if change.action == "remove":
+            smaller = Config(voters, learners)
+            if sum(other != name for other in healthy) + 1 < smaller.quorum:
+                raise Conflict(f"Without {name}, too few healthy voters would be left.")
+            return smaller
+        if name in config.voters or (change.action == "add_learner" and name in config.learners):
+            return config
+        if change.action == "add_learner":
+            if group_of(name) != self._rpc.group or not self._rpc.topology.member(name):
+                raise Invalid(f"{name[:100]} is not enrolled in {self._rpc.group}. Enrol it first.")
+            if len(learners) >= MAX_LEARNERS:
+                raise Conflict(f"A group may have {MAX_LEARNERS} learners. Remove one first.")
+            return Config(voters, (*learners, name))
+        follower = leadership.followers.get(name)
+        if follower is None:
+            raise Conflict(f"{name[:100]} is not a learner. Add it as one first.")
+        if len(voters) >= MAX_VOTERS:
+            raise Conflict(f"A group may have {MAX_VOTERS} voters. Remove one first.")
+        lag = self._raft.log.commit - follower.match
+        if not (follower.is_live and follower.match) or lag > MAX_LAG_TO_PROMOTE:
+            raise Conflict(f"{name} has not caught up yet. Try again shortly.", catching_up=True)
+        return Config((*voters, name), learners)

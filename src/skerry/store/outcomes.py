@@ -1,0 +1,61 @@
+"""The outcomes of recent requests, so that a repeated request has one effect.
+
+Every committed request is either remembered or stamped at or below `floor_ms`, and a request
+stamped that low never runs. A stamp is the caller's wall clock, but it serves only as an ordered
+label: a wrong clock costs its owner one round trip, in which the home says what stamp to use.
+"""
+
+import msgspec
+
+from skerry.runtime.errors import Overloaded, PackedError
+
+# Outcomes are dropped a generation at a time, so each is kept for at least one whole generation.
+GENERATION_S = 15.0
+GENERATION_BYTES = 32 << 20
+OUTCOME_OVERHEAD_BYTES = 200
+# Without this limit, one fast clock would raise the floor above everybody else's stamps.
+MAX_STAMP_AHEAD_MS = 3000
+
+
+class Outcome(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    result: bytes = b""
+    refusal: PackedError | None = None
+
+    def unwrap(self) -> bytes:
+        if self.refusal:
+            raise self.refusal.unpack()
+        return self.result
+
+
+class Outcomes:
+    def __init__(self, floor_ms: int, now: float) -> None:
+        self.floor_ms = self.highest_ms = self._older_highest_ms = floor_ms
+        self._current: dict[bytes, Outcome] = {}
+        self._older: dict[bytes, Outcome] = {}
+        self._current_bytes = 0
+        self._current_since = now
+
+    def __len__(self) -> int:
+        return len(self._current) + len(self._older)
+
+    def find(self, request_id: bytes) -> Outcome | None:
+        return self._current.get(request_id) or self._older.get(request_id)
+
+    def check_stamp(self, stamp_ms: int, wall_ms: int) -> None:
+        present_ms = max(wall_ms, self.highest_ms + 1)
+        if not self.floor_ms < stamp_ms <= present_ms + MAX_STAMP_AHEAD_MS:
+            raise Overloaded(
+                "The request is too old for its home to tell whether it ran, or the two clocks"
+                " disagree. It was not run this time.",
+                stamp_ms=present_ms,
+            )
+
+    def record(self, request_id: bytes, stamp_ms: int, outcome: Outcome, now: float) -> None:
+        if now - self._current_since > GENERATION_S or self._current_bytes > GENERATION_BYTES:
+            self.floor_ms, self._older_highest_ms = self._older_highest_ms, self.highest_ms
+            self._older, self._current = self._current, {}
+            self._current_bytes, self._current_since = 0, now
+        self._current[request_id] = outcome
+        self._current_bytes += len(outcome.result) + OUTCOME_OVERHEAD_BYTES
+        if stamp_ms > self.highest_ms:
+            self.highest_ms = stamp_ms

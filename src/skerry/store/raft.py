@@ -1,0 +1,345 @@
+"""Raft as a state machine with no I/O. It takes messages, the time and finished writes.
+
+After any input the caller runs `flush`, sends `stable.outbox`, writes `stable.take_write()` if
+`needs_write`, applies up to `log.commit`, and calls `tick` at `deadline`.
+
+A replica that is recovering neither votes, campaigns nor reads, and its acknowledgements do not
+count. Whatever it said in an earlier incarnation stops counting wherever the new one is known.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable
+from random import Random
+
+from skerry.store.election import Campaign, ElectionTimer
+from skerry.store.leadership import Leadership
+from skerry.store.messages import (
+    Ack,
+    Append,
+    Base,
+    Copy,
+    Fetch,
+    Message,
+    ReadRequest,
+    Survey,
+    SurveyReply,
+    TakeOver,
+    Vote,
+    VoteRequest,
+)
+from skerry.store.recovery import Phase, Recovery
+from skerry.store.stable import Stable
+from skerry.store.timing import Timing
+
+MAX_READ_INDEXES = 1024
+# Past this, a follower answers the leader without waiting for its sync.
+ACK_WAIT_S = 0.1
+
+
+class Raft:
+    """`stable.state.epoch` is 0 unless the boot mark shows that the disk has forgotten nothing."""
+
+    def __init__(
+        self,
+        stable: Stable,
+        timing: Timing,
+        random: Random,
+        acquaintances: Callable[[], Iterable[str]],
+        now: float,
+    ) -> None:
+        self.stable, self.state, self.log, self.name = stable, stable.state, stable.log, stable.name
+        self.timing, self._random, self._acquaintances = timing, random, acquaintances
+        self.leader: str | None = None
+        self.leadership: Leadership | None = None
+        self.campaign: Campaign | None = None
+        self.recovery: Recovery | None = None
+        self.disk_is_failing = False
+        # Set when this log cannot be extended without a snapshot; the caller fetches and clears it.
+        self.snapshot_source: str | None = None
+        # (ticket, index): reads up to that ticket are linearizable once that index is applied.
+        self.read_indexes: deque[tuple[int, int]] = deque(maxlen=MAX_READ_INDEXES)
+        # Tickets start at random, so that an answer to an earlier process matches none of them.
+        self._read_asked = self._read_sent = self._read_answered = random.getrandbits(60) + 1
+        self._read_sent_at = now
+        self._timer = ElectionTimer(timing, random, now)
+        self._followed: tuple[int, str] | None = None
+        self._agreed = self._ack_through = self._round = 0
+        self._owes_ack = False
+        if not self.state.epoch:
+            self._recover(now)
+
+    @property
+    def deadline(self) -> float:
+        if self.leadership:
+            return self.leadership.deadline
+        if self.recovery:
+            return min(self.recovery.deadline, self._timer.deadline)
+        return self._timer.deadline
+
+    @property
+    def needs_write(self) -> bool:
+        return self.stable.needs_write(self.log.last if self.leadership else self._ack_through)
+
+    def has_disk_trouble(self, now: float) -> bool:
+        return self.disk_is_failing or self.stable.stalled_s(now) > self.timing.slow_disk_s
+
+    def ask_read(self) -> int:
+        self._read_asked += 1
+        return self._read_asked
+
+    def tick(self, now: float) -> None:
+        if self.leadership:
+            if not self.leadership.tick(now):
+                self._stand_down(now)
+            elif self.has_disk_trouble(now) and not self.leadership.successor:
+                self._escape_bad_disk(self.leadership, now)
+            return
+        if self._timer.has_expired(now):
+            self._set_leader(None)
+            self._campaign(now, is_pre_vote=True)
+        if self.recovery and now >= self.recovery.deadline:
+            self.recovery.tick(now, has_leader=self.leader is not None)
+
+    def flush(self, now: float) -> None:
+        leadership = self.leadership
+        if self._read_sent < self._read_asked and self.leader and not self.recovery:
+            self._read_sent, self._read_sent_at = self._read_asked, now
+            if leadership:
+                leadership.confirm(None, self._read_sent)
+            else:
+                state = self.state
+                request = ReadRequest(state.term, state.incarnations, self._read_sent)
+                self.stable.send(self.leader, request)
+        if leadership:
+            leadership.flush(now)
+            self._answer_reads(leadership.read_ticket, self.log.commit)
+        elif self._owes_ack:
+            self._acknowledge(min(self._agreed, self.log.durable), self._round, True, now)
+
+    def written(self) -> None:
+        write, durable = self.stable.writing, self.log.durable
+        self.stable.written()
+        if durable < self._ack_through and durable < self.log.durable:
+            self._owes_ack = True
+        is_sealed = self.recovery and self.recovery.phase is Phase.SEAL
+        if is_sealed and write and write.state.epoch == self.state.epoch:
+            self.recovery, self._owes_ack = None, True
+
+    def install(self, base: Base, source_term: int, now: float) -> bool:
+        """Adopt a snapshot that is already on disk, unless the log has caught up meanwhile."""
+        log = self.log
+        if source_term > self.state.term:
+            self._enter_term(source_term, now)
+        if self.leadership or log.has(base.index, base.term):
+            return False
+        log.truncate(log.commit)
+        log.restart_at(base)
+        self.stable.rebase(base)
+        self._agreed = self._ack_through = base.index
+        if self.recovery:
+            self.recovery.seal_if_copied()
+        return True
+
+    def receive(self, sender: str, message: Message, now: float) -> None:
+        if message.incarnations != self.state.incarnations:
+            for name in self.stable.learn_incarnations(message.incarnations):
+                self._forget(name, now)
+            is_outdated = message.incarnations.get(sender, 0) < self.state.incarnations.get(
+                sender, 0
+            )
+            if is_outdated and not isinstance(message, Survey):
+                return
+        if message.term > self.state.term:
+            self._enter_term(message.term, now)
+        is_current = message.term == self.state.term
+        match message:
+            case Append() if is_current:
+                self._follow(sender, message, now)
+            case Ack() | ReadRequest():
+                if is_current and self.leadership:
+                    self._lead(self.leadership, sender, message)
+            case VoteRequest() if is_current:
+                self._vote(sender, message, now)
+            case Append() | VoteRequest():
+                state = self.state
+                self.stable.send(
+                    sender, Ack(state.term, state.incarnations, 0, 0, False, True, True)
+                )
+            case Vote() if is_current:
+                self._count_vote(sender, message, now)
+            case TakeOver() if is_current and not self.leadership:
+                self._campaign(now, is_pre_vote=False)
+            case Survey():
+                self._answer_survey(sender, message)
+            case SurveyReply() if self.recovery:
+                self.recovery.hear(sender, message, now)
+            case Fetch():
+                self._answer_fetch(sender, message)
+            case Copy() if self.recovery and self.leader is None:
+                self._agreed = self._ack_through = 0
+                if self.recovery.copy(message, now):
+                    self.snapshot_source = sender
+
+    def _set_leader(self, leader: str | None) -> None:
+        self.leader, self._read_sent = leader, self._read_answered
+
+    def _stand_down(self, now: float) -> None:
+        if self.leadership or self.campaign:
+            self._timer.restart(now)
+        self.leadership = self.campaign = None
+        self._set_leader(None)
+
+    def _enter_term(self, term: int, now: float) -> None:
+        self.state.term, self.state.voted_for = term, None
+        self.stable.is_dirty = True
+        self._agreed = self._ack_through = self._round = 0
+        self._stand_down(now)
+
+    def _recover(self, now: float) -> None:
+        self._stand_down(now)
+        self.recovery = Recovery(self.stable, self.timing, self._random, self._acquaintances, now)
+
+    def _forget(self, name: str, now: float) -> None:
+        if self.recovery:
+            self.recovery.forget(name, now)
+        elif name == self.name:
+            # An abandoned recovery announced a higher number than the one that this replica took.
+            self._recover(now)
+        elif self.leadership:
+            self.leadership.forget(name)
+        elif self.campaign:
+            self.campaign.votes.discard(name)
+
+    def _follow(self, leader: str, append: Append, now: float) -> None:
+        if self.leadership or (self.recovery and not self.recovery.accepts_entries):
+            return
+        log = self.log
+        self._timer.hear_leader(now, self._followed == (append.term, leader))
+        if self.leader != leader or self.campaign:
+            self._followed, self.campaign = (append.term, leader), None
+            self._set_leader(leader)
+        self._answer_reads(append.read_ticket, append.commit)
+        if self._read_answered < self._read_sent and now - self._read_sent_at > ACK_WAIT_S * 2:
+            self._read_sent = self._read_answered
+        if not log.has(append.after, append.after_term):
+            if append.is_oldest:
+                self.snapshot_source = leader
+            resume_at = log.last if append.after > log.last else log.commit
+            self._acknowledge(resume_at, append.round, False, now)
+            return
+        self._agreed = max(self._agreed, log.merge(append.after, append.entries, append.commit))
+        if self.recovery:
+            self.recovery.seal_if_copied()
+        if append.wants_ack:
+            self._round = max(self._round, append.round)
+            is_new = self._agreed > max(self._ack_through, log.durable)
+            self._ack_through = self._agreed
+            if not is_new or self.stable.stalled_s(now) > ACK_WAIT_S:
+                self._owes_ack = True
+
+    def _acknowledge(self, index: int, round_: int, accepted: bool, now: float) -> None:
+        self._owes_ack &= not accepted
+        if self.leader:
+            state = self.state
+            recovering, trouble = self.recovery is not None, self.has_disk_trouble(now)
+            ack = Ack(state.term, state.incarnations, round_, index, accepted, recovering, trouble)
+            self.stable.send(self.leader, ack)
+
+    def _answer_reads(self, ticket: int, index: int) -> None:
+        if self._read_answered < ticket <= self._read_asked:
+            self._read_answered = ticket
+            self.read_indexes.append((ticket, index))
+
+    def _lead(self, leadership: Leadership, sender: str, message: Ack | ReadRequest) -> None:
+        if follower := leadership.followers.get(sender):
+            if isinstance(message, ReadRequest):
+                leadership.confirm(follower, message.ticket)
+            elif message.index <= self.log.last or not message.accepted:
+                leadership.hear(follower, message)
+
+    def _escape_bad_disk(self, leadership: Leadership, now: float) -> None:
+        for follower in leadership.successors():
+            # When every disk is slow, as on one busy machine, moving would not help.
+            if self.disk_is_failing or follower.match > self.log.durable:
+                return leadership.hand_over(follower, now)
+
+    def _campaign(self, now: float, is_pre_vote: bool) -> None:
+        state, voters = self.state, self.log.config.voters
+        is_stalled = self.stable.stalled_s(now) > self.timing.slow_disk_s
+        if self.recovery or self.name not in voters or is_stalled:
+            self.campaign = None
+            self._timer.restart(now)
+            return
+        if not is_pre_vote:
+            self._enter_term(state.term + 1, now)
+            state.voted_for = self.name
+        self.campaign = Campaign(is_pre_vote)
+        self._timer.await_votes(now, is_pre_vote)
+        send = self.stable.send if is_pre_vote else self.stable.promise
+        for voter in voters:
+            if voter == self.name:
+                # Its own vote counts only once it is synced, so it too goes through the outbox.
+                send(voter, Vote(state.term, state.incarnations, is_pre_vote))
+            else:
+                request = VoteRequest(
+                    state.term, state.incarnations, self.log.position, is_pre_vote
+                )
+                send(voter, request)
+
+    def _vote(self, candidate: str, request: VoteRequest, now: float) -> None:
+        state = self.state
+        if self.recovery or self.leadership or request.last < self.log.position:
+            return
+        if request.is_pre_vote:
+            if not (self.leader and self._timer.heard_leader_lately(now)):
+                self.stable.send(candidate, Vote(state.term, state.incarnations, True))
+        elif state.voted_for in (None, candidate):
+            state.voted_for, self.campaign = candidate, None
+            self.stable.is_dirty = True
+            self._timer.restart(now)
+            self.stable.promise(candidate, Vote(state.term, state.incarnations, False))
+
+    def _count_vote(self, voter: str, vote: Vote, now: float) -> None:
+        campaign, config = self.campaign, self.log.config
+        if not campaign or campaign.is_pre_vote != vote.is_pre_vote or voter not in config.voters:
+            return
+        # A vote for this replica's earlier incarnation judged a log that it may have lost.
+        if vote.incarnations.get(self.name) != self.state.incarnations.get(self.name):
+            return
+        campaign.votes.add(voter)
+        if len(campaign.votes) < config.quorum or self.name not in campaign.votes:
+            return
+        if campaign.is_pre_vote:
+            self._campaign(now, is_pre_vote=False)
+        else:
+            self.campaign, self._owes_ack = None, False
+            self.leadership = Leadership(self.stable, self.timing, now)
+            self._set_leader(self.name)
+
+    def _answer_survey(self, sender: str, survey: Survey) -> None:
+        state, log = self.state, self.log
+        reply = SurveyReply(
+            state.term,
+            state.incarnations,
+            survey.nonce,
+            log.position,
+            log.config,
+            self.recovery is not None,
+            state.damaged,
+        )
+        self.stable.promise(sender, reply)
+
+    def _answer_fetch(self, sender: str, fetch: Fetch) -> None:
+        state, log = self.state, self.log
+        after = min(max(fetch.after, log.base.index), log.last)
+        copy = Copy(
+            state.term,
+            state.incarnations,
+            fetch.nonce,
+            after,
+            log.term_at(after),
+            log.batch_after(after)[0],
+            log.commit,
+            log.position,
+        )
+        self.stable.send(sender, copy)

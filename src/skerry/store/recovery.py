@@ -1,0 +1,177 @@
+"""How a replica that may have forgotten something earns the right to count again. No I/O.
+
+A rolled-back disk passes its own checksums, so the evidence has to come from the others:
+
+1. LEARN its latest incarnation from a recovery quorum, and add one.
+2. ANNOUNCE that to a quorum. Each reply is a promise to ignore its earlier votes and
+   acknowledgements, and gives a log position.
+3. COPY a log at or past the best position, from the leader or else from whoever holds it.
+4. SEAL: sync that log with a new epoch, and with the current term marked as voted in.
+
+A recovery quorum is a majority of the voters among the others that are not recovering, or else
+all the others, provided that no majority is known to be damaged.
+"""
+
+from collections.abc import Callable, Iterable
+from enum import Enum, auto
+from random import Random
+
+from skerry.store.messages import Config, Copy, Fetch, Position, Survey, SurveyReply
+from skerry.store.stable import Stable
+from skerry.store.timing import Timing
+
+
+class Phase(Enum):
+    LEARN = auto()
+    ANNOUNCE = auto()
+    COPY = auto()
+    SEAL = auto()
+
+
+class Recovery:
+    def __init__(
+        self,
+        stable: Stable,
+        timing: Timing,
+        random: Random,
+        acquaintances: Callable[[], Iterable[str]],
+        now: float,
+    ) -> None:
+        self._stable, self._timing, self._random = stable, timing, random
+        self._acquaintances = acquaintances
+        self.phase = Phase.LEARN
+        self.vouched = False
+        self.source = ""
+        self.target: Position = (0, 0)
+        self._fetch_after = 0
+        self._progress_at = now
+        stable.state.epoch = 0
+        stable.is_dirty = True
+        self._survey(Phase.LEARN, now)
+
+    @property
+    def accepts_entries(self) -> bool:
+        return self.phase in (Phase.COPY, Phase.SEAL)
+
+    def tick(self, now: float, has_leader: bool) -> None:
+        self.deadline = now + self._timing.heartbeat_s
+        if self.phase in (Phase.LEARN, Phase.ANNOUNCE):
+            self._ask()
+            self._conclude(now)
+        elif self.phase is Phase.COPY and has_leader:
+            self._progress_at = now
+        elif self.phase is Phase.COPY and now - self._progress_at > 2 * self._timing.election_s[1]:
+            self._survey(Phase.ANNOUNCE, now)
+        elif self.phase is Phase.COPY:
+            self._fetch()
+
+    def hear(self, sender: str, reply: SurveyReply, now: float) -> None:
+        if reply.nonce == self._nonce and not self.accepts_entries:
+            self._replies[sender] = reply
+            self._conclude(now)
+
+    def forget(self, name: str, now: float) -> None:
+        """`name` has a newer incarnation, so what it said before no longer binds it."""
+        self._replies.pop(name, None)
+        if name == self._stable.name and self.phase is not Phase.LEARN:
+            self._stable.state.epoch = 0
+            self._survey(Phase.LEARN, now)
+
+    def copy(self, copy: Copy, now: float) -> bool:
+        """Take entries from the source. Returns whether its snapshot is needed first."""
+        log = self._stable.log
+        if copy.nonce != self._nonce or self.phase is not Phase.COPY:
+            return False
+        # Only a log at or past the target is sure to hold every committed entry.
+        if copy.last < self.target:
+            self._survey(Phase.ANNOUNCE, now)
+            return False
+        if not log.has(copy.after, copy.after_term):
+            self._progress_at, self._fetch_after = now, 0
+            return True
+        agreed = log.merge(copy.after, copy.entries, copy.commit)
+        self.seal_if_copied()
+        if agreed > self._fetch_after and self.phase is Phase.COPY:
+            self._progress_at, self._fetch_after = now, agreed
+            self._fetch()
+        return False
+
+    def seal_if_copied(self) -> None:
+        stable = self._stable
+        if self.phase is Phase.COPY and stable.log.position >= self.target:
+            self.phase = Phase.SEAL
+            stable.state.voted_for = stable.name
+            stable.state.epoch = self._random.getrandbits(62) + 1
+            stable.state.damaged = False
+            stable.is_dirty = True
+
+    def explain(self) -> str:
+        if self.accepts_entries:
+            last = self._stable.log.last
+            return f"copying the log from {self.source}: at {last} of {self.target[1]}"
+        voters = self._best()[2].voters
+        if not voters:
+            return "no replica that answers holds any data; only `init` or a restore makes a group"
+        silent = [v for v in voters if v != self._stable.name and v not in self._replies]
+        cause = (
+            f"it restarted after a reboot or lost data, and needs to hear from {', '.join(silent)}"
+            if silent
+            else "most of the group's disks are empty or went back in time"
+        )
+        return f"{cause}; if that cannot be mended, vouch for the disks with `skerry group vouch`"
+
+    def _survey(self, phase: Phase, now: float) -> None:
+        self.phase = phase
+        self.deadline = now + self._timing.heartbeat_s
+        self._nonce = self._random.getrandbits(63)
+        self._replies: dict[str, SurveyReply] = {}
+        self._survey_began = now
+        self._ask()
+
+    def _ask(self) -> None:
+        stable = self._stable
+        survey = Survey(stable.state.term, stable.state.incarnations, self._nonce)
+        for name in dict.fromkeys((*self._best()[2].voters, *self._acquaintances())):
+            if name != stable.name:
+                stable.send(name, survey)
+
+    def _fetch(self) -> None:
+        stable = self._stable
+        after = max(self._fetch_after, stable.log.commit)
+        state = stable.state
+        stable.send(self.source, Fetch(state.term, state.incarnations, self._nonce, after))
+
+    def _best(self) -> tuple[Position, str, Config]:
+        log = self._stable.log
+        heard = [(reply.last, name, reply.config) for name, reply in self._replies.items()]
+        return max([(log.position, self._stable.name, log.config), *heard], key=lambda h: h[0])
+
+    def _has_quorum(self, config: Config, now: float) -> bool:
+        replies = [self._replies[name] for name in config.voters if name in self._replies]
+        if sum(not reply.recovering for reply in replies) >= config.quorum:
+            return True
+        is_voter = self._stable.name in config.voters
+        heard = len(replies) + is_voter
+        if not heard or heard < config.quorum:
+            return False
+        if self.vouched:
+            waited = now - self._survey_began >= self._timing.election_s[1]
+            return waited or heard == len(config.voters)
+        damaged = sum(r.damaged for r in replies) + (is_voter and self._stable.state.damaged)
+        return heard == len(config.voters) and damaged < config.quorum
+
+    def _conclude(self, now: float) -> None:
+        position, holder, config = self._best()
+        if not self._has_quorum(config, now):
+            return
+        stable = self._stable
+        if self.phase is Phase.LEARN:
+            latest = stable.state.incarnations.get(stable.name, 0)
+            stable.learn_incarnations({stable.name: latest + 1})
+            self._survey(Phase.ANNOUNCE, now)
+            return
+        self.phase, self.target, self.source = Phase.COPY, position, holder
+        self._progress_at, self._fetch_after = now, 0
+        self.seal_if_copied()
+        if self.phase is Phase.COPY:
+            self._fetch()

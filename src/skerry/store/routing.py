@@ -1,0 +1,262 @@
+"""Takes a transaction or a read to the replica that can run it, and rides out a change of leader.
+
+Once any attempt at a write has gone unanswered it may still land, even after a heal. From then on
+only a committed outcome for its id is definite, and every other ending is OutcomeUnknown.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import Annotated, Generic, NamedTuple, TypeVar
+
+import msgspec
+
+from skerry.net.rpc import Method, Rpc
+from skerry.net.topology import Identity
+from skerry.runtime import Runtime
+from skerry.runtime.errors import (
+    Elsewhere,
+    Forbidden,
+    Invalid,
+    OutcomeUnknown,
+    Overloaded,
+    PackedError,
+    Refused,
+    Unavailable,
+)
+from skerry.store.interface import Allow, View, Writes
+from skerry.store.outcomes import Outcome
+from skerry.store.replica import Replica
+from skerry.store.transactions import Transactions
+
+REQUEST_ID_BYTES = 16
+MAX_TIMEOUT_S = 120.0
+MAX_STAMPS = 3
+# A member that is this slow may be paused, so another is asked as well.
+HEDGE_AFTER_S = 1.0
+LEADER_RETRY_S = 0.05
+# Each hop keeps this share of the time, so that a late refusal still reaches the caller.
+HOP_MARGIN = 0.1
+
+Timeout = Annotated[float, msgspec.Meta(le=MAX_TIMEOUT_S)]
+RequestId = Annotated[bytes, msgspec.Meta(min_length=REQUEST_ID_BYTES, max_length=REQUEST_ID_BYTES)]
+Handler = TypeVar("Handler")
+
+
+class ReadRequest(msgspec.Struct, array_like=True, gc=False):
+    name: str
+    argument: bytes
+    timeout_s: Timeout
+
+
+class WriteRequest(ReadRequest, gc=False):
+    id: RequestId
+    stamp_ms: int
+
+
+READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome)
+WRITE: Method[WriteRequest, Outcome] = Method("store.write", WriteRequest, Outcome)
+FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
+    "store.forward", tuple[Identity, WriteRequest], Outcome
+)
+
+
+class _Procedure(NamedTuple, Generic[Handler]):
+    run: Handler
+    allow: Allow
+
+
+class RoutingStore:
+    def __init__(self, runtime: Runtime, rpc: Rpc, replica: Replica | None) -> None:
+        self._runtime, self._rpc, self.replica = runtime, rpc, replica
+        self._now = runtime.clock.monotonic
+        self._writes: dict[str, _Procedure[Callable[[Writes, Identity, bytes], bytes]]] = {}
+        self._reads: dict[str, _Procedure[Callable[[View, Identity, bytes], bytes]]] = {}
+        # Only for homes whose clock disagrees with ours.
+        self._stamp_offsets_ms: dict[str, int] = {}
+        self._tied_to_leader: dict[asyncio.Timeout, None] = {}
+        if replica:
+            replica.on_leader_change.append(self._interrupt)
+            # Each procedure has its own rule, which is checked where it runs.
+            rpc.serve(READ, self._serve_read, lambda _: True)
+            rpc.serve(WRITE, self._serve_write, lambda _: True)
+            rpc.serve(FORWARD, self._serve_forwarded, rpc.own_group)
+
+    def serve_write(
+        self, name: str, handler: Callable[[Writes, Identity, bytes], bytes], allow: Allow
+    ) -> None:
+        self._writes[name] = _Procedure(handler, allow)
+
+    def serve_read(
+        self, name: str, handler: Callable[[View, Identity, bytes], bytes], allow: Allow
+    ) -> None:
+        self._reads[name] = _Procedure(handler, allow)
+
+    async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
+        runtime, rpc, replica = self._runtime, self._rpc, self.replica
+        deadline = self._now() + min(timeout_s, MAX_TIMEOUT_S)
+        for _ in range(MAX_STAMPS):
+            left_s = deadline - self._now()
+            stamp_ms = int(runtime.clock.wall() * 1000) + self._stamp_offsets_ms.get(group, 0)
+            request_id = runtime.secret_bytes(REQUEST_ID_BYTES)
+            request = WriteRequest(name, argument, left_s * (1 - HOP_MARGIN), request_id, stamp_ms)
+            try:
+                if replica and group == rpc.group and not self._is_unfit(replica):
+                    outcome = await self._write_here(replica, rpc.identity, request, deadline)
+                else:
+                    outcome = await rpc.call_group(group, WRITE, request, left_s, HEDGE_AFTER_S)
+            except Overloaded as error:
+                if not isinstance(present_ms := error.details.get("stamp_ms"), int):
+                    raise
+                self._stamp_offsets_ms[group] = present_ms - int(runtime.clock.wall() * 1000)
+            else:
+                return outcome.unwrap()
+        raise Unavailable(f"The clock at {group} keeps jumping. Nothing was done; try again.")
+
+    async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
+        rpc, replica = self._rpc, self.replica
+        if replica and group == rpc.group and not self._is_unfit(replica):
+            run = self._find(self._reads, name, rpc.identity)
+            await replica.sync(timeout_s)
+            return run(replica.view, rpc.identity, argument)
+        request = ReadRequest(name, argument, min(timeout_s, MAX_TIMEOUT_S) * (1 - HOP_MARGIN))
+        try:
+            return (await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)).unwrap()
+        except OutcomeUnknown as error:
+            raise Unavailable(f"Cannot read from {group}: {error}") from None
+
+    def _is_unfit(self, replica: Replica) -> bool:
+        raft = replica.raft
+        if raft.leadership:
+            return False
+        return (
+            raft.recovery is not None
+            or replica.compaction.is_installing
+            or raft.stable.stalled_s(self._now()) > raft.timing.slow_disk_s
+        )
+
+    def _find(self, table: dict[str, _Procedure[Handler]], name: str, caller: Identity) -> Handler:
+        procedure = table.get(name)
+        if procedure is None:
+            raise Invalid(f"{self._rpc.name} has no procedure {name[:100]!r}. Is it up to date?")
+        if not procedure.allow(caller):
+            raise Forbidden(f"The certificate of {caller.name} does not allow {name}.")
+        return procedure.run
+
+    def _receiver(self, peer: Identity) -> Replica:
+        """This process's replica, unless the caller would do better to ask another."""
+        replica, rpc = self.replica, self._rpc
+        assert replica is not None
+        if self._is_unfit(replica):
+            if replica.is_stranded:
+                raise replica.unavailable()
+            raise Elsewhere(f"{rpc.name} is catching up with its group.", replica.leader)
+        # A hop inside a region is as long as a near caller's own trip, so it should go direct.
+        # For a far one, a new connection would cost more than many hops.
+        leader = replica.leader
+        if rpc.identity.role == "region" and leader not in (None, rpc.name):
+            site = rpc.topology.find(peer.site)
+            if site and site.region == rpc.group:
+                raise Elsewhere(f"{rpc.name} does not lead its group.", leader)
+        return replica
+
+    async def _serve_read(self, peer: Identity, request: ReadRequest) -> Outcome:
+        replica = self._receiver(peer)
+        run = self._find(self._reads, request.name, peer)
+        await replica.sync(request.timeout_s)
+        try:
+            return Outcome(run(replica.view, peer, request.argument))
+        except Refused as error:
+            return Outcome(b"", PackedError.of(error))
+
+    async def _serve_write(self, peer: Identity, request: WriteRequest) -> Outcome:
+        deadline = self._now() + request.timeout_s
+        return await self._write_here(self._receiver(peer), peer, request, deadline)
+
+    async def _serve_forwarded(
+        self, _: Identity, forwarded: tuple[Identity, WriteRequest]
+    ) -> Outcome:
+        (caller, request), replica = forwarded, self.replica
+        if replica and (transactions := replica.transactions):
+            deadline = self._now() + request.timeout_s
+            return await self._run(replica, transactions, caller, request, deadline)
+        raise Elsewhere(f"{self._rpc.name} does not lead its group.")
+
+    async def _write_here(
+        self, replica: Replica, caller: Identity, request: WriteRequest, deadline: float
+    ) -> Outcome:
+        may_land = False
+        while (left_s := deadline - self._now()) > 0:
+            try:
+                leader = replica.leader
+                if transactions := replica.transactions:
+                    return await self._run(replica, transactions, caller, request, deadline)
+                if leader and leader != self._rpc.name:
+                    request.timeout_s = left_s * (1 - HOP_MARGIN)
+                    return await self._forward(leader, caller, request, left_s)
+                if replica.is_stranded and not may_land:
+                    break
+            except OutcomeUnknown:
+                may_land = True
+            except Unavailable:
+                pass
+            except Refused as error:
+                if may_land:
+                    raise OutcomeUnknown(f"The write may have taken effect: {error}") from None
+                raise
+            if replica.leader == leader:
+                await self._pause(min(LEADER_RETRY_S, deadline - self._now()))
+        if may_land:
+            raise OutcomeUnknown(
+                f"{self._rpc.group} did not confirm the write in time. It may still take effect."
+            )
+        raise replica.unavailable()
+
+    async def _run(
+        self,
+        replica: Replica,
+        transactions: Transactions,
+        caller: Identity,
+        request: WriteRequest,
+        deadline: float,
+    ) -> Outcome:
+        run = self._find(self._writes, request.name, caller)
+        outcome = transactions.submit(
+            lambda tx: run(tx, caller, request.argument),
+            (deadline - self._now()) * (1 - HOP_MARGIN),
+            request.id,
+            request.stamp_ms,
+        )
+        if isinstance(outcome, Outcome):
+            return outcome
+        try:
+            return await replica.deadlines.wait(outcome, deadline)
+        except TimeoutError:
+            raise OutcomeUnknown("The write did not commit in time, but it still may.") from None
+
+    async def _forward(
+        self, leader: str, caller: Identity, request: WriteRequest, timeout_s: float
+    ) -> Outcome:
+        try:
+            async with asyncio.timeout(None) as tie:
+                self._tied_to_leader[tie] = None
+                return await self._rpc.call(leader, FORWARD, (caller, request), timeout_s)
+        except TimeoutError:
+            raise OutcomeUnknown(f"{leader} stopped leading before it answered.") from None
+        finally:
+            self._tied_to_leader.pop(tie, None)
+
+    async def _pause(self, pause_s: float) -> None:
+        """Sleep, but no longer than until the leader changes."""
+        try:
+            async with asyncio.timeout(None) as tie:
+                self._tied_to_leader[tie] = None
+                await asyncio.sleep(pause_s)
+        except TimeoutError:
+            pass
+        finally:
+            self._tied_to_leader.pop(tie, None)
+
+    def _interrupt(self) -> None:
+        ties, self._tied_to_leader = self._tied_to_leader, {}
+        for tie in ties:
+            tie.reschedule(0)

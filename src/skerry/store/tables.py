@@ -1,0 +1,107 @@
+"""A group's keys: the applied state, and on the leader the writes still in flight above it.
+
+One sorted index holds every key that has an applied value or a write in flight, so a scan never
+merges anything: it walks the index, looks each key up, and skips those with no value.
+"""
+
+import random
+from collections.abc import Iterator
+
+from sortedcontainers import SortedList
+
+KeyWrites = dict[bytes, bytes | None]
+# No table has an empty name, so this key is nobody else's.
+RESTORED_AT = b"\0restored_at"
+_HALF_OPEN = (True, False)
+
+
+class Tables:
+    """Serves as the view of applied state."""
+
+    def __init__(self, values: dict[bytes, bytes], revision: int) -> None:
+        self.values, self.revision = values, revision
+        self.index = SortedList(values)
+        self.in_flight: dict[bytes, tuple[int, bytes | None]] = {}
+        self.get = values.get
+        self.restored_at = int(values.get(RESTORED_AT, 0))
+
+    def scan(
+        self, start: bytes, end: bytes, reverse: bool = False
+    ) -> Iterator[tuple[bytes, bytes]]:
+        get = self.get
+        for key in self.index.irange(start, end, _HALF_OPEN, reverse):
+            if (value := get(key)) is not None:
+                yield key, value
+
+    def apply(self, revision: int, writes: KeyWrites) -> None:
+        values, in_flight = self.values, self.in_flight
+        for key, value in writes.items():
+            newest = in_flight.get(key)
+            if newest is not None and newest[0] == revision:
+                del in_flight[key]
+            if value is not None:
+                if newest is None and key not in values:
+                    self.index.add(key)
+                values[key] = value
+            elif (values.pop(key, None) is not None or newest) and key not in in_flight:
+                self.index.remove(key)
+
+    def discard_in_flight(self) -> None:
+        for key in self.in_flight:
+            if key not in self.values:
+                self.index.remove(key)
+        self.in_flight.clear()
+
+
+class Transaction:
+    """Writes straight into the in-flight layer, and remembers how to take that back."""
+
+    __slots__ = ("_tables", "_undo", "now_ms", "random", "revision", "was_postponed", "writes")
+
+    def __init__(self, tables: Tables, revision: int, now_ms: int, chance: random.Random) -> None:
+        self.revision, self.now_ms, self.random = revision, now_ms, chance
+        self.was_postponed = False
+        self.writes: KeyWrites = {}
+        self._tables = tables
+        self._undo: dict[bytes, tuple[int, bytes | None]] = {}
+
+    @property
+    def restored_at(self) -> int:
+        return self._tables.restored_at
+
+    def get(self, key: bytes) -> bytes | None:
+        newest = self._tables.in_flight.get(key)
+        return self._tables.get(key) if newest is None else newest[1]
+
+    def scan(
+        self, start: bytes, end: bytes, reverse: bool = False
+    ) -> Iterator[tuple[bytes, bytes]]:
+        for key in self._tables.index.irange(start, end, _HALF_OPEN, reverse):
+            if (value := self.get(key)) is not None:
+                yield key, value
+
+    def put(self, key: bytes, value: bytes | None) -> None:
+        tables = self._tables
+        newest = tables.in_flight.get(key)
+        if newest is None:
+            if key not in tables.values:
+                tables.index.add(key)
+        elif key not in self.writes:
+            self._undo[key] = newest
+        tables.in_flight[key] = self.revision, value
+        self.writes[key] = value
+
+    def delete(self, key: bytes) -> None:
+        if self.get(key) is not None:
+            self.put(key, None)
+
+    def abort(self) -> None:
+        tables = self._tables
+        for key in self.writes:
+            if key in self._undo:
+                tables.in_flight[key] = self._undo[key]
+            else:
+                del tables.in_flight[key]
+                if key not in tables.values:
+                    tables.index.remove(key)
+        self.writes.clear()

@@ -1,0 +1,37 @@
+"""A group's timers. They decide how soon it makes progress, never whether an answer is right."""
+
+from typing import NamedTuple
+
+
+class Timing(NamedTuple):
+    heartbeat_s: float
+    # A follower that hears nothing for a time drawn from this range asks for votes.
+    election_s: tuple[float, float]
+    # How long the leader waits on a bare quorum before it asks everybody; 0 always asks everybody.
+    hedge_s: float
+    # A leader steps down after this many heartbeats with no word from a quorum.
+    silent_beats: int
+    slow_disk_s: float
+    # Requests ride out this long without a leader; after that they are refused at once.
+    leaderless_s: float
+
+
+SITE = Timing(
+    heartbeat_s=0.2,
+    election_s=(0.55, 0.75),
+    hedge_s=0.005,
+    silent_beats=12,
+    slow_disk_s=1.0,
+    leaderless_s=3.0,
+)
+
+# One lost packet stalls a link for 250 ms and two in a row for 750 ms. That must depose nobody,
+# and it should not delay a commit either, so every follower is asked at once.
+REGION = Timing(
+    heartbeat_s=0.3,
+    election_s=(1.5, 2.2),
+    hedge_s=0.0,
+    silent_beats=14,
+    slow_disk_s=2.0,
+    leaderless_s=5.0,
+)

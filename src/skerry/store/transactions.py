@@ -1,0 +1,206 @@
+"""Runs one term's transactions at the leader, one at a time, over the writes still in flight.
+
+Every outcome, a refusal included, becomes a log entry and is released only when that is applied.
+A quorum's acknowledgement of that entry is also the proof that this replica still led.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+from skerry.runtime import Runtime
+from skerry.runtime.errors import (
+    OutcomeUnknown,
+    Overloaded,
+    PackedError,
+    Refused,
+    TooLarge,
+    Unavailable,
+)
+from skerry.store.interface import Postponed, Writes
+from skerry.store.leadership import Leadership
+from skerry.store.machine import Effect, Machine, encode_effect
+from skerry.store.outcomes import Outcome
+from skerry.store.raft import Raft
+from skerry.store.tables import Transaction
+from skerry.store.waiting import fail
+
+MAX_IN_FLIGHT = 8192
+MAX_IN_FLIGHT_BYTES = 64 << 20
+MAX_PARKED = 8192
+MAX_TRANSACTION_BYTES = 8 << 20
+MAX_WAITERS_PER_REQUEST = 16
+
+
+class Request:
+    """One transaction from its arrival to its commit, and the handle to it while it is parked.
+
+    With an id, its waiters get an Outcome; without, the function's own result or exception.
+    """
+
+    __slots__ = ("_owner", "body", "done", "id", "patience_s", "stamp_ms", "timer", "waiters")
+
+    def __init__(
+        self,
+        owner: "Transactions",
+        body: Callable[[Writes], Any],
+        patience_s: float,
+        request_id: bytes = b"",
+        stamp_ms: int = 0,
+    ) -> None:
+        self._owner, self.body, self.patience_s = owner, body, patience_s
+        self.id, self.stamp_ms = request_id, stamp_ms
+        self.done = False
+        self.timer: asyncio.TimerHandle | None = None
+        self.waiters: list[asyncio.Future[Any]] = []
+
+    def retry(self) -> None:
+        if not self.done:
+            self._owner.run(self)
+
+    def refuse(self, error: Refused) -> None:
+        def refusal(_: Writes) -> None:
+            raise error
+
+        self.body = refusal
+        self.retry()
+
+    def wait(self) -> asyncio.Future[Any]:
+        future = asyncio.get_running_loop().create_future()
+        self.waiters.append(future)
+        return future
+
+    def settle(self, result: Any, error: BaseException | None = None) -> None:
+        for waiter in self.waiters:
+            if error is not None:
+                fail(waiter, error)
+            elif not waiter.done():
+                waiter.set_result(result)
+
+
+class Transactions:
+    def __init__(
+        self,
+        runtime: Runtime,
+        raft: Raft,
+        leadership: Leadership,
+        machine: Machine,
+        wake: Callable[[], None],
+    ) -> None:
+        self._runtime, self._raft, self._machine, self._wake = runtime, raft, machine, wake
+        self.leadership = leadership
+        self._in_flight: dict[int, tuple[Request, Effect, int, Any, BaseException | None]] = {}
+        self._in_flight_bytes = 0
+        self._parked: dict[Request, None] = {}
+        self._by_id: dict[bytes, Request] = {}
+        self._is_running = False
+
+    def submit(
+        self, body: Callable[[Writes], bytes], patience_s: float, request_id: bytes, stamp_ms: int
+    ) -> Outcome | asyncio.Future[Outcome]:
+        """Run it unless this id has run or is running. A refusal raised here is not committed."""
+        outcomes = self._machine.outcomes
+        if outcome := outcomes.find(request_id):
+            return outcome
+        if request := self._by_id.get(request_id):
+            if len(request.waiters) >= MAX_WAITERS_PER_REQUEST:
+                request.waiters = [waiter for waiter in request.waiters if not waiter.done()]
+            return request.wait()
+        outcomes.check_stamp(stamp_ms, int(self._runtime.clock.wall() * 1000))
+        return self.start(Request(self, body, patience_s, request_id, stamp_ms))
+
+    def start(self, request: Request) -> asyncio.Future[Any]:
+        log = self._raft.log
+        backlog = log.last - min(log.durable, self._machine.tables.revision)
+        if backlog >= MAX_IN_FLIGHT or self._in_flight_bytes > MAX_IN_FLIGHT_BYTES:
+            self._runtime.counts["store_overloaded"] += 1
+            raise Overloaded("Too many writes are waiting for the disks. Try again shortly.")
+        future = request.wait()
+        if request.id:
+            self._by_id[request.id] = request
+        self.run(request)
+        return future
+
+    def run(self, request: Request) -> None:
+        if self._is_running:
+            raise RuntimeError("A transaction cannot start or retry another.")
+        if self._raft.leadership is not self.leadership:
+            return  # `abandon` is about to end it.
+        runtime = self._runtime
+        now_ms = int(runtime.clock.wall() * 1000)
+        tx = Transaction(self._machine.tables, self._raft.log.last + 1, now_ms, runtime.random)
+        tx.was_postponed = request.timer is not None
+        result, error = None, None
+        self._is_running = True
+        try:
+            result = request.body(tx)
+        except Exception as raised:
+            error = raised
+            tx.abort()
+        finally:
+            self._is_running = False
+        if isinstance(error, Postponed):
+            if request in self._parked or len(self._parked) < MAX_PARKED:
+                return self._park(request, error)
+            error = Overloaded("Too many requests are waiting. Try again shortly.")
+        elif error is not None and not isinstance(error, Refused):
+            runtime.report_bug(error, "a transaction")
+            error = Unavailable(
+                "The request hit a bug in Skerry, which is logged. Nothing changed."
+            )
+        self._propose(request, tx, result, error)
+
+    def committed(self, index: int) -> Effect | None:
+        """Release the outcome at this index, and return its effect for the caller to apply now."""
+        found = self._in_flight.pop(index, None)
+        if found is None:
+            return None
+        request, effect, size, result, error = found
+        self._in_flight_bytes -= size
+        if request.id:
+            del self._by_id[request.id]
+            request.settle(effect.outcome)
+        else:
+            request.settle(result, error)
+        return effect
+
+    def abandon(self) -> None:
+        """Leadership has ended. What was proposed may yet be committed by the next leader."""
+        self._machine.tables.discard_in_flight()
+        for request, *_ in self._in_flight.values():
+            request.settle(None, OutcomeUnknown("The leader changed before the write committed."))
+        for request in list(self._parked):
+            self._close(request)
+            request.settle(None, Unavailable("The leader changed. Nothing was done; try again."))
+
+    def _park(self, request: Request, postponed: Postponed) -> None:
+        if request not in self._parked:
+            self._parked[request] = None
+            late = Unavailable("The request waited too long. Nothing was done; try again.")
+            loop = asyncio.get_running_loop()
+            request.timer = loop.call_later(request.patience_s, request.refuse, late)
+        postponed.hold(request)
+
+    def _close(self, request: Request) -> None:
+        request.done = True
+        if request.timer:
+            request.timer.cancel()
+            del self._parked[request]
+
+    def _propose(
+        self, request: Request, tx: Transaction, result: Any, error: Refused | None
+    ) -> None:
+        outcome = None
+        if request.id:
+            outcome = Outcome(b"", PackedError.of(error)) if error else Outcome(result)
+        effect = Effect(tx.writes, request.id, request.stamp_ms, outcome)
+        data = encode_effect(effect)
+        if len(data) > MAX_TRANSACTION_BYTES:
+            tx.abort()
+            limit = f"A transaction may write {MAX_TRANSACTION_BYTES} bytes, not {len(data)}."
+            return self._propose(request, tx, None, TooLarge(limit))
+        self._close(request)
+        self._in_flight[self.leadership.propose(data)] = request, effect, len(data), result, error
+        self._in_flight_bytes += len(data)
+        self._runtime.counts["store_transactions"] += 1
+        self._wake()

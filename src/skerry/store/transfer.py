@@ -1,0 +1,89 @@
+"""Snapshots over the network. The receiver pulls one piece at a time, so it sets the pace."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+import msgspec
+
+from skerry.net.rpc import Method, Rpc, operators
+from skerry.net.topology import Identity
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Overloaded, Unavailable
+from skerry.store.frames import SALT_BYTES
+from skerry.store.snapshot import Snapshot, SnapshotReader
+
+MAX_EXPORTS = 8
+PIECE_TIMEOUT_S = 10.0
+# The log after an export is kept this long past its last piece, while the receiver stores it.
+EXPORT_LINGER_S = 60.0
+
+
+class PieceRequest(msgspec.Struct, frozen=True):
+    transfer: int
+    number: int
+
+
+PIECE: Method[PieceRequest, bytes] = Method("store.snapshot_piece", PieceRequest, bytes)
+
+
+@dataclass
+class _Export:
+    transfer: int
+    index: int
+    pieces: Iterator[bytes]
+    next_number: int = 0
+    used_at: float = 0.0
+
+
+class Exports:
+    """Frozen copies of the state that others are downloading, one for each of them."""
+
+    def __init__(self, runtime: Runtime, rpc: Rpc, capture: Callable[[], Snapshot]) -> None:
+        self._runtime, self._capture = runtime, capture
+        self._exports: dict[str, _Export] = {}
+        rpc.serve(PIECE, self._serve, lambda peer: rpc.own_group(peer) or operators(peer))
+
+    def indexes(self, now: float) -> dict[str, int]:
+        """Where each receiver will need the log from."""
+        self._exports = {
+            name: export
+            for name, export in self._exports.items()
+            if now - export.used_at < EXPORT_LINGER_S
+        }
+        return {name: export.index for name, export in self._exports.items()}
+
+    async def _serve(self, peer: Identity, request: PieceRequest) -> bytes:
+        now = self._runtime.clock.monotonic()
+        if request.number == 0:
+            self._exports.pop(peer.name, None)
+            if len(self.indexes(now)) >= MAX_EXPORTS:
+                raise Overloaded("Too many snapshots are being downloaded. Try again in a minute.")
+            snapshot = self._capture()
+            pieces = snapshot.pieces(self._runtime.secret_bytes(SALT_BYTES))
+            self._exports[peer.name] = _Export(request.transfer, snapshot.head.base.index, pieces)
+        export = self._exports.get(peer.name)
+        if not export or (export.transfer, export.next_number) != (
+            request.transfer,
+            request.number,
+        ):
+            raise Unavailable("That snapshot is no longer on offer. Start the download again.")
+        export.next_number, export.used_at = request.number + 1, now
+        return next(export.pieces, b"")
+
+
+async def download(runtime: Runtime, rpc: Rpc, member: str) -> tuple[Snapshot, list[bytes]]:
+    """A member's applied state, checked, and the bytes that it came as."""
+    transfer = runtime.random.getrandbits(62)
+    pieces: list[bytes] = []
+    reader: SnapshotReader | None = None
+    while piece := await rpc.call(
+        member, PIECE, PieceRequest(transfer, len(pieces)), PIECE_TIMEOUT_S
+    ):
+        pieces.append(piece)
+        if reader:
+            reader.feed(piece)
+        else:
+            reader = SnapshotReader(piece)
+    if reader is None or not reader.is_complete:
+        raise Unavailable(f"{member} sent only part of a snapshot. Try again.")
+    return reader.snapshot, pieces
