@@ -39,6 +39,7 @@ class Launched(msgspec.Struct, frozen=True, array_like=True):
     reservation_id: str
     # After a repeated idempotency key, only those of `server_ids` that still exist.
     servers: tuple[Server, ...]
+    waited_for_rights: bool = False
 
 
 class Edit(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -70,6 +71,7 @@ class Rebuild(msgspec.Struct, frozen=True, tag=True):
 
 class Resize(msgspec.Struct, frozen=True, tag=True):
     flavor_id: str
+    disk_config: str | None = None
 
 
 class ConfirmResize(msgspec.Struct, frozen=True, tag=True):

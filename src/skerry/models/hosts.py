@@ -5,7 +5,8 @@ import hashlib
 import msgspec
 
 from skerry.mapper import Record, model
-from skerry.models.servers import Power, Shape
+from skerry.models.servers import Power, Server, Shape
+from skerry.models.size import Size
 
 # Nova numbers hosts and aggregates. Such a number is its site's times this, plus a serial.
 NUMBERS_PER_SITE = 100_000
@@ -18,8 +19,23 @@ def uuid_of_number(kind: str, number: int) -> str:
     return f"{digits[:8]}-{digits[8:12]}-7{digits[12:15]}-{0x8000 + site_number:04x}-{serial:012x}"
 
 
+class Ratios(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How far a host may be overcommitted."""
+
+    cpu: float = 1.0
+    ram: float = 1.0
+    disk: float = 1.0
+
+    def stretch(self, shape: Shape) -> Shape:
+        return Shape(
+            int(shape.vcpus * self.cpu),
+            int(shape.ram_mb * self.ram),
+            int(shape.disk_gb * self.disk),
+        )
+
+
 @model("host", home="site", key=("name",))
-class Host(Record, kw_only=True):
+class Host(Record, kw_only=True, frozen=True):
     name: str
     site: str
     number: int
@@ -30,7 +46,10 @@ class Host(Record, kw_only=True):
     used: Shape = Shape()
     guests: int = 0
     tombstones: int = 0
-    up: bool = True
+    # Whether its agent is heard from.
+    up: bool = False
+    # The latest restore after which its agent has said which guests it holds.
+    reconciled_restore: int = 0
     disabled: bool = False
     disabled_reason: str | None = None
     fenced: bool = False
@@ -63,9 +82,19 @@ class Guest(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The task that this generation carries out; it tells a reboot or a rebuild from no change.
     task: str
 
+    @property
+    def size(self) -> Size:
+        return Size(1, self.shape.vcpus, self.shape.ram_mb)
 
-@model("claim", home="site", key=("host", "server_id"), indexes=[("group_id",)])
-class Claim(Record, kw_only=True):
+
+@model(
+    "claim",
+    home="site",
+    key=("host", "server_id"),
+    indexes=[("group_id",)],
+    relations={"server_id": Server},
+)
+class Claim(Record, kw_only=True, frozen=True):
     """Room held on a host, and the latest instruction to its agent."""
 
     host: str
@@ -73,28 +102,34 @@ class Claim(Record, kw_only=True):
     reserved: Shape
     # None while the room is only held for a guest that has yet to stop on another host.
     guest: Guest | None
+    # The revision that last set `guest`. Other rewrites of a claim are no news to the agent.
+    instructed_at: int = 0
     group_id: str | None = None
     # Holds nothing: it only tells a fenced host, should it return, to remove the guest.
     tombstone: bool = False
     # The agent found this guest, and no server accounts for it.
     unknown: bool = False
 
+    @property
+    def is_removal(self) -> bool:
+        return self.guest is not None and self.guest.power == "absent"
+
 
 @model("address", home="site", key=("address",))
-class Address(Record, kw_only=True):
+class Address(Record, kw_only=True, frozen=True):
     address: str
     server_id: str
 
 
 @model("aggregate", home="site", key=("id",), unique=[("name",)])
-class Aggregate(Record, kw_only=True):
+class Aggregate(Record, kw_only=True, frozen=True):
     id: int
     name: str
     site: str
     created_at: int
     updated_at: int | None = None
     hosts: tuple[str, ...] = ()
-    metadata: dict[str, str] = {}  # noqa: RUF012
+    metadata: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
 
     @property
     def uuid(self) -> str:
@@ -102,7 +137,7 @@ class Aggregate(Record, kw_only=True):
 
 
 @model("site_settings", home="site", key=("site",))
-class SiteSettings(Record, kw_only=True):
+class SiteSettings(Record, kw_only=True, frozen=True):
     site: str
     cpu_ratio: float = 1.0
     ram_ratio: float = 1.0
@@ -112,5 +147,9 @@ class SiteSettings(Record, kw_only=True):
     # None for the site's own /18 of 10.0.0.0/8.
     network: str | None = None
     last_serial: int = 0
-    # After a restore, the hosts whose agents have yet to say which guests they hold.
-    unreconciled: tuple[str, ...] = ()
+    # The latest restore after which every host was reconciled.
+    reconciled_restore: int = 0
+
+    @property
+    def ratios(self) -> Ratios:
+        return Ratios(self.cpu_ratio, self.ram_ratio, self.disk_ratio)

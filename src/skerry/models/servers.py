@@ -131,7 +131,7 @@ class GroupRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 @model("server", home="site", key=("id",))
-class Server(Record, kw_only=True):
+class Server(Record, kw_only=True, frozen=True):
     """Times are wall-clock milliseconds, for display only."""
 
     id: str
@@ -164,7 +164,7 @@ class Server(Record, kw_only=True):
     launch_index: int = 0
     key_name: str | None = None
     description: str | None = None
-    metadata: dict[str, str] = {}  # noqa: RUF012
+    metadata: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
     tags: tuple[str, ...] = ()
     security_groups: tuple[str, ...] = ()
     locked_by: Literal["owner", "admin"] | None = None
@@ -205,7 +205,7 @@ class Server(Record, kw_only=True):
 
 
 @model("user_data", home="site", key=("server_id",))
-class UserData(Record, kw_only=True):
+class UserData(Record, kw_only=True, frozen=True):
     server_id: str
     base64: str
 
@@ -220,7 +220,7 @@ class PastAction(msgspec.Struct, frozen=True):
 
 
 @model("history", home="site", key=("server_id",))
-class History(Record, kw_only=True):
+class History(Record, kw_only=True, frozen=True):
     """A server's latest actions, oldest first. Its creation is read off the server itself."""
 
     server_id: str
@@ -228,12 +228,12 @@ class History(Record, kw_only=True):
 
 
 @model("unconfirmed_resize", home="site", key=("server_id",))
-class UnconfirmedResize(Record, kw_only=True):
+class UnconfirmedResize(Record, kw_only=True, frozen=True):
     server_id: str
 
 
 @model("launch_key", home="site", key=("project_id", "key"))
-class LaunchKey(Record, kw_only=True):
+class LaunchKey(Record, kw_only=True, frozen=True):
     """What became of an idempotency key at this site."""
 
     project_id: str
@@ -242,11 +242,11 @@ class LaunchKey(Record, kw_only=True):
     server_ids: tuple[str, ...] = ()
     reservation_id: str = ""
     # For each entry site, its last attempt that found no room here. Those can never land.
-    declined: dict[str, int] = {}  # noqa: RUF012
+    declined: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("launch_route", home="site", key=("project_id", "key"))
-class LaunchRoute(Record, kw_only=True):
+class LaunchRoute(Record, kw_only=True, frozen=True):
     """The site that this entry site chose for a keyed launch that named none."""
 
     project_id: str
@@ -256,7 +256,7 @@ class LaunchRoute(Record, kw_only=True):
 
 
 @model("affinity_pin", home="region", key=("group_id",))
-class AffinityPin(Record, kw_only=True):
+class AffinityPin(Record, kw_only=True, frozen=True):
     """The one site at which an affinity group may have members."""
 
     group_id: str

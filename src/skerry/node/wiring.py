@@ -10,7 +10,8 @@ from skerry.api import network as network_api
 from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
-from skerry.compute import Compute
+from skerry.compute.affinity import serve_pins
+from skerry.compute.service import Compute
 from skerry.directory import Directory, Tokens
 from skerry.listing import RegionListing, SiteListing
 from skerry.mapper import Homes
@@ -69,6 +70,7 @@ async def start_node(
     node: SiteNode | RegionNode
     if network.identity.role == "region":
         index = RegionListing(homes, tokens) if member.keeps_index else None
+        serve_pins(homes, tokens)
         node = RegionNode(store, homes, tokens, directory, RegionQuota(homes, tokens), index)
     else:
         quota, listing = SiteQuota(homes, tokens), SiteListing(homes, tokens)

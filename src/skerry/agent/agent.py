@@ -1,0 +1,164 @@
+"""Follows the claims of its hosts, makes the hypervisor match, and reports how that went.
+
+It acts only on instructions: a guest that no claim mentions is left alone, and so is everything
+while the site is out of reach. After any error it starts a new session, which compares every
+guest with its claim, so it needs no memory of its own.
+"""
+
+import asyncio
+import logging
+
+from skerry.agent.driver import Driver, GuestFailure
+from skerry.compute.protocol import (
+    ATTACH,
+    EXCHANGE,
+    HELLO,
+    HOLD_S,
+    MAX_ERROR_LENGTH,
+    MAX_REPORTS,
+    Exchange,
+    Inventory,
+    Report,
+    Welcome,
+)
+from skerry.models.hosts import Guest
+from skerry.net.rpc import Rpc
+from skerry.runtime.errors import SkerryError
+
+log = logging.getLogger(__name__)
+
+CALL_TIMEOUT_S = 3.0
+# A stalled leader must not keep the agent from the one that replaced it.
+HEDGE_AFTER_S = 0.3
+ANSWER_MARGIN_S = 1.5
+FIRST_BACKOFF_S = 0.05
+MAX_BACKOFF_S = 1.0
+MAX_REMOVAL_BACKOFF_S = 30.0
+
+
+class Agent:
+    def __init__(self, rpc: Rpc, driver: Driver) -> None:
+        self.attached = asyncio.Event()
+        self._rpc, self._runtime, self._driver = rpc, rpc.runtime, driver
+        self._working: dict[tuple[str, str], tuple[Guest, asyncio.Task[None]]] = {}
+        # At most one for each guest: only the latest instruction's report matters.
+        self._unsent: dict[tuple[str, str], Report] = {}
+        self._is_waiting_for_news = False
+        self._has_late_reports = asyncio.Event()
+        self._runtime.spawn(self._run(), "agent")
+
+    async def _run(self) -> None:
+        backoff_s = FIRST_BACKOFF_S
+        while True:
+            try:
+                await self._session()
+            except SkerryError as error:
+                if self.attached.is_set():
+                    backoff_s = FIRST_BACKOFF_S
+                if backoff_s < MAX_BACKOFF_S:
+                    log.info("no session with %s: %s", self._rpc.site, error)
+            self.attached.clear()
+            await asyncio.sleep(backoff_s * self._runtime.random.uniform(0.5, 1.0))
+            backoff_s = min(MAX_BACKOFF_S, backoff_s * 2)
+
+    async def _session(self) -> None:
+        rpc, driver = self._rpc, self._driver
+        welcome = await rpc.call_group(rpc.site, HELLO, driver.hosts, CALL_TIMEOUT_S, HEDGE_AFTER_S)
+        self._runtime.counts["agent_sessions"] += 1
+        driver.allow_overcommit(welcome.ratios)
+        due: list[tuple[str, Guest]] = []
+        for host in driver.hosts:
+            inventory = Inventory(welcome.session, host.name, driver.guests(host.name))
+            guests = await rpc.call(welcome.leader, ATTACH, inventory, CALL_TIMEOUT_S)
+            due += [(host.name, guest) for guest in guests]
+        # Whatever is still awaited is due again, and its retry may contradict an old failure.
+        self._unsent.clear()
+        self._start(due)
+        self.attached.set()
+        failures: list[SkerryError] = []
+        reporter = self._runtime.spawn(self._report_late(welcome, failures), "late reports")
+        try:
+            revision = welcome.revision
+            while not failures:
+                revision = await self._exchange(welcome, revision)
+            raise failures[0]
+        finally:
+            reporter.cancel()
+
+    async def _exchange(self, welcome: Welcome, revision: int) -> int:
+        # One turn of the loop lets instant work end, so that its reports ride on this request.
+        await asyncio.sleep(0)
+        exchange = Exchange(welcome.session, self._take_reports(), revision)
+        self._is_waiting_for_news = True
+        if self._unsent:
+            self._has_late_reports.set()
+        try:
+            news = await self._rpc.call(
+                welcome.leader, EXCHANGE, exchange, HOLD_S + ANSWER_MARGIN_S
+            )
+        finally:
+            self._is_waiting_for_news = False
+        self._driver.allow_overcommit(news.ratios)
+        self._start(news.instructions)
+        return news.revision
+
+    async def _report_late(self, welcome: Welcome, failures: list[SkerryError]) -> None:
+        """Deliver what ends while an exchange is being held."""
+        try:
+            while True:
+                await self._has_late_reports.wait()
+                self._has_late_reports.clear()
+                while self._unsent:
+                    exchange = Exchange(welcome.session, self._take_reports(), None)
+                    await self._rpc.call(welcome.leader, EXCHANGE, exchange, CALL_TIMEOUT_S)
+        except SkerryError as error:
+            failures.append(error)
+
+    def _take_reports(self) -> list[Report]:
+        return [self._unsent.pop(key) for key in list(self._unsent)[:MAX_REPORTS]]
+
+    def _start(self, instructions: list[tuple[str, Guest]]) -> None:
+        # Removals first: a host that returns must be rid of superseded guests before all else.
+        for host, wanted in sorted(instructions, key=lambda item: item[1].power != "absent"):
+            key = host, wanted.server_id
+            current, task = self._working.get(key, (None, None))
+            if wanted != current:
+                if task is not None:
+                    task.cancel()
+                self._unsent.pop(key, None)
+                task = self._runtime.spawn(self._carry_out(host, wanted), "guest")
+                self._working[key] = wanted, task
+
+    async def _carry_out(self, host: str, wanted: Guest) -> None:
+        key, error = (host, wanted.server_id), None
+        found = self._driver.guest(*key)
+        if found is not None and found.generation > wanted.generation:
+            self._runtime.counts["stale_instructions"] += 1
+            del self._working[key]
+            return
+        if wanted.power == "absent":
+            await self._remove(host, wanted)
+        elif found != wanted:
+            try:
+                await self._driver.apply(host, wanted)
+            except GuestFailure as failure:
+                error = str(failure)[:MAX_ERROR_LENGTH]
+                log.warning("%s of %s on %s failed: %s", wanted.task, key[1], host, error)
+        found = self._driver.guest(*key)
+        del self._working[key]
+        self._unsent[key] = Report(
+            *key, wanted.generation, found.power if found else "absent", error
+        )
+        if self._is_waiting_for_news:
+            self._has_late_reports.set()
+
+    async def _remove(self, host: str, wanted: Guest) -> None:
+        """A removal has no other way to end: its room stays claimed until it works."""
+        backoff_s = MAX_BACKOFF_S
+        while self._driver.guest(host, wanted.server_id) is not None:
+            try:
+                await self._driver.apply(host, wanted)
+            except GuestFailure as failure:
+                log.warning("cannot remove %s from %s yet: %s", wanted.server_id, host, failure)
+                await asyncio.sleep(backoff_s)
+                backoff_s = min(MAX_REMOVAL_BACKOFF_S, backoff_s * 2)

@@ -1,0 +1,129 @@
+"""A hypervisor that runs nothing, but keeps its own books and refuses what does not fit."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from skerry.agent.driver import GuestFailure
+from skerry.agent.record import Event, RecordFile, read_events
+from skerry.compute.orders import HostSpec
+from skerry.models.hosts import Guest, Ratios
+from skerry.models.servers import Shape
+
+MAX_OVERCOMMIT_ATTEMPTS_KEPT = 1000
+# The record is rewritten when it has this many lines more than it had after the last rewrite.
+COMPACT_AFTER_LINES = 100_000
+
+
+class Faults(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    # How long it takes to create a guest, to change one, and to remove one.
+    boot_ms: int = 0
+    change_ms: int = 0
+    remove_ms: int = 0
+    # Hosts on which each of those fails, after its delay. "*" is every host.
+    boot_fails_on: tuple[str, ...] = ()
+    change_fails_on: tuple[str, ...] = ()
+    remove_fails_on: tuple[str, ...] = ()
+
+
+class FakeHypervisor:
+    """`faults` may be replaced at any time. With no `record` directory it writes no file."""
+
+    def __init__(
+        self, hosts: list[HostSpec], record: Path | None = None, faults: Faults | None = None
+    ) -> None:
+        self.hosts = hosts
+        self.faults = faults or Faults()
+        self.overcommit_attempts: list[Event] = []
+        self._physical = {host.name: host.shape for host in hosts}
+        self._ratios = Ratios()
+        self._guests: dict[str, dict[str, Guest]] = {host.name: {} for host in hosts}
+        self._used = dict.fromkeys(self._guests, Shape())
+        self._directory = record
+        self._file: RecordFile | None = None
+        self._compact_at = 0
+        if record is not None:
+            for event in read_events(record):
+                if event.event == "overcommit":
+                    self.overcommit_attempts.append(event)
+                elif event.host in self._guests:
+                    self._place(event.host, event.guest)
+            self._compact(record)
+
+    def guests(self, host: str) -> list[Guest]:
+        return list(self._guests[host].values())
+
+    def guest(self, host: str, server_id: str) -> Guest | None:
+        return self._guests[host].get(server_id)
+
+    def used(self, host: str) -> Shape:
+        return self._used[host]
+
+    def allow_overcommit(self, ratios: Ratios) -> None:
+        self._ratios = ratios
+
+    async def apply(self, host: str, wanted: Guest) -> None:
+        faults = self.faults
+        if wanted.power == "absent":
+            verb, delay_ms, fails_on = "remove", faults.remove_ms, faults.remove_fails_on
+        elif wanted.server_id in self._guests[host]:
+            verb, delay_ms, fails_on = "change", faults.change_ms, faults.change_fails_on
+        else:
+            verb, delay_ms, fails_on = "boot", faults.boot_ms, faults.boot_fails_on
+        if delay_ms:
+            await asyncio.sleep(delay_ms / 1000)
+        if host in fails_on or "*" in fails_on:
+            raise GuestFailure(f"The hypervisor was set to fail every {verb}.")
+        if wanted.power != "absent":
+            self._check_room(host, wanted)
+        self._place(host, wanted)
+        if self._file is not None:
+            self._write(Event.of("applied", _now_ms(), host, wanted))
+
+    def close(self) -> None:
+        if self._file is not None:
+            self._file.close()
+
+    def _check_room(self, host: str, wanted: Guest) -> None:
+        current = self.guest(host, wanted.server_id)
+        held = current.shape if current else Shape()
+        free = self._ratios.stretch(self._physical[host]) - self._used[host]
+        if not (free.at_least(Shape()) + held).covers(wanted.shape):
+            if len(self.overcommit_attempts) < MAX_OVERCOMMIT_ATTEMPTS_KEPT:
+                attempt = Event.of("overcommit", _now_ms(), host, wanted)
+                self.overcommit_attempts.append(attempt)
+                self._write(attempt)
+            raise GuestFailure("The guest does not fit on its host.")
+
+    def _place(self, host: str, guest: Guest) -> None:
+        if former := self._guests[host].pop(guest.server_id, None):
+            self._used[host] -= former.shape
+        if guest.power != "absent":
+            self._guests[host][guest.server_id] = guest
+            self._used[host] += guest.shape
+
+    def _write(self, event: Event) -> None:
+        if self._file is not None and self._directory is not None:
+            self._file.append(event)
+            if self._file.lines >= self._compact_at:
+                self._compact(self._directory)
+
+    def _compact(self, directory: Path) -> None:
+        self.close()
+        self._file = RecordFile(directory, self._state())
+        self._compact_at = self._file.lines + COMPACT_AFTER_LINES
+
+    def _state(self) -> Iterator[Event]:
+        yield from self.overcommit_attempts
+        now_ms = _now_ms()
+        for host, guests in self._guests.items():
+            for guest in guests.values():
+                yield Event.of("applied", now_ms, host, guest)
+
+
+def _now_ms() -> int:
+    """Only ever written to the record, so it decides nothing under a simulator."""
+    return time.time_ns() // 1_000_000

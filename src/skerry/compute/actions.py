@@ -1,0 +1,217 @@
+"""Reads of one server and actions on it, as its home runs them: who may, and in what state."""
+
+import msgspec
+from msgspec import UNSET
+
+from skerry.compute import claims, edits, history
+from skerry.compute.lifecycle import DELETING, STATUS_AT_REST, STEPS, allowed_step
+from skerry.compute.limits import check_user_data
+from skerry.compute.orders import (
+    Action,
+    ConfirmResize,
+    Delete,
+    Edit,
+    Evacuate,
+    Lock,
+    Migrate,
+    Rebuild,
+    ResetState,
+    Resize,
+    RevertResize,
+    SetPower,
+    Unlock,
+)
+from skerry.compute.progress import Progress
+from skerry.compute.settings import reconciled_settings
+from skerry.directory import Caller, Tokens
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.servers import PastAction, Server, ServerFlavor, UserData
+from skerry.net.rpc import any_node
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
+
+
+class About(msgspec.Struct, frozen=True, array_like=True):
+    token: str
+    server_id: str
+
+
+class Act(msgspec.Struct, frozen=True, array_like=True):
+    token: str
+    request_id: str
+    server_id: str
+    action: Action
+    # What the entry site found in the directory: a resize's flavor, a rebuild's image's needs.
+    flavor: ServerFlavor | None = None
+    min_ram_mb: int = 0
+    min_disk_gb: int = 0
+
+
+SHOW: Procedure[About, Server] = Procedure("compute.show", About, Server)
+USER_DATA: Procedure[About, str | None] = Procedure("compute.user_data", About, str | None)
+HISTORY: Procedure[About, list[PastAction]] = Procedure("compute.history", About, list[PastAction])
+ACT: Procedure[Act, Server] = Procedure("compute.act", Act, Server)
+
+_VERBS = {
+    Rebuild: "rebuild",
+    Resize: "resize",
+    Migrate: "migrate",
+    Evacuate: "evacuate",
+    ConfirmResize: "confirm",
+    RevertResize: "revert",
+}
+
+
+def no_such_server(server_id: str) -> NotFound:
+    return NotFound(f"Instance {server_id[:255]} could not be found.")
+
+
+def visible_server(reader: Reader, caller: Caller, server_id: str) -> Server:
+    server = reader.get(Server, server_id)
+    if server is None or not caller.has("reader", server.project_id):
+        raise no_such_server(server_id)
+    return server
+
+
+def check_image_fits(flavor: ServerFlavor, min_ram_mb: int, min_disk_gb: int) -> None:
+    # As in Nova, a flavor with no disk takes the size of its image.
+    if flavor.ram_mb < min_ram_mb or 0 < flavor.disk_gb < min_disk_gb:
+        raise Invalid(
+            f"Flavor {flavor.name} is too small for the image, which needs {min_ram_mb} MB of "
+            f"memory and {min_disk_gb} GB of disk. Nothing was done."
+        )
+
+
+class Actions:
+    def __init__(self, homes: Homes, tokens: Tokens, progress: Progress) -> None:
+        self._tokens, self._progress = tokens, progress
+        homes.serve_read(SHOW, self._show, any_node)
+        homes.serve_read(USER_DATA, self._user_data, any_node)
+        homes.serve_read(HISTORY, self._history, any_node)
+        homes.serve_write(ACT, self._act, any_node)
+
+    def _show(self, reader: Reader, about: About) -> Server:
+        return visible_server(reader, self._tokens.check(about.token), about.server_id)
+
+    def _user_data(self, reader: Reader, about: About) -> str | None:
+        stored = reader.get(UserData, self._show(reader, about).id)
+        return stored.base64 if stored else None
+
+    def _history(self, reader: Reader, about: About) -> list[PastAction]:
+        return list(reversed(history.actions_of(reader, self._show(reader, about))))
+
+    def _act(self, tx: Transaction, act: Act) -> Server:
+        caller, action = self._tokens.check(act.token), act.action
+        server = visible_server(tx, caller, act.server_id)
+        _check_rights(caller, server, action)
+        if isinstance(action, Delete):
+            return self._progress.save(tx, self._progress.delete(tx, server))
+        if server.task == DELETING:
+            raise Conflict(f"Instance {server.id} is being deleted. Nothing was done.")
+        name = None
+        match action:
+            case Edit():
+                server = edits.edited(server, action)
+            case ResetState():
+                server = _reset(server, action)
+            case Lock():
+                name, server = "lock", _locked(server, caller, action.reason)
+            case Unlock():
+                name, server = "unlock", replace(server, locked_by=None, locked_reason=None)
+            case _:
+                verb = action.verb if isinstance(action, SetPower) else _VERBS[type(action)]
+                name, server = STEPS[verb].action, self._start(tx, server, verb, act)
+        if name is not None:
+            past = PastAction(name, act.request_id, caller.user_id, caller.project_id, tx.now_ms)
+            history.record(tx, server, past)
+        return self._progress.save(tx, server)
+
+    def _start(self, tx: Transaction, server: Server, verb: str, act: Act) -> Server:
+        progress, action = self._progress, act.action
+        step = allowed_step(server, verb)
+        if isinstance(action, ConfirmResize):
+            return progress.confirm(tx, server)
+        if isinstance(action, RevertResize):
+            return progress.revert(tx, server)
+        _check_fence(tx, server, must_be_fenced=isinstance(action, Evacuate))
+        if isinstance(action, Resize | Migrate | Evacuate):
+            reconciled_settings(tx, server.site)
+        match action:
+            case Resize():
+                if act.flavor is None or act.flavor.id == server.flavor.id:
+                    raise Invalid("When resizing, instances must change flavor.")
+                server = replace(server, disk_config=action.disk_config or server.disk_config)
+                return progress.move(tx, server, act.flavor)
+            case Migrate() | Evacuate() if action.host == server.host:
+                raise Invalid(f"Instance {server.id} is already on {server.host}.")
+            case Migrate():
+                return progress.move(tx, server, None, action.host)
+            case Evacuate():
+                return progress.evacuate(tx, server, action.host)
+            case Rebuild():
+                check_image_fits(server.flavor, act.min_ram_mb, act.min_disk_gb)
+                server = _rebuilt(tx, server, action)
+        return progress.begin(tx, server, step)
+
+
+def _check_rights(caller: Caller, server: Server, action: Action) -> None:
+    if caller.is_admin:
+        return
+    for_admins = isinstance(action, Migrate | Evacuate | ResetState)
+    caller.require("admin" if for_admins else "member", server.project_id)
+    if not server.locked or isinstance(action, Lock):
+        return
+    if isinstance(action, Unlock):
+        if server.locked_by == "admin":
+            raise Forbidden(
+                f"An admin locked instance {server.id}, so only an admin may unlock it."
+            )
+    elif not isinstance(action, Edit) or edits.touches_metadata(action):
+        raise Conflict(f"Instance {server.id} is locked. Nothing was done. Unlock it first.")
+
+
+def _check_fence(reader: Reader, server: Server, must_be_fenced: bool) -> None:
+    assert server.host is not None
+    is_fenced = claims.host_named(reader, server.host).fenced
+    if must_be_fenced and not is_fenced:
+        raise Invalid(
+            f"Compute service of {server.host} is still in use. Nothing was done. Make sure that "
+            "the host is off and fence it, so that the guest cannot run twice."
+        )
+    if is_fenced and not must_be_fenced:
+        raise Conflict(
+            f"The host of instance {server.id} is out of service. Nothing was done. "
+            "It can be deleted, or evacuated by an admin."
+        )
+
+
+def _locked(server: Server, caller: Caller, reason: str | None) -> Server:
+    is_owner = caller.project_id == server.project_id
+    if server.locked and is_owner:
+        return server
+    return replace(server, locked_by="owner" if is_owner else "admin", locked_reason=reason)
+
+
+def _reset(server: Server, reset: ResetState) -> Server:
+    """Clearing an error shows what the guest really does, which may not be running."""
+    if server.task is not None or server.move is not None:
+        raise Conflict(f"Instance {server.id} is busy ({server.status}). Nothing was done.")
+    if reset.status == "ERROR":
+        return replace(server, status="ERROR")
+    if server.power == "absent":
+        raise Conflict(f"Instance {server.id} has no guest. Rebuild or delete it.")
+    return replace(server, status=STATUS_AT_REST[server.power], fault=None)
+
+
+def _rebuilt(tx: Transaction, server: Server, rebuild: Rebuild) -> Server:
+    server = replace(edits.edited(server, rebuild.edit), image_id=rebuild.image_id)
+    if rebuild.key_name is not UNSET:
+        server = replace(server, key_name=rebuild.key_name)
+    if rebuild.user_data is UNSET:
+        return server
+    stored = UserData(server_id=server.id, base64=rebuild.user_data or "")
+    if rebuild.user_data is None:
+        tx.delete(stored)
+    else:
+        check_user_data(rebuild.user_data)
+        tx.put(stored)
+    return replace(server, has_user_data=rebuild.user_data is not None)

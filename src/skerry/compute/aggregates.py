@@ -1,0 +1,109 @@
+"""Named sets of one site's hosts. Their metadata is copied onto the hosts, for placement."""
+
+from skerry.compute import hosts
+from skerry.compute.admin_calls import AdminCalls, AdminGate, Signed, admin_procedure
+from skerry.compute.limits import MAX_METADATA_ITEMS
+from skerry.compute.orders import AggregateChange
+from skerry.directory import Caller
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate
+from skerry.net.topology import Group
+from skerry.runtime.errors import Conflict, Invalid, NotFound
+
+MAX_AGGREGATES = 256
+
+CREATE: Procedure[Signed[str], Aggregate] = admin_procedure("aggregates.create", str, Aggregate)
+GET: Procedure[Signed[int], Aggregate] = admin_procedure("aggregates.get", int, Aggregate)
+LIST: Procedure[Signed[None], list[Aggregate]] = admin_procedure(
+    "aggregates.list", None, list[Aggregate]
+)
+CHANGE: Procedure[Signed[tuple[int, AggregateChange]], Aggregate] = admin_procedure(
+    "aggregates.change", tuple[int, AggregateChange], Aggregate
+)
+DELETE: Procedure[Signed[int], None] = admin_procedure("aggregates.delete", int, None)
+
+
+def serve_aggregates(gate: AdminGate, site: Group) -> None:
+    gate.write(CREATE, lambda tx, name: _create(tx, site, name))
+    gate.read(GET, _existing)
+    gate.read(LIST, lambda view, _: view.query(Aggregate).all())
+    gate.write(CHANGE, lambda tx, body: _change(tx, *body))
+    gate.write(DELETE, _delete)
+
+
+class Aggregates:
+    def __init__(self, homes: Homes) -> None:
+        self._homes, self._calls = homes, AdminCalls(homes)
+
+    async def create(self, caller: Caller | None, name: str, site: str | None) -> Aggregate:
+        """With no site, at this one."""
+        return await self._calls.write(caller, site or self._homes.site, CREATE, name)
+
+    async def everywhere(self, caller: Caller | None) -> tuple[list[Aggregate], list[str]]:
+        return await self._calls.read_everywhere(caller, LIST)
+
+    async def get(self, caller: Caller | None, number: int) -> Aggregate:
+        return await self._calls.read(caller, self._home(number), GET, number)
+
+    async def change(
+        self, caller: Caller | None, number: int, change: AggregateChange
+    ) -> Aggregate:
+        return await self._calls.write(caller, self._home(number), CHANGE, (number, change))
+
+    async def delete(self, caller: Caller | None, number: int) -> None:
+        await self._calls.write(caller, self._home(number), DELETE, number)
+
+    def _home(self, number: int) -> str:
+        site = self._homes.topology.site_by_number(number // NUMBERS_PER_SITE)
+        if site is None or site.retired:
+            raise _not_found(number)
+        return site.name
+
+
+def _not_found(number: int) -> NotFound:
+    return NotFound(f"Aggregate {number} could not be found.")
+
+
+def _existing(reader: Reader, number: int) -> Aggregate:
+    aggregate = reader.get(Aggregate, number)
+    if aggregate is None:
+        raise _not_found(number)
+    return aggregate
+
+
+def _create(tx: Transaction, site: Group, name: str) -> Aggregate:
+    if tx.query(Aggregate).count() >= MAX_AGGREGATES:
+        raise Invalid(f"A site has at most {MAX_AGGREGATES} aggregates.")
+    number = hosts.new_number(tx, site)
+    return tx.add(Aggregate(id=number, name=name, site=site.name, created_at=tx.now_ms))
+
+
+def _change(tx: Transaction, number: int, change: AggregateChange) -> Aggregate:
+    before = _existing(tx, number)
+    members = list(before.hosts)
+    if change.add_host is not None:
+        if change.add_host in members:
+            raise Conflict(f"Aggregate {number} already has host {change.add_host}.")
+        members.append(hosts.existing(tx, change.add_host).name)
+    if change.remove_host is not None:
+        if change.remove_host not in members:
+            raise NotFound(f"Aggregate {number} has no host {change.remove_host}.")
+        members.remove(change.remove_host)
+    merged = {**before.metadata, **change.metadata}
+    metadata = {key: value for key, value in merged.items() if value is not None}
+    if len(metadata) > MAX_METADATA_ITEMS:
+        raise Invalid(f"An aggregate has at most {MAX_METADATA_ITEMS} metadata items.")
+    after = replace(before, name=change.name or before.name, hosts=tuple(members))
+    after = tx.put(replace(after, metadata=metadata, updated_at=tx.now_ms))
+    aggregates = tx.query(Aggregate).all()
+    for name in dict.fromkeys(before.hosts + after.hosts):
+        traits = {trait for a in aggregates if name in a.hosts for trait in a.metadata.items()}
+        tx.put(replace(hosts.existing(tx, name), traits=tuple(sorted(traits))))
+    return after
+
+
+def _delete(tx: Transaction, number: int) -> None:
+    aggregate = _existing(tx, number)
+    if aggregate.hosts:
+        raise Invalid(f"Aggregate {number} is not empty. Remove its hosts first.")
+    tx.delete(aggregate)

@@ -1,0 +1,38 @@
+"""The parts of a server that only its record holds."""
+
+from msgspec import UNSET
+
+from skerry.compute.limits import check_labels
+from skerry.compute.orders import Edit
+from skerry.mapper import replace
+from skerry.models.servers import Server
+from skerry.runtime.errors import NotFound
+
+_REPLACEABLE = (
+    "name",
+    "description",
+    "access_ipv4",
+    "access_ipv6",
+    "disk_config",
+    "metadata",
+    "tags",
+)
+
+
+def touches_metadata(edit: Edit) -> bool:
+    return bool(edit.metadata is not UNSET or edit.merge_metadata or edit.remove_metadata)
+
+
+def edited(server: Server, edit: Edit) -> Server:
+    given = {name: value for name in _REPLACEABLE if (value := getattr(edit, name)) is not UNSET}
+    server = replace(server, **given)
+    metadata = server.metadata | edit.merge_metadata
+    if edit.remove_metadata is not None and metadata.pop(edit.remove_metadata, None) is None:
+        raise NotFound(f"Server {server.id} has no metadata item {edit.remove_metadata!r}.")
+    tags = dict.fromkeys(server.tags if edit.add_tag is None else (*server.tags, edit.add_tag))
+    if edit.remove_tag is not None:
+        if edit.remove_tag not in tags:
+            raise NotFound(f"Server {server.id} has no tag {edit.remove_tag!r}.")
+        del tags[edit.remove_tag]
+    check_labels(metadata, tuple(tags))
+    return replace(server, metadata=metadata, tags=tuple(tags))

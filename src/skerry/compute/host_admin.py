@@ -1,0 +1,160 @@
+"""What admins and operators do to hosts, from any process of the fleet."""
+
+from contextlib import suppress
+
+from skerry.compute import addresses, cross_check, hosts, settings
+from skerry.compute.admin_calls import (
+    AdminCalls,
+    AdminGate,
+    Signed,
+    admin_procedure,
+    known_site,
+    nodes_and_operators,
+)
+from skerry.compute.orders import (
+    Emptied,
+    Finding,
+    HostChange,
+    HostDetail,
+    HostSpec,
+    SettingsChange,
+    SiteSummary,
+)
+from skerry.compute.progress import Progress
+from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S
+from skerry.compute.summaries import SUMMARY, summarise
+from skerry.directory import Caller
+from skerry.mapper import Homes, Procedure
+from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
+from skerry.models.servers import PastAction, site_number_of
+from skerry.quota import SiteQuota
+from skerry.runtime.errors import NotFound, SkerryError, Unavailable
+
+REGISTER: Procedure[Signed[list[HostSpec]], list[Host]] = admin_procedure(
+    "hosts.register", list[HostSpec], list[Host]
+)
+LIST: Procedure[Signed[None], list[Host]] = admin_procedure("hosts.list", None, list[Host])
+FIND: Procedure[Signed[str], HostDetail] = admin_procedure("hosts.find", str, HostDetail)
+CHANGE: Procedure[Signed[tuple[str, HostChange]], Host] = admin_procedure(
+    "hosts.change", tuple[str, HostChange], Host
+)
+DRAIN: Procedure[Signed[tuple[str, PastAction]], Emptied] = admin_procedure(
+    "hosts.drain", tuple[str, PastAction], Emptied
+)
+EVACUATE: Procedure[Signed[tuple[str, PastAction]], Emptied] = admin_procedure(
+    "hosts.evacuate", tuple[str, PastAction], Emptied
+)
+REMOVE: Procedure[Signed[str], None] = admin_procedure("hosts.remove", str, None)
+REMOVE_UNKNOWN: Procedure[Signed[tuple[str, str]], None] = admin_procedure(
+    "hosts.remove_unknown_guest", tuple[str, str], None
+)
+CONFIGURE: Procedure[Signed[SettingsChange], SiteSettings] = admin_procedure(
+    "hosts.configure", SettingsChange, SiteSettings
+)
+CROSS_CHECK: Procedure[Signed[None], list[Finding]] = admin_procedure(
+    "hosts.cross_check", None, list[Finding]
+)
+SETTINGS: Procedure[None, SiteSettings] = Procedure("hosts.settings", None, SiteSettings)
+
+
+def serve_host_admin(homes: Homes, gate: AdminGate, progress: Progress, quota: SiteQuota) -> None:
+    site = homes.topology.group(homes.site)
+    gate.write(REGISTER, lambda tx, specs: hosts.register(tx, site, specs))
+    gate.read(LIST, lambda view, _: view.query(Host).all())
+    gate.read(FIND, hosts.detail)
+    gate.write(CHANGE, lambda tx, body: hosts.change(tx, progress, *body))
+    gate.write(DRAIN, lambda tx, body: hosts.drain(tx, progress, *body))
+    gate.write(EVACUATE, lambda tx, body: hosts.evacuate(tx, progress, *body))
+    gate.write(REMOVE, hosts.remove)
+    gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, progress, *body))
+    gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site.name, change))
+    gate.read(CROSS_CHECK, lambda view, _: list(cross_check.findings(view, quota.used(view))))
+    homes.serve_read(SUMMARY, lambda view, _: summarise(view, site.name), nodes_and_operators)
+    homes.serve_read(
+        SETTINGS, lambda view, _: settings.settings_of(view, site.name), nodes_and_operators
+    )
+
+
+class HostAdmin:
+    """A caller of None stands for this process's operator certificate."""
+
+    def __init__(self, homes: Homes) -> None:
+        self._homes, self._calls = homes, AdminCalls(homes)
+
+    async def register(self, caller: Caller | None, site: str, specs: list[HostSpec]) -> list[Host]:
+        return await self._calls.write(caller, site, REGISTER, specs)
+
+    async def at_site(self, caller: Caller | None, site: str) -> list[Host]:
+        return await self._calls.read(caller, site, LIST, None)
+
+    async def everywhere(self, caller: Caller | None) -> tuple[list[Host], list[str]]:
+        """The hosts, and the sites that could not be asked."""
+        return await self._calls.read_everywhere(caller, LIST)
+
+    async def find(self, caller: Caller | None, wanted: str) -> HostDetail:
+        """By name, UUID or number. A name that does not begin with its site's is looked for."""
+        if site := self._site_named_by(wanted):
+            with suppress(NotFound):
+                return await self._calls.read(caller, site, FIND, wanted)
+        found, silent = await self.everywhere(caller)
+        for host in found:
+            if host.name == wanted:
+                return await self._calls.read(caller, host.site, FIND, wanted)
+        if silent and site is None:
+            raise Unavailable(f"Host {wanted[:255]} may be at {silent[0]}, which is unreachable.")
+        raise NotFound(f"Compute host {wanted[:255]} could not be found.")
+
+    async def change(self, caller: Caller | None, host: Host, change: HostChange) -> Host:
+        return await self._calls.write(caller, host.site, CHANGE, (host.name, change))
+
+    async def drain(self, caller: Caller | None, host: Host) -> Emptied:
+        return await self._calls.write(caller, host.site, DRAIN, (host.name, self._by(caller)))
+
+    async def evacuate(self, caller: Caller | None, host: Host) -> Emptied:
+        return await self._calls.write(caller, host.site, EVACUATE, (host.name, self._by(caller)))
+
+    async def remove(self, caller: Caller | None, host: Host) -> None:
+        await self._calls.write(caller, host.site, REMOVE, host.name)
+
+    async def remove_unknown_guest(self, caller: Caller | None, host: Host, server_id: str) -> None:
+        await self._calls.write(caller, host.site, REMOVE_UNKNOWN, (host.name, server_id))
+
+    async def summary(self, site: str) -> SiteSummary:
+        return await self._homes.read(known_site(self._homes, site), SUMMARY, None)
+
+    async def settings(self, site: str) -> SiteSettings:
+        return await self._homes.read(known_site(self._homes, site), SETTINGS, None)
+
+    async def network(self, site: str) -> str:
+        chosen = (await self.settings(site)).network
+        return chosen or addresses.default_network(self._homes.topology.group(site).number)
+
+    async def configure(
+        self, caller: Caller | None, site: str, change: SettingsChange
+    ) -> SiteSettings:
+        return await self._calls.write(caller, site, CONFIGURE, change)
+
+    async def cross_check(self, caller: Caller | None, site: str) -> list[Finding]:
+        """Has the agents list their guests again, then checks the site's books."""
+        if caller is not None:
+            caller.require("admin")
+        with suppress(SkerryError):
+            await self._homes.rpc.call_group(
+                known_site(self._homes, site), RECHECK, None, RECHECK_WAIT_S + 1
+            )
+        return await self._calls.read(caller, site, CROSS_CHECK, None)
+
+    def _site_named_by(self, wanted: str) -> str | None:
+        topology = self._homes.topology
+        is_number = wanted.isascii() and wanted.isdigit() and len(wanted) < 12
+        number = int(wanted) // NUMBERS_PER_SITE if is_number else site_number_of(wanted)
+        if number is not None:
+            group = topology.site_by_number(number)
+            return group.name if group and not group.retired else None
+        names = (site.name for site in topology.sites() if wanted.startswith(f"{site.name}-"))
+        return max(names, key=len, default=None)
+
+    def _by(self, caller: Caller | None) -> PastAction:
+        user_id, project_id = (caller.user_id, caller.project_id) if caller else ("", "")
+        now_ms = int(self._homes.runtime.clock.wall() * 1000)
+        return PastAction("", "", user_id, project_id, now_ms)

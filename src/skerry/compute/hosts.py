@@ -1,0 +1,173 @@
+"""Transactions on a site's hosts: register, disable, fence, empty and remove."""
+
+import re
+from collections.abc import Callable
+
+from skerry.compute import claims, history
+from skerry.compute.lifecycle import STEPS, allowed_step
+from skerry.compute.orders import Emptied, HostChange, HostDetail, HostSpec
+from skerry.compute.progress import Progress
+from skerry.compute.settings import next_serial, reconciled_settings, settings_of
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate, Claim, Host
+from skerry.models.servers import PastAction, Server
+from skerry.net.topology import Group
+from skerry.runtime.errors import Conflict, Invalid, NoCapacity, NotFound
+
+MAX_HOSTS = 2000
+MAX_HOST_UNITS = 2**40
+
+_HOST_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,252}")
+
+
+def existing(reader: Reader, name: str) -> Host:
+    host = reader.get(Host, name)
+    if host is None:
+        raise NotFound(f"Compute host {name[:255]} could not be found.")
+    return host
+
+
+def new_number(tx: Transaction, site: Group) -> int:
+    serial = next_serial(tx, site.name)
+    if serial >= NUMBERS_PER_SITE:
+        raise Conflict(f"{site.name} has used all its numbers for hosts and aggregates.")
+    return site.number * NUMBERS_PER_SITE + serial
+
+
+def register(tx: Transaction, site: Group, specs: list[HostSpec]) -> list[Host]:
+    """Add hosts, or correct their sizes. A new one takes guests once its agent has attached."""
+    ratios = settings_of(tx, site.name).ratios
+    if len({spec.name for spec in specs} | {host.name for host in tx.query(Host)}) > MAX_HOSTS:
+        raise Invalid(f"A site has at most {MAX_HOSTS} hosts. Nothing was done.")
+    registered = []
+    for spec in specs:
+        _check(spec)
+        sizes = {"physical": spec.shape, "capacity": ratios.stretch(spec.shape)}
+        host = tx.get(Host, spec.name)
+        if host is None:
+            new = Host(
+                name=spec.name,
+                site=site.name,
+                number=new_number(tx, site),
+                physical=sizes["physical"],
+                capacity=sizes["capacity"],
+            )
+            host = tx.add(new)
+        elif host.physical != spec.shape:
+            host = tx.put(replace(host, **sizes))
+        registered.append(host)
+    return registered
+
+
+def _check(spec: HostSpec) -> None:
+    if not _HOST_NAME.fullmatch(spec.name):
+        raise Invalid(f"{spec.name[:60]!r} is no host name: use letters, digits, '.', '_' and '-'.")
+    if not all(0 < units < MAX_HOST_UNITS for units in (spec.vcpus, spec.ram_mb, spec.disk_gb)):
+        raise Invalid(f"The vCPUs, RAM and disk of {spec.name} must each be a positive number.")
+
+
+def detail(reader: Reader, wanted: str) -> HostDetail:
+    """`wanted` is the host's name, its UUID or its number."""
+    by_id = reader.query(Host).keep(lambda host: wanted in (host.id, str(host.number)))
+    host = reader.get(Host, wanted) or by_id.first() or existing(reader, wanted)
+    return HostDetail(host, tuple((s.id, s.name) for s in _servers_on(reader, host.name)))
+
+
+def change(tx: Transaction, progress: Progress, name: str, wanted: HostChange) -> Host:
+    host = existing(tx, name)
+    if wanted.disabled is not None:
+        reason = wanted.disabled_reason if wanted.disabled else None
+        host = replace(host, disabled=wanted.disabled, disabled_reason=reason)
+    if wanted.fenced is not None:
+        host = replace(host, fenced=wanted.fenced)
+    tx.put(host)
+    if wanted.fenced:
+        for server in _servers_on(tx, name):
+            if server.task is not None:
+                progress.save(tx, server)
+    return existing(tx, name)
+
+
+def drain(tx: Transaction, progress: Progress, name: str, by: PastAction) -> Emptied:
+    """Disable a working host, and migrate its servers. Repeat it for those that were busy."""
+    host = existing(tx, name)
+    if host.fenced or not host.up:
+        raise Conflict(f"{name} is down, so its guests cannot be stopped. Fence and evacuate it.")
+    tx.put(replace(host, disabled=True, disabled_reason=host.disabled_reason or "drained"))
+
+    def migrate(server: Server) -> Server:
+        allowed_step(server, "migrate")
+        return progress.move(tx, server, None, confirms_itself=True)
+
+    return _empty(tx, progress, host, migrate, replace(by, action=STEPS["migrate"].action))
+
+
+def evacuate(tx: Transaction, progress: Progress, name: str, by: PastAction) -> Emptied:
+    host = existing(tx, name)
+    if not host.fenced:
+        raise Conflict(
+            f"{name} is not fenced. Nothing was done. Make sure that it is off and fence it, "
+            "so that its guests cannot run twice."
+        )
+
+    def rescue(server: Server) -> Server:
+        if server.status == "VERIFY_RESIZE" and server.task is None and server.move:
+            # Of an unconfirmed resize, keep the copy that is not on this host.
+            is_source = server.move.source == name
+            return (progress.confirm if is_source else progress.revert)(tx, server)
+        allowed_step(server, "evacuate")
+        return progress.evacuate(tx, server, None)
+
+    by = replace(by, action=STEPS["evacuate"].action)
+    for server in _servers_on(tx, name):
+        if server.move and server.move.source == server.move.target and server.task is None:
+            progress.save(tx, progress.confirm(tx, server))
+    return _empty(tx, progress, host, rescue, by)
+
+
+def _empty(
+    tx: Transaction,
+    progress: Progress,
+    host: Host,
+    send_away: Callable[[Server], Server],
+    by: PastAction,
+) -> Emptied:
+    reconciled_settings(tx, host.site)
+    moving, staying = [], {}
+    # The largest first, while the other hosts still have their biggest gaps.
+    for server in sorted(_servers_on(tx, host.name), key=lambda s: -s.flavor.vcpus):
+        try:
+            leaving = send_away(server)
+        except (Conflict, NoCapacity) as refusal:
+            staying[server.id] = refusal.message
+        else:
+            history.record(tx, server, by)
+            moving.append(progress.save(tx, leaving).id)
+    return Emptied(tuple(moving), staying)
+
+
+def remove(tx: Transaction, name: str) -> None:
+    host = existing(tx, name)
+    if host.guests:
+        raise Conflict(f"{name} still holds {host.guests} guests. Drain or evacuate it first.")
+    for tombstone in tx.query(Claim).where(host=name).all():
+        tx.delete(tombstone)
+    for aggregate in tx.query(Aggregate).keep(lambda found: name in found.hosts).all():
+        tx.put(replace(aggregate, hosts=tuple(h for h in aggregate.hosts if h != name)))
+    tx.delete(host)
+
+
+def remove_unknown_guest(tx: Transaction, progress: Progress, name: str, server_id: str) -> None:
+    claim = tx.get(Claim, name, server_id)
+    if claim is None or claim.guest is None or not claim.unknown:
+        raise NotFound(f"{name} has no unknown guest {server_id[:255]}.")
+    if existing(tx, name).fenced:
+        progress.release_unknown(tx, claim)
+    else:
+        removal = replace(claim.guest, generation=claim.guest.generation + 1, power="absent")
+        claims.instruct(tx, claim, removal)
+
+
+def _servers_on(reader: Reader, name: str) -> list[Server]:
+    held = reader.query(Claim).where(host=name).keep(lambda c: not (c.tombstone or c.unknown))
+    return [server for _, server in held.join("server_id", Server)]

@@ -1,0 +1,162 @@
+"""The launch transaction: host, address, quota, record and idempotency key, all or nothing."""
+
+import msgspec
+
+from skerry.compute import addresses
+from skerry.compute.claims import host_named
+from skerry.compute.lifecycle import STEPS
+from skerry.compute.limits import check_order
+from skerry.compute.orders import Launched, LaunchOrder
+from skerry.compute.placement import Need, Scheduler
+from skerry.compute.progress import guest_of, hold_for
+from skerry.compute.settings import reconciled_settings
+from skerry.directory import Caller, Tokens
+from skerry.mapper import Homes, Procedure, Transaction, replace
+from skerry.models.hosts import Address, Host
+from skerry.models.servers import GroupRule, LaunchKey, Server, ServerFlavor, UserData, new_id
+from skerry.net.rpc import any_node
+from skerry.quota import SiteQuota
+from skerry.runtime.errors import Conflict, NoCapacity
+
+
+class Launch(msgspec.Struct, frozen=True, array_like=True):
+    token: str
+    request_id: str
+    order: LaunchOrder
+    flavor: ServerFlavor
+    group: GroupRule | None
+    # Of the order as the client sent it, if it has a key.
+    fingerprint: bytes = b""
+    # For a keyed launch that names no site: which of its entry site's attempts this is.
+    attempt: int | None = None
+
+
+# The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
+# so that no copy of the attempt can land after the entry site has moved on.
+LAUNCH: Procedure[Launch, Launched | str] = Procedure("compute.launch", Launch, Launched | str)
+
+
+class Launches:
+    def __init__(
+        self, homes: Homes, tokens: Tokens, quota: SiteQuota, scheduler: Scheduler
+    ) -> None:
+        self._tokens, self._quota, self._scheduler = tokens, quota, scheduler
+        self._site = homes.site
+        self._site_number = homes.topology.group(homes.site).number
+        homes.serve_write(LAUNCH, self._launch_once, any_node)
+
+    def _launch_once(self, tx: Transaction, launch: Launch) -> Launched | str:
+        caller = self._tokens.check(launch.token)
+        caller.require("member" if launch.order.host is None else "admin")
+        check_order(launch.order)
+        key = launch.order.idempotency_key
+        if key is None:
+            return self._launch(tx, caller, launch)
+        seen = tx.get(LaunchKey, caller.project_id, key) or LaunchKey(
+            project_id=caller.project_id, key=key, fingerprint=launch.fingerprint
+        )
+        if seen.fingerprint != launch.fingerprint:
+            raise Conflict(
+                "That idempotency key was used with a different request. Nothing was done."
+            )
+        if seen.server_ids:
+            found = (tx.get(Server, server_id) for server_id in seen.server_ids)
+            return Launched(seen.server_ids, seen.reservation_id, tuple(filter(None, found)))
+        entry = tx.peer.site
+        if launch.attempt is not None and launch.attempt <= seen.declined.get(entry, -1):
+            return f"No valid host was found: {self._site} had no room. Nothing was done."
+        try:
+            made = self._launch(tx, caller, launch)
+        except NoCapacity as refusal:
+            if launch.attempt is None:
+                raise
+            tx.put(replace(seen, declined=seen.declined | {entry: launch.attempt}))
+            return refusal.message
+        tx.put(replace(seen, server_ids=made.server_ids, reservation_id=made.reservation_id))
+        return made
+
+    def _launch(self, tx: Transaction, caller: Caller, launch: Launch) -> Launched:
+        """Room comes before quota, so that a full site never makes a launch wait for rights."""
+        order, size = launch.order, launch.flavor.size
+        network = reconciled_settings(tx, self._site).network
+        network = network or addresses.default_network(self._site_number)
+        need = Need(launch.flavor, launch.group, order.host)
+        if order.max_count == 1:
+            host = self._scheduler.choose(tx, need)
+            (address,) = _free_addresses(tx, network, order, 1)
+            self._quota.spend(tx, caller.project_id, size)
+            servers = [self._create(tx, caller, launch, host, address, 0, order.name)]
+        else:
+            hosts = self._scheduler.plan(tx, need, order.min_count, order.max_count)
+            free = _free_addresses(tx, network, order, len(hosts))
+            count = self._quota.spend_up_to(tx, caller.project_id, size, order.min_count, len(free))
+            names = [f"{order.name}-{i + 1}" for i in range(count)] if count > 1 else [order.name]
+            servers = [
+                self._create(tx, caller, launch, host_named(tx, hosts[i]), free[i], i, name)
+                for i, name in enumerate(names)
+            ]
+        ids = tuple(server.id for server in servers)
+        return Launched(ids, servers[0].reservation_id, tuple(servers), tx.was_postponed)
+
+    def _create(
+        self,
+        tx: Transaction,
+        caller: Caller,
+        launch: Launch,
+        host: Host,
+        address: str | None,
+        index: int,
+        name: str,
+    ) -> Server:
+        order, now_ms = launch.order, tx.now_ms
+        server = tx.add(
+            Server(
+                id=new_id(self._site_number, now_ms, tx.random),
+                project_id=caller.project_id,
+                user_id=caller.user_id,
+                name=name,
+                site=self._site,
+                flavor=launch.flavor,
+                image_id=order.image_id,
+                status="BUILD",
+                task=STEPS["create"].task,
+                generation=1,
+                created_at=now_ms,
+                updated_at=now_ms,
+                request_id=launch.request_id,
+                host=host.name,
+                host_was_named=order.host is not None,
+                address=address,
+                group=launch.group,
+                launch_index=index,
+                key_name=order.key_name,
+                description=order.description,
+                metadata=order.metadata,
+                tags=tuple(dict.fromkeys(order.tags)),
+                security_groups=order.security_groups,
+                access_ipv4=order.access_ipv4,
+                access_ipv6=order.access_ipv6,
+                disk_config=order.disk_config,
+                config_drive=order.config_drive,
+                has_user_data=order.user_data is not None,
+            )
+        )
+        hold_for(tx, host, server, server.flavor, guest_of(server, "running"))
+        if address is not None:
+            tx.add(Address(address=address, server_id=server.id))
+        if order.user_data is not None:
+            tx.put(UserData(server_id=server.id, base64=order.user_data))
+        return server
+
+
+def _free_addresses(
+    tx: Transaction, network: str, order: LaunchOrder, count: int
+) -> list[str | None]:
+    if order.fixed_address is not None:
+        return [addresses.check_free(tx, network, order.fixed_address)]
+    if not order.wants_address:
+        return [None] * count
+    free = addresses.find_free(tx, network, count)
+    if len(free) < order.min_count:
+        raise NoCapacity(f"The network {network} has {len(free)} free addresses. Nothing was done.")
+    return list(free)

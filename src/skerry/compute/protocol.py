@@ -1,0 +1,63 @@
+"""What an agent and its site's leader say to each other. The agent always speaks first.
+
+A session is HELLO, one ATTACH for each host, then EXCHANGE for as long as it lasts. Within a
+session each instruction is delivered at most once and in order; any error ends the session.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from skerry.compute.orders import HostSpec
+from skerry.models.hosts import Guest, Ratios
+from skerry.models.servers import Power
+from skerry.net.rpc import Method
+
+MAX_REPORTS = 256
+MAX_ERROR_LENGTH = 500
+# How long the leader holds an exchange that has no news. It is also the agent's heartbeat.
+HOLD_S = 2.0
+
+
+class Welcome(msgspec.Struct, frozen=True):
+    leader: str
+    session: int
+    # Attaching yields the instructions up to this revision, and exchanges those after it.
+    revision: int
+    ratios: Ratios
+
+
+class Inventory(msgspec.Struct, frozen=True):
+    """A host's guests, as they were at some moment after the welcome."""
+
+    session: int
+    host: str
+    guests: list[Guest]
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How an instruction ended. After an error, `power` is that of the unchanged guest."""
+
+    host: str
+    server_id: str
+    generation: int
+    power: Power
+    error: Annotated[str, msgspec.Meta(max_length=MAX_ERROR_LENGTH)] | None = None
+
+
+class Exchange(msgspec.Struct, frozen=True, array_like=True):
+    session: int
+    reports: Annotated[list[Report], msgspec.Meta(max_length=MAX_REPORTS)]
+    # Wait for instructions after this revision; None only delivers the reports.
+    after: int | None
+
+
+class News(msgspec.Struct, frozen=True, array_like=True):
+    revision: int
+    instructions: list[tuple[str, Guest]]
+    ratios: Ratios
+
+
+HELLO = Method[list[HostSpec], Welcome]("agent.hello", list[HostSpec], Welcome)
+ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
+EXCHANGE = Method[Exchange, News]("agent.exchange", Exchange, News)

@@ -1,0 +1,120 @@
+"""Comparing a host's claims with the guests that its agent really found.
+
+They differ only by instructions in flight, unless the site was restored from a backup or someone
+changed the hypervisor by hand. Then the guests are the newer truth: nothing is destroyed or booted
+to make them match, and whatever they occupy is claimed so that it is not sold again.
+"""
+
+from skerry.compute import claims
+from skerry.compute.lifecycle import DELETING, STATUS_AT_REST
+from skerry.compute.progress import Progress, in_error, is_awaited
+from skerry.mapper import Transaction, replace
+from skerry.models.hosts import Address, Claim, Guest
+from skerry.models.servers import Server
+from skerry.quota import SiteQuota
+
+
+class Reconciler:
+    def __init__(self, quota: SiteQuota, progress: Progress) -> None:
+        self._quota, self._progress = quota, progress
+
+    def reconcile(self, tx: Transaction, host: str, guests: list[Guest], up_to: int) -> list[Guest]:
+        """Returns the instructions given up to that revision that still await a report."""
+        found = {guest.server_id: guest for guest in guests}
+        due = []
+        for claim in tx.query(Claim).where(host=host).all():
+            guest = found.pop(claim.server_id, None)
+            is_due = self._check(tx, claim, guest)
+            if is_due and claim.guest and claim.instructed_at <= up_to:
+                due.append(claim.guest)
+        for guest in found.values():
+            self._adopt(tx, host, guest)
+        record = claims.host_named(tx, host)
+        if not record.up or record.reconciled_restore < tx.restored_at:
+            tx.put(replace(record, up=True, reconciled_restore=tx.restored_at))
+        return due
+
+    def _check(self, tx: Transaction, claim: Claim, guest: Guest | None) -> bool:
+        """Whether the claim's instruction is still to be carried out."""
+        is_newer = guest and guest.generation > (claim.guest.generation if claim.guest else 0)
+        if claim.tombstone:
+            if guest and is_newer:
+                claims.clear_tombstone(tx, claim)
+                self._adopt(tx, claim.host, guest)
+            return not is_newer
+        if claim.unknown:
+            if guest is None:
+                self._progress.release_unknown(tx, claim)
+            return guest is not None and claim.is_removal
+        server = tx.get(Server, claim.server_id)
+        assert server is not None, f"the claim of {claim.server_id} outlived it"
+        is_due = is_awaited(server, claim)
+        if guest and is_newer:
+            self._catch_up(tx, server, claim, guest)
+            return False
+        if server.task is None and server.move is None:
+            self._believe(tx, server, claim, guest)
+        return is_due
+
+    def _catch_up(self, tx: Transaction, server: Server, claim: Claim, guest: Guest) -> None:
+        """The guest has obeyed instructions that this store has forgotten."""
+        # Whatever the record awaits of this guest ended before those later instructions.
+        has_ended = is_awaited(server, claim) and server.task != DELETING
+        if has_ended:
+            server = self._progress.succeeded(tx, server, claim)
+        server = self._progress.save(tx, _outranking(tx, server, guest.generation))
+        remaining = tx.get(Claim, claim.host, claim.server_id)
+        if remaining is None:
+            self._adopt(tx, claim.host, guest)
+        elif server.task is None and server.move is None and not remaining.tombstone:
+            self._believe(tx, server, tx.put(replace(remaining, guest=guest)), guest)
+
+    def _believe(self, tx: Transaction, server: Server, claim: Claim, guest: Guest | None) -> None:
+        """Make a server at rest show what its guest is."""
+        seen = replace(server, power=guest.power if guest else "absent")
+        if guest is not None:
+            claims.reserve(tx, claim, claim.reserved.at_least(guest.shape))
+        if server.status == "ERROR":
+            pass
+        elif guest is None:
+            seen = in_error(tx, seen, "Its host no longer has its guest. Rebuild or delete it.")
+        elif (guest.shape, guest.image_id) != (server.flavor.shape, server.image_id):
+            seen = in_error(
+                tx,
+                seen,
+                "Its guest was resized or rebuilt after the backup that this site was restored "
+                "from. It still runs. A hard reboot returns it to the flavor shown.",
+            )
+        else:
+            seen = replace(seen, status=STATUS_AT_REST[guest.power])
+        if seen != server:
+            self._progress.save(tx, seen)
+
+    def _adopt(self, tx: Transaction, host: str, guest: Guest) -> None:
+        claim = Claim(
+            host=host, server_id=guest.server_id, reserved=guest.shape, guest=guest, unknown=True
+        )
+        claims.hold(tx, claims.host_named(tx, host), claim)
+        self._quota.charge(tx, guest.project_id, guest.size)
+        if guest.address is not None:
+            _take_address(tx, guest)
+
+
+def _outranking(tx: Transaction, server: Server, generation: int) -> Server:
+    """Number the server's instructions, any in flight included, above a forgotten one."""
+    awaited = [claim for claim in claims.claims_of(tx, server) if is_awaited(server, claim)]
+    server = replace(server, generation=max(server.generation, generation) + 1)
+    for claim in awaited:
+        assert claim.guest is not None
+        claims.instruct(tx, claim, replace(claim.guest, generation=server.generation))
+    return server
+
+
+def _take_address(tx: Transaction, guest: Guest) -> None:
+    """The backup may show the address on a server that has since been deleted."""
+    assert guest.address is not None
+    held = tx.get(Address, guest.address)
+    former = tx.get(Server, held.server_id) if held else None
+    if former is not None and former.id != guest.server_id:
+        tx.put(replace(former, address=None, updated_at=tx.now_ms))
+    tx.put(Address(address=guest.address, server_id=guest.server_id))

@@ -1,0 +1,190 @@
+"""The compute service of one node. Any site takes any call, and sends it to the server's home."""
+
+import asyncio
+import hashlib
+from collections.abc import Awaitable
+from typing import TypeVar
+
+import msgspec
+
+from skerry.compute import actions
+from skerry.compute.actions import About, Act, Actions, no_such_server
+from skerry.compute.admin_calls import AdminGate, known_site
+from skerry.compute.affinity import Pin, pinned_site
+from skerry.compute.aggregates import Aggregates, serve_aggregates
+from skerry.compute.host_admin import HostAdmin, serve_host_admin
+from skerry.compute.launch import LAUNCH, Launch, Launches
+from skerry.compute.limits import check_order
+from skerry.compute.orders import Action, Launched, LaunchOrder, Rebuild, Resize
+from skerry.compute.placement import Scheduler
+from skerry.compute.progress import Progress
+from skerry.compute.reconcile import Reconciler
+from skerry.compute.sessions import Sessions
+from skerry.compute.siting import Siting
+from skerry.compute.upkeep import Upkeep
+from skerry.directory import Caller, Directory, Tokens
+from skerry.listing import SiteListing
+from skerry.mapper import Homes, replace
+from skerry.mapper.homes import TIMEOUT_S
+from skerry.models.directory import Image
+from skerry.models.servers import GroupRule, PastAction, Server, ServerFlavor, site_number_of
+from skerry.quota import SiteQuota
+from skerry.runtime.errors import Conflict, Invalid, NotFound
+
+T = TypeVar("T")
+
+# Short, so that a cut site's server is soon shown from the listing index instead.
+SHOW_TIMEOUT_S = 4.0
+
+
+class Compute:
+    def __init__(
+        self,
+        homes: Homes,
+        tokens: Tokens,
+        directory: Directory,
+        quota: SiteQuota,
+        listing: SiteListing,
+    ) -> None:
+        self._homes, self._directory, self._listing = homes, directory, listing
+        self._clock, self._copy = homes.runtime.clock, tokens.copy
+        self._siting = Siting(homes)
+        self.hosts = HostAdmin(homes)
+        self.aggregates = Aggregates(homes)
+
+        scheduler = Scheduler(homes.site)
+        progress = Progress(quota, scheduler)
+        gate = AdminGate(homes, tokens)
+        Launches(homes, tokens, quota, scheduler)
+        Actions(homes, tokens, progress)
+        Sessions(homes, progress, Reconciler(quota, progress))
+        Upkeep(homes, progress)
+        serve_host_admin(homes, gate, progress, quota)
+        serve_aggregates(gate, homes.topology.group(homes.site))
+
+    async def launch(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:
+        deadline = self._clock.monotonic() + TIMEOUT_S
+        caller.require("member" if order.host is None else "admin")
+        check_order(order)
+        site = None if order.site is None else known_site(self._homes, order.site)
+        launch = await self._resolve(caller, order, request_id)
+        if launch.group is not None and launch.group.policy == "affinity":
+            site = await self._site_of_group(launch, launch.group.id)
+        if site is None:
+            launched = await self._siting.launch(launch, caller.project_id, deadline)
+        else:
+            outcome = await self._homes.write(
+                site, LAUNCH, launch, self._siting.time_left(deadline)
+            )
+            assert isinstance(outcome, Launched)
+            launched = outcome
+        for server in launched.servers:
+            if server.site != self._homes.site:
+                self._listing.note_write(server)
+        return launched
+
+    async def show(self, caller: Caller, server_id: str) -> Server:
+        home = await self._home_of(server_id)
+        if home == self._homes.site:
+            return actions.visible_server(await self._homes.sync(), caller, server_id)
+        about = About(caller.token, server_id)
+        try:
+            return await self._homes.read(home, actions.SHOW, about, SHOW_TIMEOUT_S)
+        except NotFound:
+            self._listing.note_gone(server_id, caller.project_id)
+            raise
+
+    async def user_data(self, caller: Caller, server_id: str) -> str | None:
+        about = About(caller.token, server_id)
+        return await self._homes.read(await self._home_of(server_id), actions.USER_DATA, about)
+
+    async def history(self, caller: Caller, server_id: str) -> list[PastAction]:
+        """Newest first."""
+        about = About(caller.token, server_id)
+        return await self._homes.read(await self._home_of(server_id), actions.HISTORY, about)
+
+    async def act(self, caller: Caller, server_id: str, action: Action, request_id: str) -> Server:
+        deadline = self._clock.monotonic() + TIMEOUT_S
+        home = await self._home_of(server_id)
+        act = Act(caller.token, request_id, server_id, action)
+        if isinstance(action, Resize):
+            act = replace(act, flavor=await self._flavor(caller, action.flavor_id))
+        elif isinstance(action, Rebuild):
+            image = await self._image(caller, action.image_id)
+            act = replace(act, min_ram_mb=image.min_ram_mb, min_disk_gb=image.min_disk_gb)
+            if isinstance(action.key_name, str):
+                await self._check_key_pair(caller, action.key_name)
+        server = await self._homes.write(home, actions.ACT, act, self._siting.time_left(deadline))
+        if server.status == "DELETED":
+            self._listing.note_gone(server.id, server.project_id)
+        elif home != self._homes.site:
+            self._listing.note_write(server)
+        return server
+
+    async def _home_of(self, server_id: str) -> str:
+        number, topology = site_number_of(server_id), self._homes.topology
+        if number is None:
+            raise no_such_server(server_id)
+        if topology.site_by_number(number) is None:
+            # The site may have joined a moment ago, and "not found" must never be a guess.
+            await asyncio.gather(*(self._copy.catch_up(region) for region in topology.regions()))
+        site = topology.site_by_number(number)
+        if site is None or site.retired:
+            raise no_such_server(server_id)
+        return site.name
+
+    async def _resolve(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launch:
+        """Look up what the order names, so that its transaction needs nothing from outside."""
+        flavor = await self._flavor(caller, order.flavor_id)
+        image = await self._image(caller, order.image_id)
+        actions.check_image_fits(flavor, image.min_ram_mb, image.min_disk_gb)
+        if order.key_name is not None:
+            await self._check_key_pair(caller, order.key_name)
+        rule = None
+        if order.group_id is not None:
+            group = await _named_in_request(
+                self._directory.server_groups.get(caller, order.group_id)
+            )
+            rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1)
+        fingerprint = b""
+        if order.idempotency_key is not None:
+            canonical = msgspec.msgpack.encode(order, order="sorted")
+            fingerprint = hashlib.blake2b(canonical, digest_size=16).digest()
+        return Launch(caller.token, request_id, order, flavor, rule, fingerprint)
+
+    async def _site_of_group(self, launch: Launch, group_id: str) -> str:
+        wanted, shape = launch.order.site, launch.flavor.shape
+        proposed = wanted
+        if proposed is None and not await self._siting.has_room_here(shape):
+            proposed = await self._siting.site_with_room(shape, [])
+        pin = Pin(launch.token, group_id, proposed or self._homes.site)
+        site = await pinned_site(self._homes, pin)
+        if wanted not in (None, site):
+            raise Conflict(
+                f"No valid host was found: the affinity group {group_id} lives at {site}. "
+                "Nothing was created. Launch there, or use another group."
+            )
+        return site
+
+    async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
+        f = await _named_in_request(self._directory.flavors.get(caller, flavor_id))
+        return ServerFlavor(
+            f.id, f.name, f.vcpus, f.ram_mb, f.disk_gb, f.ephemeral_gb, f.swap_mb, f.extra_specs
+        )
+
+    async def _image(self, caller: Caller, image_id: str) -> Image:
+        image = await _named_in_request(self._directory.images.get(caller, image_id))
+        if image.status != "active":
+            raise Invalid(f"Image {image_id} is not active. Nothing was done.")
+        return image
+
+    async def _check_key_pair(self, caller: Caller, name: str) -> None:
+        await _named_in_request(self._directory.key_pairs.get(caller, caller.user_id, name))
+
+
+async def _named_in_request(look_up: Awaitable[T]) -> T:
+    """A body that names something missing is a bad request; only a missing server is 404."""
+    try:
+        return await look_up
+    except NotFound as error:
+        raise Invalid(f"{error} Nothing was done.") from None

@@ -1,0 +1,209 @@
+"""The leader's side of its agents' sessions: the feed of claims, reports, and liveness.
+
+A host has at most one session, and only that session's inventory and reports count. Sessions live
+in the leader's memory, so a heartbeat writes nothing and a new leader reconciles every host.
+"""
+
+import asyncio
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+from skerry.compute import hosts
+from skerry.compute.orders import HostSpec
+from skerry.compute.progress import Progress
+from skerry.compute.protocol import (
+    ATTACH,
+    EXCHANGE,
+    HELLO,
+    HOLD_S,
+    Exchange,
+    Inventory,
+    News,
+    Report,
+    Welcome,
+)
+from skerry.compute.reconcile import Reconciler
+from skerry.compute.settings import settings_of
+from skerry.mapper import Homes, RecordChange, Transaction, replace
+from skerry.models.hosts import Claim, Guest, Host
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
+
+# Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
+ROUND_S = 5.0
+SILENT_ROUNDS = 3
+RECHECK_WAIT_S = 2.0
+
+# Makes every agent attach again, so that the claims are compared with the guests afresh.
+RECHECK: Method[None, None] = Method("compute.recheck", None, None)
+
+
+@dataclass
+class Session:
+    number: int
+    agent: str
+    revision: int
+    hosts: frozenset[str]
+    unattached: set[str]
+    is_heard: bool = True
+
+
+class Sessions:
+    def __init__(self, homes: Homes, progress: Progress, reconciler: Reconciler) -> None:
+        self._homes, self._progress, self._reconciler = homes, progress, reconciler
+        self._sessions: dict[int, Session] = {}
+        self._waiting: list[asyncio.Future[None]] = []
+        self._next_recheck = 0.0
+        homes.rpc.serve(HELLO, self._hello, self._is_own_agent)
+        homes.rpc.serve(ATTACH, self._attach, self._is_own_agent)
+        homes.rpc.serve(EXCHANGE, self._exchange, self._is_own_agent)
+        homes.rpc.serve(RECHECK, self._recheck, lambda p: any_node(p) or p.role == "operator")
+        homes.watch(Claim, self._wake)
+        homes.while_leading(self._watch_liveness)
+
+    def _is_own_agent(self, peer: Identity) -> bool:
+        return peer.role == "agent" and peer.site == self._homes.site
+
+    async def _hello(self, peer: Identity, specs: list[HostSpec]) -> Welcome:
+        homes = self._homes
+        names = frozenset(spec.name for spec in specs)
+        if not names or not (peer.name.startswith(f"{homes.site}/") or names == {peer.name}):
+            raise Forbidden(f"The certificate of {peer.name} is not for those hosts.")
+        self._require_leader()
+        site = homes.topology.group(homes.site)
+        await homes.write_now(lambda tx: hosts.register(tx, site, specs))
+        self._require_leader()
+        self._end([s for s in self._sessions.values() if not s.hosts.isdisjoint(names)])
+        number, revision = homes.runtime.random.getrandbits(62), homes.local.revision
+        self._sessions[number] = Session(number, peer.name, revision, names, set(names))
+        return Welcome(homes.rpc.name, number, revision, settings_of(homes.local, site.name).ratios)
+
+    async def _attach(self, peer: Identity, inventory: Inventory) -> list[Guest]:
+        session, host = self._session(peer, inventory.session), inventory.host
+        if host not in session.unattached:
+            raise Conflict(f"{host} is not waiting to attach in this session.")
+        session.unattached.remove(host)
+
+        def reconcile(tx: Transaction) -> list[Guest]:
+            hosts.existing(tx, host)
+            return self._reconciler.reconcile(tx, host, inventory.guests, session.revision)
+
+        return await self._homes.write_now(reconcile)
+
+    async def _exchange(self, peer: Identity, exchange: Exchange) -> News:
+        homes, session = self._homes, self._session(peer, exchange.session)
+        if exchange.reports:
+            if not all(report.host in session.hosts for report in exchange.reports):
+                raise Forbidden(f"{peer.name} may report only on its own hosts.")
+            await homes.write_now(partial(self._take_reports, exchange.reports))
+        instructions = []
+        if exchange.after is not None:
+            instructions = await self._await_instructions(peer, session, exchange.after)
+        return News(homes.local.revision, instructions, settings_of(homes.local, homes.site).ratios)
+
+    def _take_reports(self, reports: list[Report], tx: Transaction) -> None:
+        for report in reports:
+            self._progress.take_report(tx, report)
+
+    async def _await_instructions(
+        self, peer: Identity, session: Session, after: int
+    ) -> list[tuple[str, Guest]]:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + HOLD_S
+        while not (found := self._instructions(self._session(peer, session.number), after)):
+            if loop.time() >= deadline - 0.01:
+                break
+            after = self._homes.local.revision
+            change = loop.create_future()
+            self._waiting.append(change)
+            timer = loop.call_at(deadline, self._stop_waiting, change)
+            try:
+                await change
+            finally:
+                timer.cancel()
+        return found
+
+    def _instructions(self, session: Session, after: int) -> list[tuple[str, Guest]]:
+        changes = self._homes.changes(Claim, after)
+        if changes is None:
+            raise Conflict("The agent is too far behind the feed, and must attach again.")
+        latest = {change.stored.key: change for change in changes}
+        return [
+            (claim.host, claim.guest)
+            for change in latest.values()
+            if (claim := change.after)
+            and claim.instructed_at > after
+            and claim.guest
+            and claim.host in session.hosts
+            and (claim.is_removal or not claim.unknown)
+        ]
+
+    def _wake(self, _changes: list[RecordChange[Claim]] | None = None) -> None:
+        while self._waiting:
+            self._stop_waiting(self._waiting[-1])
+
+    def _stop_waiting(self, change: asyncio.Future[None]) -> None:
+        if change in self._waiting:
+            self._waiting.remove(change)
+        if not change.done():
+            change.set_result(None)
+
+    def _require_leader(self) -> None:
+        if not self._homes.is_leader:
+            raise Elsewhere(f"{self._homes.rpc.name} does not lead its site.", self._homes.leader)
+
+    def _session(self, peer: Identity, number: int) -> Session:
+        session = self._sessions.get(number)
+        if session is None or session.agent != peer.name:
+            raise Conflict("That session has ended. Say hello again.")
+        session.is_heard = True
+        return session
+
+    def _end(self, sessions: list[Session]) -> None:
+        for session in sessions:
+            del self._sessions[session.number]
+        self._wake()
+
+    async def _recheck(self, _peer: Identity, _request: None) -> None:
+        self._require_leader()
+        clock = self._homes.runtime.clock
+        if clock.monotonic() < self._next_recheck:
+            return
+        # Attaching pauses an agent's work, so no caller may keep it at that.
+        self._next_recheck = clock.monotonic() + ROUND_S
+        deadline = clock.monotonic() + RECHECK_WAIT_S
+        expected = self._attached_hosts()
+        self._end(list(self._sessions.values()))
+        while not expected <= self._attached_hosts() and clock.monotonic() < deadline:
+            await asyncio.sleep(RECHECK_WAIT_S / 20)
+
+    def _attached_hosts(self) -> set[str]:
+        return {host for s in self._sessions.values() for host in s.hosts - s.unattached}
+
+    async def _watch_liveness(self) -> None:
+        silent: dict[str, int] = {}
+        try:
+            while True:
+                await asyncio.sleep(ROUND_S)
+                sessions = self._sessions.values()
+                heard = {host for s in sessions if s.is_heard for host in s.hosts}
+                for session in sessions:
+                    session.is_heard = False
+                up = [host.name for host in self._homes.local.query(Host) if host.up]
+                silent = {name: silent.get(name, 0) + 1 for name in up if name not in heard}
+                down = [name for name, rounds in silent.items() if rounds >= SILENT_ROUNDS]
+                if down:
+                    self._end([s for s in sessions if not s.hosts.isdisjoint(down)])
+                    with suppress(SkerryError):
+                        await self._homes.write_now(partial(_mark_down, down))
+        finally:
+            self._end(list(self._sessions.values()))
+
+
+def _mark_down(names: list[str], tx: Transaction) -> None:
+    """It takes no new guests. Its claims stay: silence is no proof that its guests have stopped."""
+    for name in names:
+        if host := tx.get(Host, name):
+            tx.put(replace(host, up=False))

@@ -1,0 +1,58 @@
+"""A site's own settings, and its refusal to sell room that it cannot yet vouch for."""
+
+from msgspec.structs import asdict
+
+from skerry.compute import addresses
+from skerry.compute.orders import SettingsChange
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.hosts import Address, Host, SiteSettings
+from skerry.runtime.errors import Conflict, Invalid, Unavailable
+
+MIN_RATIO = 0.1
+MAX_RATIO = 64.0
+MAX_CONFIRM_AFTER_S = 365 * 86_400
+
+
+def settings_of(reader: Reader, site: str) -> SiteSettings:
+    return reader.get(SiteSettings, site) or SiteSettings(site=site)
+
+
+def reconciled_settings(tx: Transaction, site: str) -> SiteSettings:
+    """The settings, unless guests that a restored backup does not know may still be unreported."""
+    settings = settings_of(tx, site)
+    if settings.reconciled_restore >= tx.restored_at:
+        return settings
+    for host in tx.query(Host):
+        if host.reconciled_restore < tx.restored_at and not host.fenced:
+            raise Unavailable(
+                f"{site} was restored from a backup and has yet to hear which guests {host.name} "
+                "runs. Nothing was done. Start that host's agent, or fence the host."
+            )
+    return tx.put(replace(settings, reconciled_restore=tx.restored_at))
+
+
+def next_serial(tx: Transaction, site: str) -> int:
+    settings = settings_of(tx, site)
+    return tx.put(replace(settings, last_serial=settings.last_serial + 1)).last_serial
+
+
+def configure(tx: Transaction, site: str, change: SettingsChange) -> SiteSettings:
+    given = {name: value for name, value in asdict(change).items() if value is not None}
+    before = settings_of(tx, site)
+    after = replace(before, **given)
+    ratios = (after.cpu_ratio, after.ram_ratio, after.disk_ratio)
+    if not all(MIN_RATIO <= ratio <= MAX_RATIO for ratio in ratios):
+        raise Invalid(f"An overcommit ratio is from {MIN_RATIO} to {MAX_RATIO}.")
+    if not 0 <= after.confirm_resize_after_s <= MAX_CONFIRM_AFTER_S:
+        raise Invalid(f"confirm_resize_after_s is from 0 (never) to {MAX_CONFIRM_AFTER_S}.")
+    if after.network is not None and after.network != before.network:
+        addresses.usable(after.network)
+        if tx.query(Address).first():
+            raise Conflict(f"The network of {site} cannot change while addresses are in use.")
+    if after.ratios != before.ratios:
+        for host in tx.query(Host).all():
+            capacity = after.ratios.stretch(host.physical)
+            if not capacity.covers(host.used):
+                raise Conflict(f"{host.name} holds more than those ratios allow. Drain it first.")
+            tx.put(replace(host, capacity=capacity))
+    return tx.put(after)
