@@ -1,0 +1,7 @@
+"""Escrow quota: a ledger hands rights to pools and sites, and a site spends only what it holds."""
+
+from skerry.quota.region import RegionQuota
+from skerry.quota.site import SiteQuota
+from skerry.quota.usage import Holding, Limits, Usage
+
+__all__ = ["Holding", "Limits", "RegionQuota", "SiteQuota", "Usage"]

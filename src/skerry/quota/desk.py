@@ -1,0 +1,156 @@
+"""Runs a group's parties at its leader: each step is a transaction, and notes follow the commit.
+
+Parties are made anew for each spell of leadership, so a deposed leader's memory decides nothing.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import TypeVar
+
+from skerry.mapper import Homes, Record, Transaction
+from skerry.models.quota import Loan
+from skerry.net.topology import group_of
+from skerry.quota.courier import Courier
+from skerry.quota.holder import Holder
+from skerry.quota.notes import Note, is_well_formed
+from skerry.quota.step import Party, Step
+from skerry.quota.tree import Tree
+from skerry.runtime.errors import Elsewhere, SkerryError
+
+R = TypeVar("R", bound=Record)
+Work = Callable[[Step], None]
+
+
+class _TransactionBooks:
+    def __init__(self, tx: Transaction) -> None:
+        self._tx = tx
+        self.revision, self.restored_at, self.now_ms = tx.revision, tx.restored_at, tx.now_ms
+
+    def get(self, kind: type[R], *key: str | int) -> R | None:
+        return self._tx.get(kind, *key)
+
+    def put(self, record: R) -> R:
+        return self._tx.put(record)
+
+    def loans(self, project_id: str) -> Iterable[Loan]:
+        return self._tx.query(Loan).where(project_id=project_id).all()
+
+
+class Desk:
+    def __init__(self, homes: Homes, tree: Tree, make_parties: Callable[[], list[Party]]) -> None:
+        self._homes, self._tree, self._make_parties = homes, tree, make_parties
+        self._parties: dict[str, Party] = {}
+        self._timers: dict[tuple[str, str], asyncio.TimerHandle] = {}
+        self._due: dict[tuple[str, str], None] = {}
+        self._courier = Courier(homes, tree, self._answer, self._receive, self._undelivered)
+
+    def party(self, name: str) -> Party:
+        """Also right after an election, when a transaction may run before `lead` has started."""
+        if not self._parties:
+            self._parties = {party.name: party for party in self._make_parties()}
+        return self._parties[name]
+
+    async def lead(self, neighbours: Callable[[], list[str]]) -> None:
+        try:
+            await self._courier.keep_warm(neighbours)
+        finally:
+            for timer in self._timers.values():
+                timer.cancel()
+            self._parties, self._timers, self._due = {}, {}, {}
+
+    def nudge(self, party: str, project_id: str) -> None:
+        """Wake a party once the running transaction is over, along with any others."""
+        if not self._due:
+            asyncio.get_running_loop().call_soon(self._wake_due)
+        self._due[party, project_id] = None
+
+    def run(self, work: Work) -> None:
+        self._start(work, self._courier.post)
+
+    def _wake_due(self) -> None:
+        due, self._due = self._due, {}
+        if due:
+            self.run(partial(self._wake, list(due)))
+
+    def _wake(self, due: list[tuple[str, str]], step: Step) -> None:
+        for party, project_id in due:
+            self.party(party).wake(step, project_id)
+
+    def _receive(self, notes: list[Note]) -> None:
+        self.run(partial(self._hand_over, notes))
+
+    def _undelivered(self, notes: list[Note]) -> None:
+        def work(step: Step) -> None:
+            for note in notes:
+                self.party(note.sender).undelivered(step, note)
+
+        self.run(work)
+
+    def _hand_over(self, notes: list[Note], step: Step) -> None:
+        for note in notes:
+            if self._is_acceptable(note):
+                self.party(note.receiver).receive(step, note)
+            else:
+                self._homes.runtime.counts["quota_notes_dropped"] += 1
+
+    def _is_acceptable(self, note: Note) -> bool:
+        is_mine = group_of(note.receiver) == self._homes.group
+        return is_mine and is_well_formed(note) and self._tree.has_edge_for(note)
+
+    async def _answer(self, notes: list[Note]) -> list[Note]:
+        """Take in a batch. What it leads to for its own sender rides back on the reply."""
+        origin, replies = group_of(notes[0].sender), list[Note]()
+
+        def route(outgoing: list[Note]) -> None:
+            replies.extend(note for note in outgoing if group_of(note.receiver) == origin)
+            self._courier.post([note for note in outgoing if group_of(note.receiver) != origin])
+
+        commit = self._start(partial(self._hand_over, notes), route)
+        try:
+            await asyncio.shield(commit)
+        except SkerryError as error:
+            raise Elsewhere(error.message, hint=self._homes.leader) from None
+        self._homes.runtime.counts["quota_notes"] += len(replies)
+        return replies
+
+    def _start(self, work: Work, send: Callable[[list[Note]], None]) -> asyncio.Future[Step]:
+        """Run a step, then the launches that it frees, with nothing else in between."""
+        steps: list[Step] = []
+
+        def transaction(tx: Transaction) -> Step:
+            step = Step(_TransactionBooks(tx), self._homes.runtime.clock.monotonic())
+            try:
+                work(step)
+            except Exception as error:
+                # The parties' memory may now be ahead of the books.
+                self._homes.runtime.crash(error)
+                raise
+            steps.append(step)
+            return step
+
+        def committed(commit: asyncio.Future[Step]) -> None:
+            if not commit.cancelled() and commit.exception() is None:
+                send(commit.result().notes)
+
+        commit = self._homes.write_now(transaction)
+        commit.add_done_callback(committed)
+        for step in steps:
+            self._set_timers(step)
+            if step.resumes:
+                holder = self.party(self._homes.group)
+                assert isinstance(holder, Holder)
+                for project_id, idle in step.resumes.items():
+                    holder.resume(project_id, idle)
+                due = [(holder.name, project_id) for project_id in step.resumes]
+                commit = self._start(partial(self._wake, due), send)
+        return commit
+
+    def _set_timers(self, step: Step) -> None:
+        for key, at in step.wakes.items():
+            if timer := self._timers.pop(key, None):
+                timer.cancel()
+            if at is not None:
+                # Event loops round to a millisecond, and an early wake would cost a transaction.
+                delay_s = at - step.now + 0.001
+                self._timers[key] = asyncio.get_running_loop().call_later(delay_s, self.nudge, *key)

@@ -1,0 +1,216 @@
+"""A site's side of the protocol: spending rights, and waiting for more.
+
+A launch that finds too few rights is parked. The site asks its region's pool and then the ledger,
+once for all that wait. Parked launches run again right after the transaction that applies a
+notice, and before the site gives anything back, so a recall never takes a grant from under them.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from skerry.mapper import Parked, Postponed, replace
+from skerry.models.quota import NOTHING, Rights, Source
+from skerry.models.size import Size
+from skerry.quota import edges
+from skerry.quota import rights as held
+from skerry.quota.notes import Note, Notice, Report, Want
+from skerry.quota.policy import Policy
+from skerry.quota.review import Chores, review
+from skerry.quota.step import Books, Step
+from skerry.quota.tree import Tree, is_pool
+from skerry.quota.waiting import (
+    GIVE_UP_S,
+    MAX_WAITING,
+    POOL_PATIENCE_S,
+    Line,
+    Waiter,
+    ledger_unreachable,
+    refusal_for,
+)
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Overloaded
+
+
+class Holder:
+    def __init__(
+        self, name: str, tree: Tree, policy: Policy, runtime: Runtime, nudge: Callable[[str], None]
+    ) -> None:
+        """`nudge` asks for a project to be woken, soon after the running transaction."""
+        self.name = name
+        self._tree, self._policy, self._runtime, self._nudge = tree, policy, runtime, nudge
+        self._lines: dict[str, Line] = {}
+        self._chores: dict[str, Chores] = {}
+        self._running: Waiter | None = None
+        self._is_parked_again = False
+
+    def spend(self, books: Books, project_id: str, unit: Size, least: int, most: int) -> int:
+        """Charge a launch inside its transaction, and return how many units it gets."""
+        rights = held.read_rights(books, project_id)
+        idle, waiter = held.idle(rights, books.restored_at), self._running
+        count = max(least, min(most, waiter.want.most)) if waiter else most
+        if waiter is None:
+            self._runtime.counts["quota_spends"] += 1
+        if not idle.covers(unit * count):
+            want = Want(0, unit, least, count)
+            if waiter is None or waiter.refusal is None:
+                raise self._postponed(project_id, want)
+            if (count := want.count_within(idle)) < least:
+                raise waiter.refusal
+        size, now_ms = unit * count, books.now_ms
+        launches = self._policy.demand(rights, now_ms) + count
+        books.put(
+            replace(rights, used=rights.used + size, launches=launches, launched_at_ms=now_ms)
+        )
+        if waiter:
+            self._chores_of(project_id).has_waited = True
+        elif project_id in self._lines or not (idle - size).covers(rights.low_water):
+            self._nudge(project_id)
+        return count
+
+    def release(self, books: Books, project_id: str, size: Size) -> None:
+        rights, restored_at = held.read_rights(books, project_id), books.restored_at
+        rights = replace(rights, used=edges.beyond(rights.used, size))
+        draining = [lender for lender, source in rights.sources.items() if source.is_draining]
+        for lender in draining:
+            # In this very transaction, or the next launch could spend past a lowered limit.
+            rights = held.give_back(rights, restored_at, lender)
+            self._chores_of(project_id).to_tell[lender] = None
+        books.put(rights)
+        surplus = self._policy.surplus(held.idle(rights, restored_at), held.target(rights))
+        if draining or surplus or project_id in self._lines:
+            self._nudge(project_id)
+
+    def charge(self, books: Books, project_id: str, size: Size) -> None:
+        rights = held.read_rights(books, project_id)
+        books.put(replace(rights, used=rights.used + size))
+        self._nudge(project_id)
+
+    def receive(self, step: Step, note: Note) -> None:
+        if not isinstance(note, Notice):
+            return
+        project_id = note.project_id
+        rights = held.read_rights(step.books, project_id)
+        edge = edges.merged(held.source_of(rights, note.sender).edge, note.edge)
+        if edge is not None:
+            source = Source(edge, note.target, note.is_draining)
+            rights = held.with_source(rights, note.sender, source)
+            for pool in note.closed:
+                void = Source(edges.closed(held.source_of(rights, pool).edge))
+                rights = held.with_source(rights, pool, void)
+            step.books.put(rights)
+            self._chores_of(project_id).notices[note.sender] = note
+        if line := self._lines.get(project_id):
+            self._hear_verdicts(line, note)
+        self.wake(step, project_id)
+
+    def undelivered(self, step: Step, note: Note) -> None:
+        line = self._lines.get(note.project_id)
+        if line is None or not isinstance(note, Report) or not note.wants:
+            return
+        if is_pool(note.receiver):
+            line.turn_to(self._tree.ledger_of(note.project_id))
+        else:
+            for want in note.wants:
+                if waiter := line.waiters.get(want.ticket):
+                    waiter.refusal = ledger_unreachable(note.project_id, self.name, note.receiver)
+        self.wake(step, note.project_id)
+
+    def wake(self, step: Step, project_id: str) -> None:
+        rights = held.read_rights(step.books, project_id)
+        line = self._tend(project_id, step.now)
+        step.wakes[self.name, project_id] = None
+        if line:
+            idle = held.idle(rights, step.books.restored_at)
+            if any(waiter.can_run(idle) for waiter in line.waiters.values()):
+                step.resumes[project_id] = idle
+                return
+        chores = self._chores.pop(project_id, None) or Chores()
+        if line:
+            self._plan_ask(step, rights, line, chores)
+        review(step, self.name, rights, chores, self._tree, self._policy)
+
+    def resume(self, project_id: str, idle: Size) -> None:
+        """Run the launches that can now be decided. Call it outside a transaction, then `wake`."""
+        waiters = line.waiters if (line := self._lines.get(project_id)) else {}
+        for ticket, waiter in list(waiters.items()):
+            if not waiter.can_run(idle):
+                continue
+            self._running, self._is_parked_again = waiter, False
+            try:
+                if not waiter.parked.done:
+                    waiter.parked.retry()
+            finally:
+                self._running = None
+            if not self._is_parked_again:
+                del waiters[ticket]
+                idle = edges.beyond(idle, NOTHING if waiter.refusal else waiter.want.size)
+
+    def _postponed(self, project_id: str, want: Want) -> Exception:
+        line = self._lines.get(project_id)
+        if self._running is None and line and len(line.waiters) >= MAX_WAITING:
+            return Overloaded(
+                f"{MAX_WAITING} launches of project {project_id} are already waiting for quota "
+                f"at {self.name}. Nothing was done. Try again in a second."
+            )
+        return Postponed(partial(self._park, project_id, want))
+
+    def _park(self, project_id: str, want: Want, parked: Parked) -> None:
+        if waiter := self._running:
+            waiter.want, waiter.parked = replace(want, ticket=waiter.want.ticket), parked
+            self._is_parked_again = True
+            return
+        if project_id not in self._lines:
+            pool = self._tree.pool_near(self.name) if self._policy.uses_pools else None
+            self._lines[project_id] = Line(pool or self._tree.ledger_of(project_id))
+        # Random, so that a verdict meant for an earlier leader's launch cannot hit this one.
+        ticket = self._runtime.random.getrandbits(63)
+        waiter = Waiter(replace(want, ticket=ticket), parked, self._runtime.clock.monotonic())
+        self._lines[project_id].waiters[ticket] = waiter
+        self._runtime.counts["quota_waits"] += 1
+        self._nudge(project_id)
+
+    def _hear_verdicts(self, line: Line, notice: Notice) -> None:
+        if notice.is_short:
+            line.turn_to(self._tree.ledger_of(notice.project_id))
+        for verdict in notice.verdicts:
+            if waiter := line.waiters.get(verdict.ticket):
+                if verdict.count:
+                    waiter.want = replace(waiter.want, most=verdict.count)
+                else:
+                    waiter.refusal = refusal_for(verdict, waiter.want, notice.project_id)
+
+    def _tend(self, project_id: str, now: float) -> Line | None:
+        """The project's line, rid of launches that the store has ended, or None if it is empty."""
+        line = self._lines.get(project_id)
+        if line is None:
+            return None
+        ledger = self._tree.ledger_of(project_id)
+        for ticket, waiter in list(line.waiters.items()):
+            if waiter.parked.done:
+                del line.waiters[ticket]
+            elif now >= waiter.since + GIVE_UP_S and waiter.refusal is None:
+                waiter.refusal = ledger_unreachable(project_id, self.name, ledger)
+        if not line.waiters:
+            del self._lines[project_id]
+            return None
+        if now >= line.since + POOL_PATIENCE_S:
+            line.turn_to(ledger)
+        return line
+
+    def _plan_ask(self, step: Step, rights: Rights, line: Line, chores: Chores) -> None:
+        chores.wants, chores.wanted_from = line.wants, line.lender
+        is_recalled = any(notice.is_recall for notice in chores.notices.values())
+        basis = (chores.wants, held.idle(rights, step.books.restored_at))
+        if is_recalled or step.now >= line.next_ask_at(basis):
+            line.asked_at, line.asked_with = step.now, basis
+            chores.to_tell[line.lender] = None
+        is_far = not is_pool(line.lender)
+        for waiter in line.waiters.values() if is_far else ():
+            self._runtime.counts["quota_far_waits"] += not waiter.is_far
+            waiter.is_far = True
+        patience_s = GIVE_UP_S if is_far else POOL_PATIENCE_S
+        due = min(line.next_ask_at(basis), line.since + patience_s)
+        step.wakes[self.name, rights.project_id] = due
+
+    def _chores_of(self, project_id: str) -> Chores:
+        return self._chores.setdefault(project_id, Chores())

@@ -1,0 +1,256 @@
+"""A region's ledgers: the only arbiter of a project's quota.
+
+It grants only from `limit - out`, and takes a right back only when its holder has returned it or
+is retired; never because time has passed. Wants are served whole and in order, so two half-funded
+sites cannot recall from each other for ever. All that it keeps in memory may be lost: sites repeat
+their wants, and a new leader polls afresh.
+"""
+
+from dataclasses import dataclass, field
+
+from skerry.mapper import Reader, replace
+from skerry.models.quota import Ledger, NoticedRestore
+from skerry.models.size import Size
+from skerry.quota.edges import beyond
+from skerry.quota.loans import Loans
+from skerry.quota.notes import Note, Notice, Report, Verdict, Want
+from skerry.quota.policy import Policy
+from skerry.quota.poll import Poll
+from skerry.quota.spread import spread
+from skerry.quota.step import Books, Step
+from skerry.quota.tree import Tree, is_pool
+
+POLL_PATIENCE_S = 3.0
+PENDING_RETRY_S = 2.0
+SPREAD_GAP_S = 0.2
+# Long enough for the answers to a trim or a recall to come in.
+SETTLE_S = 0.6
+
+
+@dataclass(slots=True)
+class _Claim:
+    site: str
+    want: Want
+    predates_poll: bool = False
+
+
+@dataclass(slots=True)
+class _Case:
+    """What is under way for one project."""
+
+    queue: dict[int, _Claim] = field(default_factory=dict)
+    poll: Poll | None = None
+    epoch: int = -1
+    missing: list[str] = field(default_factory=list)
+    """Those that the last poll of this epoch did not hear from."""
+    lost_pools: list[str] = field(default_factory=list)
+    """Retired pools, to be written off once the poll has heard what their sites owe."""
+    retry_at: float = 0.0
+    askers: dict[str, None] = field(default_factory=dict)
+    is_spread_due: bool = False
+    spread_at: float = 0.0
+
+
+def read_ledger(reader: Reader | Books, project_id: str) -> Ledger:
+    """A project with no row is new, unless a restore may have taken its row away."""
+    if ledger := reader.get(Ledger, project_id):
+        return ledger
+    is_new = reader.get(NoticedRestore, reader.restored_at) is not None
+    return Ledger(project_id=project_id, counted_at=reader.restored_at if is_new else 0)
+
+
+def settled(ledger: Ledger, restored_at: int) -> Ledger:
+    """The row with `enforced` brought as near to `limit` as its totals allow."""
+    enforced = ledger.enforced.at_least(ledger.limit)
+    if ledger.counted_at >= restored_at and ledger.limit.covers(ledger.out):
+        enforced = ledger.limit
+    is_pending = enforced != ledger.limit
+    blocked_by = ledger.blocked_by if is_pending else ()
+    return replace(ledger, enforced=enforced, pending=is_pending or None, blocked_by=blocked_by)
+
+
+class Ledgers:
+    def __init__(self, name: str, tree: Tree, policy: Policy) -> None:
+        self.name, self.tree, self.policy = name, tree, policy
+        self._cases: dict[str, _Case] = {}
+        # Finished, but remembered until their next spread is allowed. That saves a timer.
+        self._resting: dict[str, _Case] = {}
+
+    def receive(self, step: Step, note: Note) -> None:
+        if isinstance(note, Report):
+            sitting = self._open(step, note.project_id)
+            sitting.hear(note)
+            self._close(sitting)
+
+    def undelivered(self, step: Step, note: Note) -> None:
+        case = self._cases.get(note.project_id)
+        if case and case.poll and isinstance(note, Notice):
+            case.poll.undelivered(note)
+            self.wake(step, note.project_id)
+
+    def wake(self, step: Step, project_id: str) -> None:
+        self._close(self._open(step, project_id))
+
+    def _open(self, step: Step, project_id: str) -> "_Sitting":
+        if project_id not in self._cases:
+            self._cases[project_id] = self._resting.pop(project_id, None) or _Case()
+        return _Sitting(self, step, project_id, self._cases[project_id])
+
+    def _close(self, sitting: "_Sitting") -> None:
+        sitting.decide()
+        project_id, due = sitting.ledger.project_id, sitting.close()
+        sitting.step.wakes[self.name, project_id] = due
+        if due is None:
+            self._resting[project_id] = self._cases.pop(project_id)
+        while self._resting:
+            oldest = next(iter(self._resting))
+            if self._resting[oldest].spread_at > sitting.step.now:
+                break
+            del self._resting[oldest]
+
+
+class _Sitting:
+    """One step on one ledger."""
+
+    def __init__(self, ledgers: Ledgers, step: Step, project_id: str, case: _Case) -> None:
+        self.step, self.case = step, case
+        self.ledger = self._stored = read_ledger(step.books, project_id)
+        self._tree, self._policy = ledgers.tree, ledgers.policy
+        self._loans = Loans(step, self._tree, ledgers.name, project_id, self.ledger.out, case.poll)
+
+    @property
+    def _reserve(self) -> Size:
+        return beyond(self.ledger.limit, self._loans.out)
+
+    @property
+    def _is_counted(self) -> bool:
+        """False from a restore, which forgets grants, until every possible holder has answered."""
+        return self.ledger.counted_at >= self.step.books.restored_at
+
+    def hear(self, report: Report) -> None:
+        case, ledger, loans = self.case, self.ledger, self._loans
+        if not loans.hear(report):
+            return
+        if not ledger.limit.at_least(ledger.out).covers(loans.out):
+            # A restore has brought back use that the limit has no room for.
+            enforced = ledger.enforced.at_least(loans.out)
+            self.ledger = replace(ledger, enforced=enforced, epoch=ledger.epoch + 1)
+        wants = {want.ticket: want for want in report.wants}
+        for ticket, claim in list(case.queue.items()):
+            if claim.site == report.sender and ticket not in wants:
+                del case.queue[ticket]
+        for want in report.wants:
+            case.queue.setdefault(want.ticket, _Claim(report.sender, want)).want = want
+        if report.asks_refill:
+            case.askers[report.sender] = None
+        case.is_spread_due = True
+
+    def decide(self) -> None:
+        loans, case = self._loans, self.case
+        if case.epoch != self.ledger.epoch:
+            case.epoch, case.is_spread_due = self.ledger.epoch, True
+            loans.poll, case.missing, case.retry_at = None, [], 0.0
+        while True:
+            self._serve_in_order()
+            self.ledger = settled(replace(self.ledger, out=loans.out), self.step.books.restored_at)
+            is_needed = bool(case.queue) or (
+                bool(self.ledger.pending) and self.step.now >= case.retry_at
+            )
+            if not is_needed:
+                if loans.poll:
+                    loans.poll, case.spread_at = None, self.step.now + SETTLE_S
+                break
+            loans.remind()
+            poll = loans.poll or self._start_poll()
+            if not poll.is_over:
+                return
+            self._conclude(poll)
+        if self._may_spread and self.step.now >= case.spread_at:
+            has_trimmed = spread(loans, self.ledger, case.askers, self._tree, self._policy)
+            case.askers, case.is_spread_due = {}, False
+            case.spread_at = self.step.now + (SETTLE_S if has_trimmed else SPREAD_GAP_S)
+
+    def close(self) -> float | None:
+        """Store and send the outcome. Returns when to look again, if at all."""
+        loans, case = self._loans, self.case
+        ledger = replace(self.ledger, out=loans.out)
+        loans.close(is_draining=not ledger.limit.covers(ledger.out))
+        if ledger != self._stored:
+            self.step.books.put(ledger)
+        case.poll = loans.poll
+        if case.poll:
+            return case.poll.due
+        if ledger.pending:
+            return case.retry_at
+        return case.spread_at if self._may_spread else None
+
+    @property
+    def _may_spread(self) -> bool:
+        is_within_limit = self.ledger.limit.covers(self._loans.out)
+        return self.case.is_spread_due and self._is_counted and is_within_limit
+
+    def _serve_in_order(self) -> None:
+        for ticket, claim in list(self.case.queue.items()):
+            if self._affordable(claim) < claim.want.most:
+                return
+            self._loans.fund(claim.site, claim.want.size)
+            del self.case.queue[ticket]
+
+    def _affordable(self, claim: _Claim) -> int:
+        if not self._is_counted:
+            return 0
+        return claim.want.count_within(self._reserve + self._loans.of(claim.site).idle)
+
+    def _start_poll(self) -> Poll:
+        tree, case = self._tree, self.case
+        holders = [holder for holder, loan in self._loans.every().items() if loan.edge.balance]
+        holders += [claim.site for claim in case.queue.values()]
+        if not self._is_counted:
+            holders += tree.sites() + tree.pools()
+        if case.missing and not case.queue and not any(map(tree.is_retired, case.missing)):
+            # For a pending limit, the answers of the others still stand.
+            return self._loans.start_poll(case.missing, POLL_PATIENCE_S)
+        case.lost_pools = [h for h in holders if is_pool(h) and tree.is_retired(h)]
+        for pool in case.lost_pools:
+            holders += tree.sites_near(pool)
+        for claim in case.queue.values():
+            claim.predates_poll = True
+        living = [holder for holder in holders if not tree.is_retired(holder)]
+        return self._loans.start_poll(living, POLL_PATIENCE_S)
+
+    def _conclude(self, poll: Poll) -> None:
+        """Everybody has answered or been given up on."""
+        case, loans, silent = self.case, self._loans, poll.silent
+        case.missing = poll.missing
+        if silent:
+            self.ledger = replace(self.ledger, blocked_by=silent)
+            case.retry_at = self.step.now + PENDING_RETRY_S
+        else:
+            for pool in case.lost_pools:
+                loans.write_off(pool)
+            # Either the totals are within the limit, or every holder is now draining.
+            counted_at = self.step.books.restored_at
+            self.ledger = replace(self.ledger, enforced=self.ledger.limit, counted_at=counted_at)
+        # A 503 may be given to anybody; a 403 only to those who were waiting when the poll began.
+        due = [claim for claim in case.queue.values() if silent or claim.predates_poll]
+        for claim in due:
+            if self._affordable(claim) < claim.want.least:
+                self._pass_verdict(claim, 0, silent)
+        for claim in due:
+            count = self._affordable(claim)
+            if claim.want.ticket not in case.queue:
+                continue
+            if count >= claim.want.least:
+                loans.fund(claim.site, claim.want.unit * count)
+                self._pass_verdict(claim, count, silent)
+            elif silent:
+                self._pass_verdict(claim, 0, silent)
+            if not silent:
+                # The others are judged once this site has confirmed that it used its grant.
+                return
+        loans.poll = None
+
+    def _pass_verdict(self, claim: _Claim, count: int, silent: tuple[str, ...]) -> None:
+        verdict = Verdict(claim.want.ticket, count, silent, self._reserve, self.ledger.limit)
+        self._loans.tell(claim.site).verdicts.append(verdict)
+        del self.case.queue[claim.want.ticket]

@@ -1,0 +1,154 @@
+"""A lender's loans of one project during one step: the part that ledger and pool have in common.
+
+`out` is always the sum of the loans' balances.
+"""
+
+from dataclasses import dataclass, field
+
+from skerry.mapper import replace
+from skerry.models.quota import NOTHING, Loan
+from skerry.models.size import Size
+from skerry.quota import edges
+from skerry.quota.notes import Notice, Report, Verdict
+from skerry.quota.poll import Poll
+from skerry.quota.step import Step
+from skerry.quota.tree import Tree, is_pool
+
+
+@dataclass(slots=True)
+class Draft:
+    """What the step's one notice to a holder will say, beyond the totals."""
+
+    share: Size | None = None
+    is_trim: bool = False
+    is_short: bool = False
+    is_awaited: bool = False
+    verdicts: list[Verdict] = field(default_factory=list)
+
+
+class Loans:
+    def __init__(
+        self, step: Step, tree: Tree, lender: str, project_id: str, out: Size, poll: Poll | None
+    ) -> None:
+        self.out, self.poll = out, poll
+        self._step, self._tree, self._lender, self._project_id = step, tree, lender, project_id
+        self._changed: dict[str, Loan] = {}
+        self._drafts: dict[str, Draft] = {}
+
+    def of(self, holder: str) -> Loan:
+        return (
+            self._changed.get(holder)
+            or self._step.books.get(Loan, self._project_id, holder)
+            or Loan(project_id=self._project_id, holder=holder)
+        )
+
+    def every(self) -> dict[str, Loan]:
+        """All of them, once what retired sites held has been written off."""
+        loans = {loan.holder: loan for loan in self._step.books.loans(self._project_id)}
+        loans.update(self._changed)
+        for holder in [h for h in loans if self._tree.is_retired(h)]:
+            # A retired pool's rights may be in use at sites that live on.
+            if not (is_pool(holder) and loans[holder].edge.balance):
+                self.write_off(holder)
+                del loans[holder]
+        return loans
+
+    def hear(self, report: Report) -> bool:
+        """Take in a report. False if a later one has overtaken it."""
+        if self.poll:
+            self.poll.hear(report)
+        loan = self.of(report.sender)
+        edge = edges.merged(loan.edge, report.edge)
+        if edge is None:
+            return False
+        unseen = edge.balance - report.edge.balance
+        idle = edges.beyond(report.idle + unseen, report.owed)
+        self._keep(loan, replace(loan, edge=edge, idle=idle, demand=report.demand))
+        if owed := edges.beyond(report.owed, unseen):
+            self.grant(report.sender, owed)
+            self.count_as_spent(report.sender, owed)
+        if report.is_unsure:
+            self.tell(report.sender)
+        return True
+
+    def grant(self, holder: str, amount: Size) -> None:
+        self.tell(holder)
+        if amount:
+            loan = self.of(holder)
+            edge = edges.granting(loan.edge, amount)
+            self._keep(loan, replace(loan, edge=edge, idle=loan.idle + amount))
+            if self.poll:
+                self.poll.expect(holder, self._step.now)
+
+    def shortfall(self, holder: str, size: Size) -> Size:
+        """What the holder lacks for a launch of this size, counting grants still on their way."""
+        return edges.beyond(size, self.of(holder).idle)
+
+    def fund(self, holder: str, size: Size) -> None:
+        self.grant(holder, self.shortfall(holder, size))
+        self.count_as_spent(holder, size)
+        self.tell(holder).is_awaited = True
+
+    def count_as_spent(self, holder: str, size: Size) -> None:
+        loan = self.of(holder)
+        self._keep(loan, replace(loan, idle=edges.beyond(loan.idle, size)))
+
+    def aim(self, holder: str, target: Size) -> Draft:
+        loan = self.of(holder)
+        self._keep(loan, replace(loan, target=target))
+        return self.tell(holder)
+
+    def write_off(self, holder: str) -> None:
+        loan = self.of(holder)
+        if loan.edge.balance:
+            self._keep(loan, replace(loan, edge=edges.closed(loan.edge), idle=NOTHING))
+
+    def start_poll(self, holders: list[str], patience_s: float) -> Poll:
+        self.poll = Poll(self._step.now, patience_s)
+        for holder in holders:
+            self.poll.expect(holder, self._step.now)
+            self.tell(holder)
+        return self.poll
+
+    def remind(self) -> None:
+        for holder in self.poll.to_remind(self._step.now) if self.poll else ():
+            self.tell(holder)
+
+    def tell(self, holder: str) -> Draft:
+        return self._drafts.setdefault(holder, Draft())
+
+    def close(self, is_draining: bool) -> None:
+        """Store the changes, and post one notice to each holder that has something to hear."""
+        books, poll = self._step.books, self.poll
+        for holder, draft in self._drafts.items():
+            loan = self.of(holder)
+            edge = edges.stamped(loan.edge, books.revision)
+            loan = self._changed[holder] = replace(loan, edge=edge)
+            is_recall = poll is not None and poll.awaits(holder)
+            if poll and is_recall:
+                poll.recalled(holder, edge.stamp)
+            notice = Notice(
+                self._project_id,
+                self._lender,
+                holder,
+                edge,
+                loan.target,
+                draft.share,
+                draft.is_trim,
+                is_recall,
+                is_draining,
+                draft.is_short,
+                draft.is_awaited or bool(draft.verdicts),
+                tuple(draft.verdicts),
+                self._tree.closed_pools_near(holder),
+            )
+            self._step.notes.append(notice)
+        for loan in self._changed.values():
+            # A census asks every site in the fleet, and must not leave a row for each.
+            if loan.edge.granted or loan.demand or loan.revision:
+                books.put(loan)
+
+    def _keep(self, old: Loan, new: Loan) -> None:
+        if new.edge is not old.edge:
+            self.out += new.edge.balance - old.edge.balance
+        self._changed[new.holder] = new

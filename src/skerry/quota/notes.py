@@ -1,0 +1,115 @@
+"""The two messages of the escrow protocol.
+
+Each carries its sender's totals and is sent only after they are committed, so a note may be lost,
+repeated or overtaken without making or losing a right.
+"""
+
+import msgspec
+from msgspec.structs import astuple
+
+from skerry.models.quota import NOTHING, UNLIMITED, Edge
+from skerry.models.size import Size
+
+MAX_COUNT = 2**20
+# Leaves room to add, within MessagePack's 64 bits.
+_LARGEST = Size(2**62, 2**62, 2**62)
+
+
+class Want(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A waiting launch: between `least` and `most` times `unit`."""
+
+    ticket: int
+    unit: Size
+    least: int = 1
+    most: int = 1
+
+    @property
+    def size(self) -> Size:
+        return self.unit * self.most
+
+    def count_within(self, rights: Size) -> int:
+        units = zip(astuple(rights), astuple(self.unit), strict=True)
+        return min([self.most, *(held // each for held, each in units if each > 0)])
+
+
+class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Why a want is not met in full.
+
+    With a `count`, that many were granted. Without, it is refused: because the `silent` sites did
+    not answer, or, if there are none, because only `free` of `limit` is left in the whole fleet.
+    """
+
+    ticket: int
+    count: int
+    silent: tuple[str, ...]
+    free: Size
+    limit: Size
+
+
+class _Note(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    project_id: str
+    sender: str
+    receiver: str
+    edge: Edge
+
+
+class Report(_Note, frozen=True, tag=0):
+    """From a holder to its lender. It replaces every earlier report."""
+
+    idle: Size = NOTHING
+    owed: Size = NOTHING
+    """Use that no rights cover, as after a restore. The lender must cover it."""
+    wants: tuple[Want, ...] = ()
+    demand: float = 0.0
+    asks_refill: bool = False
+    is_unsure: bool = False
+    """The holder was restored, and needs the lender's totals before it can do anything."""
+    answers: int = 0
+    """The stamp of a recall, after which the holder gave back all that was idle."""
+    silent: tuple[str, ...] = ()
+    """The sites that kept a pool from answering in full."""
+
+
+class Notice(_Note, frozen=True, tag=1):
+    """From a lender to a holder."""
+
+    target: Size = NOTHING
+    share: Size | None = None
+    """For a pool: what each of its sites should hold ahead of any need."""
+    is_trim: bool = False
+    """Give back what is idle beyond `target`."""
+    is_recall: bool = False
+    """Give back all that is idle, and say so."""
+    is_draining: bool = False
+    is_short: bool = False
+    """The pool cannot meet every want."""
+    is_awaited: bool = False
+    """It answers a want."""
+    verdicts: tuple[Verdict, ...] = ()
+    closed: tuple[str, ...] = ()
+    """Pools at retired sites. What they lent is void, and is owed to the ledger instead."""
+
+
+Note = Report | Notice
+
+
+def is_urgent(note: Note) -> bool:
+    """Whether a launch or an operator may be waiting for it."""
+    if isinstance(note, Report):
+        return bool(note.wants or note.answers or note.is_unsure or note.owed)
+    return note.is_recall or note.is_short or note.is_awaited
+
+
+def is_well_formed(note: Note) -> bool:
+    edge = note.edge
+    sizes = [edge.returned, edge.balance]
+    if isinstance(note, Notice):
+        sizes += [note.target, note.share or NOTHING]
+    else:
+        sizes += [note.idle, note.owed, *(want.unit for want in note.wants)]
+        if not 0 <= note.demand <= UNLIMITED:
+            return False
+        if not all(0 < want.least <= want.most <= MAX_COUNT for want in note.wants):
+            return False
+    is_in_range = all(size.covers(NOTHING) and _LARGEST.covers(size) for size in sizes)
+    return is_in_range and 0 <= edge.stamp <= _LARGEST.cores
