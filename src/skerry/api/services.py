@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from skerry.compute import Compute
+from skerry.compute.service import Compute
 from skerry.directory import Directory, Tokens
 from skerry.listing import SiteListing
 from skerry.mapper import Homes

@@ -28,6 +28,11 @@ class Reader:
     def revision(self) -> int:
         return self._view.revision
 
+    @property
+    def restored_at(self) -> int:
+        """The first revision after the latest restore from a backup, or 0."""
+        return self._view.restored_at
+
     def get(self, kind: type[R], *key: KeyPart) -> R | None:
         schema = kind.schema
         row = self._view.get(schema.primary.prefix + pack(key))
@@ -52,6 +57,10 @@ class Transaction(Reader):
     @property
     def random(self) -> Random:
         return self._writes.random
+
+    @property
+    def was_postponed(self) -> bool:
+        return self._writes.was_postponed
 
     def add(self, record: R) -> R:
         """Like `put`, but a Conflict if the key is taken."""
