@@ -16,10 +16,11 @@ from skerry.quota.holder import Holder
 from skerry.quota.notes import Note, is_well_formed
 from skerry.quota.step import Party, Step
 from skerry.quota.tree import Tree
-from skerry.runtime.errors import Elsewhere, SkerryError
+from skerry.runtime.errors import Elsewhere, Overloaded, SkerryError
 
 R = TypeVar("R", bound=Record)
 Work = Callable[[Step], None]
+OVERLOAD_RETRY_S = 0.1
 
 
 class _TransactionBooks:
@@ -70,8 +71,16 @@ class Desk:
 
     def _wake_due(self) -> None:
         due, self._due = self._due, {}
-        if due:
-            self.run(partial(self._wake, list(due)))
+        if not due:
+            return
+        commit = self._start(partial(self._wake, list(due)), self._courier.post)
+        if commit.done() and isinstance(commit.exception(), Overloaded):
+            # Nothing else would wake them.
+            loop = asyncio.get_running_loop()
+            for key in due:
+                if timer := self._timers.get(key):
+                    timer.cancel()
+                self._timers[key] = loop.call_later(OVERLOAD_RETRY_S, self.nudge, *key)
 
     def _wake(self, due: list[tuple[str, str]], step: Step) -> None:
         for party, project_id in due:

@@ -93,7 +93,7 @@ class Ledgers:
 
     def _open(self, step: Step, project_id: str) -> "_Sitting":
         if project_id not in self._cases:
-            self._cases[project_id] = self._resting.pop(project_id, None) or _Case()
+            self._cases[project_id] = self._resting.pop(project_id, _Case())
         return _Sitting(self, step, project_id, self._cases[project_id])
 
     def _close(self, sitting: "_Sitting") -> None:

@@ -1,6 +1,6 @@
 """Moving idle rights towards where the policy wants them, ahead of need.
 
-None of this bears on safety: it grants from the reserve like any want, and a trim is only a request.
+None of this bears on safety: it grants from the reserve as for any want, and a trim only asks.
 """
 
 from collections.abc import Collection
