@@ -23,7 +23,7 @@ _PROJECT_FILTERS = (*_ACCOUNT_FILTERS, "parent_id", "is_domain", "tags", "tags-a
 class _Fields(msgspec.Struct, forbid_unknown_fields=True):
     id: str | UnsetType = UNSET
     name: Name | UnsetType = UNSET
-    description: LongText | None | UnsetType = UNSET
+    description: LongText | UnsetType | None = UNSET
     enabled: bool | UnsetType = UNSET
     domain_id: Literal["default"] | None = None
     options: dict[str, Any] | None = None
@@ -46,9 +46,9 @@ class _ProjectFields(_Fields):
 
 
 class _UserFields(_Fields):
-    password: str | None | UnsetType = UNSET
-    email: Text | None | UnsetType = UNSET
-    default_project_id: Name | None | UnsetType = UNSET
+    password: str | UnsetType | None = UNSET
+    email: Text | UnsetType | None = UNSET
+    default_project_id: Name | UnsetType | None = UNSET
     # Keystone v2's name for the default project, which Tempest still sends.
     project_id: Name | None = None
 
