@@ -33,6 +33,7 @@ RAFT: Method[Message, None] = Method("raft", Message, None)
 MAX_WAITING_READS = 16_384
 LOCAL_PATIENCE_S = 8.0
 DISK_RETRY_S = 0.25
+HAND_OVER_POLL_S = 0.01
 logger = logging.getLogger(__name__)
 
 
@@ -170,17 +171,19 @@ class Replica:
         return self.machine.feeds.since(prefix, after_revision, self.machine.tables.revision)
 
     async def hand_over(self, to: str | None = None) -> bool:
-        leadership = self.raft.leadership
-        if leadership is None:
-            return True
-        successor = next((f for f in leadership.successors() if to in (None, f.name)), None)
-        if successor is None:
-            return False
-        leadership.hand_over(successor, self._now())
-        self.wake()
-        while leadership.successor and self.raft.leadership is leadership:
-            await asyncio.sleep(DISK_RETRY_S / 25)
-        return self.raft.leadership is not leadership
+        leadership, has_begun = self.raft.leadership, False
+        # A follower that has only just come back shows that it is live by the next heartbeats.
+        choose_by = self._now() + 2 * self.raft.timing.heartbeat_s
+        while leadership and self.raft.leadership is leadership:
+            if not leadership.successor:
+                if has_begun or self._now() > choose_by or len(self.raft.log.config.voters) == 1:
+                    return False
+                if fit := [f for f in leadership.successors() if to in (None, f.name)]:
+                    leadership.hand_over(fit[0], self._now())
+                    has_begun = True
+                    self.wake()
+            await asyncio.sleep(HAND_OVER_POLL_S)
+        return True
 
     def wake(self) -> None:
         if not self._is_woken:

@@ -1,0 +1,127 @@
+import pytest
+
+from skerry.runtime.errors import Conflict, Forbidden, Invalid
+from skerry.store import restore_replica
+from skerry.store.operations import (
+    CHANGE_MEMBERS,
+    HAND_OVER,
+    VOUCH,
+    MemberChange,
+    Vouch,
+    download_backup,
+)
+from tests.store.group import TABLE, SimulatedGroup
+
+
+def join(group, node):
+    node.start()
+    group.ask(CHANGE_MEMBERS, MemberChange("add_learner", node.name))
+    group.settle()
+    group.world.run_for(1)
+    return group.ask(CHANGE_MEMBERS, MemberChange("promote", node.name))
+
+
+def back_up(group):
+    operator = group.operator
+    return operator.run(download_backup(operator.runtime, operator.program.rpc, group.name))
+
+
+def restore(group, backup):
+    for node in group.nodes:
+        node.kill()
+    for node in group.nodes:
+        node.drive.wipe()
+        group.offline(node, lambda n: restore_replica(*group.founding(n), backup))
+        group.world.run_for(0.7)
+    for node in group.nodes:
+        node.start()
+    group.settle()
+
+
+def test_a_hand_over_fails_no_write(group):
+    leader, _, lazy = group.roles()
+    writes = [group.begin(via, "add") for via in group.nodes * 10]
+    group.ask(HAND_OVER, lazy.name, leader)
+    writes += [group.begin(via, "add") for via in group.nodes * 10]
+    assert sorted(int(write.result()) for write in writes) == list(range(1, 61))
+    assert group.leader() is lazy
+
+
+def test_a_hand_over_to_a_dead_replica_is_refused(group):
+    leader, dead, _ = group.roles()
+    dead.kill()
+    with pytest.raises(Conflict, match="still leads"):
+        group.ask(HAND_OVER, dead.name)
+    assert group.do("add") == b"1"
+    assert group.leader() is leader
+
+
+def test_a_dead_replica_is_replaced_by_a_new_one(world, short_logs):
+    group = SimulatedGroup(world, spares=1)
+    group.fill(80)
+    dead, second, _ = group.roles()
+    dead.power_off()
+    join(group, group.spares[0])
+    assert len(group.ask(CHANGE_MEMBERS, MemberChange("remove", dead.name)).voters) == 3
+    second.kill()
+    assert group.do("add") == b"1"
+
+
+def test_three_replicas_become_five_and_survive_two_deaths(world):
+    group = SimulatedGroup(world, spares=2)
+    group.do("add")
+    assert [len(join(group, spare).voters) for spare in group.spares] == [4, 5]
+    for node in group.roles()[:2]:
+        node.kill()
+    assert group.do("add") == b"2"
+
+
+def test_the_leader_hands_over_before_it_is_removed_and_then_disturbs_nobody(group):
+    leader = group.leader()
+    status = group.ask(CHANGE_MEMBERS, MemberChange("remove", leader.name))
+    assert leader.name not in status.voters
+    group.world.run_for(10)
+    assert group.do("add") == b"1"
+    assert group.status(group.leader()).term == status.term
+
+
+def test_a_change_of_members_that_would_stop_the_group_is_refused(world):
+    group = SimulatedGroup(world, spares=1)
+    absent = group.spares[0].name
+    group.ask(CHANGE_MEMBERS, MemberChange("add_learner", absent))
+    with pytest.raises(Conflict, match="not caught up"):
+        group.ask(CHANGE_MEMBERS, MemberChange("promote", absent))
+    with pytest.raises(Invalid, match="not enrolled"):
+        group.ask(CHANGE_MEMBERS, MemberChange("add_learner", "site-1/stranger"))
+    _, dead, healthy = group.roles()
+    dead.kill()
+    world.run_for(2)
+    with pytest.raises(Conflict, match="too few healthy"):
+        group.ask(CHANGE_MEMBERS, MemberChange("remove", healthy.name))
+
+
+def test_only_an_operator_may_vouch(group):
+    one, other, _ = group.nodes
+    with pytest.raises(Forbidden):
+        one.run(one.program.rpc.call(other.name, VOUCH, Vouch(), 1))
+
+
+def test_every_restore_is_ahead_of_all_earlier_revisions(group):
+    group.do("add")
+    backup = back_up(group)
+    for _ in range(2):
+        revision = int(group.do("put", b"later=1"))
+        restore(group, backup)
+        replica = group.replica(group.leader())
+        assert group.values(group.leader()) == {TABLE + b"n": b"1"}
+        assert replica.view.revision > replica.view.restored_at > revision
+        assert replica.changes(TABLE, revision) is None
+
+
+def test_a_damaged_backup_is_refused(group):
+    group.do("add")
+    backup = back_up(group)
+    for damaged in (backup[:-1], backup[:-1] + b"?", b"", backup + b"\0"):
+        with pytest.raises(Invalid):
+            restore(group, damaged)
+        assert not group.nodes[0].drive.files

@@ -1,0 +1,154 @@
+import pytest
+
+from simulation.world import TimedOut
+from skerry.runtime.errors import Conflict, Unavailable
+from skerry.store import init_replica
+from skerry.store.operations import VOUCH, Vouch
+from tests.store.group import SimulatedGroup
+
+
+def lose_memory(group, node, how, image):
+    node.kill()
+    if how.startswith("rebooted"):
+        node.power_off()
+    if how.endswith("rolled back"):
+        node.drive.restore(image)
+    elif how.endswith("emptied"):
+        node.drive.wipe()
+    elif how.endswith("initialised again"):
+        node.drive.wipe()
+        group.offline(node, lambda n: init_replica(*group.founding(n)))
+    node.start()
+
+
+def test_a_process_restart_needs_no_peer(group):
+    group.do("add")
+    leader, eager, lazy = group.roles()
+    for node in group.nodes:
+        node.kill()
+    eager.start()
+    lazy.start()
+    assert group.do("get", via=group.leader(besides=leader)) == b"1"
+
+
+def test_a_power_cut_of_the_whole_group_loses_nothing(group):
+    for total in range(1, 4):
+        assert int(group.do("add")) == total
+        for node in group.nodes:
+            node.power_off()
+        for node in group.nodes:
+            node.start()
+        group.settle()
+
+
+@pytest.mark.parametrize(
+    "how",
+    ["rolled back", "emptied", "rebooted, rolled back", "rebooted, emptied", "initialised again"],
+)
+def test_a_replica_that_forgot_an_acknowledgement_elects_nobody_without_it(group, how):
+    leader, forgetful, behind = group.roles()
+    image = forgetful.drive.image()
+    behind.kill()
+    assert group.do("add", via=leader) == b"1"
+    leader.kill()
+    lose_memory(group, forgetful, how, image)
+    behind.start()
+    with pytest.raises(TimedOut):
+        group.leader()
+    with pytest.raises(Unavailable):
+        group.do("get")
+    assert "skerry group vouch" in group.status(forgetful).recovering
+    leader.start()
+    group.settle()
+    assert group.do("get") == b"1"
+
+
+def test_a_replica_that_heard_the_best_position_but_has_not_copied_it_does_not_vote(group):
+    leader, forgetful, behind = group.roles()
+    behind.kill()
+    group.do("add", via=leader)
+    lose_memory(group, forgetful, "rebooted, emptied", None)
+    group.world.internet.partition([leader.name], [behind.name])
+    behind.start()
+    group.world.run_until(
+        lambda: forgetful.program and group.replica(forgetful).raft.recovery.accepts_entries
+    )
+    group.world.internet.block([forgetful.name], [leader.name])
+    leader.power_off()
+    with pytest.raises(TimedOut):
+        group.leader()
+
+
+def test_after_a_power_cut_the_only_full_log_is_copied_with_no_leader(group, short_logs):
+    leader, eager, lazy = group.roles()
+    image = eager.drive.image()
+    lazy.power_off()
+    group.fill(100, via=leader)
+    expected = group.values(leader)
+    leader.power_off()
+    lose_memory(group, eager, "rebooted, rolled back", image)
+    leader.start()
+    lazy.start()
+    group.settle()
+    assert group.values(lazy) == expected
+
+
+def test_one_dead_and_one_rebooted_replica_wait_for_the_operators_word(group):
+    group.do("add")
+    dead, rebooted, _ = group.roles()
+    dead.power_off()
+    rebooted.power_off()
+    rebooted.start()
+    group.world.run_for(10)
+    with pytest.raises(Unavailable):
+        group.do("get")
+    assert dead.name in group.status(rebooted).recovering
+    group.ask(VOUCH, Vouch(), rebooted)
+    group.settle()
+    assert group.do("add") == b"2"
+
+
+def test_a_majority_known_to_be_empty_waits_until_the_loss_is_accepted(group):
+    group.do("add")
+    _, *emptied = group.roles()
+    for node in emptied:
+        lose_memory(group, node, "emptied", None)
+    group.world.run_for(10)
+    for node in emptied:
+        node.kill()
+        node.start()  # What it wrote while it waited does not make the disk look whole.
+    group.world.run_for(10)
+    for node in emptied:
+        assert "empty or went back" in group.status(node).recovering
+        with pytest.raises(Conflict, match="accept the loss"):
+            group.ask(VOUCH, Vouch(), node)
+    group.ask(VOUCH, Vouch(accept_loss=True), emptied[0])
+    group.settle()
+    assert group.do("get") == b"1"
+
+
+def test_empty_directories_never_start_a_group(group):
+    for node in group.nodes:
+        lose_memory(group, node, "rebooted, emptied", None)
+    group.world.run_for(3)
+    for node in group.nodes:
+        group.ask(VOUCH, Vouch(accept_loss=True), node)
+    with pytest.raises(TimedOut):
+        group.leader()
+
+
+def test_init_refuses_a_directory_that_holds_a_replica(group):
+    node = group.nodes[0]
+    node.kill()
+    with pytest.raises(Conflict, match="already holds"):
+        group.offline(node, lambda n: init_replica(*group.founding(n)))
+
+
+def test_five_replicas_recover_one_while_another_is_dead(world):
+    group = SimulatedGroup(world, 5)
+    group.do("add")
+    dead, emptied, *_ = group.roles()
+    dead.power_off()
+    lose_memory(group, emptied, "rebooted, emptied", None)
+    group.settle()
+    assert group.do("get", via=emptied) == b"1"
