@@ -1,0 +1,34 @@
+"""Nova's API, microversions 2.1 to 2.79."""
+
+from skerry.api.compute import (
+    absent,
+    actions,
+    aggregates,
+    flavors,
+    history,
+    host_services,
+    hypervisors,
+    key_pairs,
+    labels,
+    launches,
+    quotas,
+    server_groups,
+    server_lists,
+    servers,
+    versions,
+    zones,
+)
+from skerry.api.compute.calls import ComputeRoutes
+from skerry.api.routing import Routes
+from skerry.api.services import Services
+
+
+def add_routes(routes: Routes, services: Services) -> None:
+    versions.add_routes(routes)
+    compute_routes = ComputeRoutes(routes, services)
+    for resource in (
+        *(launches, servers, server_lists, actions, labels, history),
+        *(flavors, key_pairs, server_groups, quotas, zones),
+        *(hypervisors, host_services, aggregates, absent),
+    ):
+        resource.add_routes(compute_routes)

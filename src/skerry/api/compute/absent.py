@@ -1,0 +1,47 @@
+"""Nova's resources that Skerry does not have. Each answers 501 and names the feature."""
+
+from skerry.api.compute.calls import Call, CallHandler, ComputeRoutes
+from skerry.api.compute.fields import unsupported
+from skerry.api.messages import Response
+from skerry.api.routing import Access
+
+_PROXIES = "Nova's old proxies for other services; use the image and network APIs"
+COLLECTIONS = {
+    "/extensions": "the old list of extensions",
+    "/images": _PROXIES,
+    "/os-networks": _PROXIES,
+    "/os-tenant-networks": _PROXIES,
+    "/os-security-groups": _PROXIES,
+    "/os-security-group-rules": _PROXIES,
+    "/os-floating-ips": "floating addresses",
+    "/os-floating-ip-pools": "floating addresses",
+    "/os-volumes": "volumes",
+    "/os-snapshots": "volumes",
+    "/os-hosts": "the old os-hosts API; use os-services and os-hypervisors",
+    "/os-migrations": "migration records; a server's action history shows its moves",
+    "/os-quota-class-sets": "quota classes",
+    "/os-simple-tenant-usage": "usage reports",
+    "/os-instance_usage_audit_log": "usage reports",
+    "/os-server-external-events": "events from other services",
+    "/servers/{id}/diagnostics": "guest diagnostics",
+    "/servers/{id}/migrations": "live migration",
+    "/servers/{id}/os-interface": "attaching interfaces",
+    "/servers/{id}/os-server-password": "guest passwords",
+    "/servers/{id}/remote-consoles": "consoles",
+    "/servers/{id}/topology": "NUMA topology",
+}
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    for path, feature in COLLECTIONS.items():
+        for method in ("GET", "POST", "PUT", "DELETE"):
+            routes.add(method, path, _refuse(feature), Access.READER)
+            routes.add(method, path + "/{item}", _refuse(feature), Access.READER)
+    routes.add("POST", "/servers/{id}/os-volume_attachments", _refuse("volumes"), Access.READER)
+
+
+def _refuse(feature: str) -> CallHandler:
+    async def refuse(call: Call) -> Response:
+        raise unsupported(feature)
+
+    return refuse

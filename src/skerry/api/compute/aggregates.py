@@ -1,0 +1,139 @@
+"""Host aggregates. Each lives at one site, so its availability zone can only be that site."""
+
+from typing import Any
+
+from skerry.api.compute.calls import Call, ComputeRoutes, after
+from skerry.api.compute.fields import MAX_INTEGER, Fields, Key, Name, Text, show_exact_time
+from skerry.api.messages import Response, json_response
+from skerry.api.routing import Access
+from skerry.compute.orders import AggregateChange
+from skerry.models.hosts import Aggregate
+from skerry.runtime.errors import Invalid, NotFound
+
+# As in Nova, a zone that was asked for is kept among the metadata.
+ZONE = "availability_zone"
+
+
+class _New(Fields):
+    name: Name
+    availability_zone: Key | None = None
+
+
+class _Create(Fields):
+    aggregate: _New
+
+
+class _Changes(Fields):
+    name: Name | None = None
+    availability_zone: Key | None = None
+
+
+class _Update(Fields):
+    aggregate: _Changes
+
+
+class _Host(Fields):
+    host: Key
+
+
+class _Metadata(Fields):
+    metadata: dict[Key, Text | None]
+
+
+class _Action(Fields):
+    add_host: _Host | None = None
+    remove_host: _Host | None = None
+    set_metadata: _Metadata | None = None
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    path = "/os-aggregates"
+    routes.add("GET", path, list_aggregates, Access.ADMIN)
+    routes.add("POST", path, create, Access.ADMIN)
+    routes.add("GET", path + "/{aggregate}", show, Access.ADMIN)
+    routes.add("PUT", path + "/{aggregate}", update, Access.ADMIN)
+    routes.add("DELETE", path + "/{aggregate}", delete, Access.ADMIN)
+    routes.add("POST", path + "/{aggregate}/action", run_action, Access.ADMIN)
+
+
+async def list_aggregates(call: Call) -> Response:
+    found, unreachable = await call.services.compute.aggregates.everywhere(call.request.caller)
+    headers = {"Skerry-Unavailable-Sites": str(len(unreachable))}
+    return json_response({"aggregates": [_render(call, each) for each in found]}, 200, headers)
+
+
+async def create(call: Call) -> Response:
+    sent, caller = call.request.json(_Create).aggregate, call.request.caller
+    aggregates, zone = call.services.compute.aggregates, sent.availability_zone
+    if zone and all(site.name != zone for site in call.services.homes.topology.sites()):
+        raise Invalid(f"There is no site {zone}. A zone is a site; an aggregate cannot make one.")
+    aggregate = await aggregates.create(caller, sent.name, zone)
+    if zone:
+        with after("The aggregate was created"):
+            change = AggregateChange(metadata={ZONE: zone})
+            aggregate = await aggregates.change(caller, aggregate.id, change)
+    row = _render(call, aggregate)
+    del row["hosts"], row["metadata"]
+    return json_response({"aggregate": row})
+
+
+async def show(call: Call) -> Response:
+    return json_response({"aggregate": _render(call, await _fetch(call))})
+
+
+async def update(call: Call) -> Response:
+    sent = call.request.json(_Update).aggregate
+    if not (sent.name or sent.availability_zone):
+        raise Invalid("Give a name or an availability_zone.")
+    zone = sent.availability_zone
+    return await _change(
+        call, AggregateChange(name=sent.name, metadata={ZONE: zone} if zone else {})
+    )
+
+
+async def delete(call: Call) -> Response:
+    await call.services.compute.aggregates.delete(call.request.caller, _id(call))
+    return Response(200)
+
+
+async def run_action(call: Call) -> Response:
+    match call.request.json(_Action):
+        case _Action(add_host=_Host(host=host), remove_host=None, set_metadata=None):
+            return await _change(call, AggregateChange(add_host=host))
+        case _Action(add_host=None, remove_host=_Host(host=host), set_metadata=None):
+            return await _change(call, AggregateChange(remove_host=host))
+        case _Action(add_host=None, remove_host=None, set_metadata=_Metadata(metadata=metadata)):
+            return await _change(call, AggregateChange(metadata=metadata))
+    raise Invalid("The body must name exactly one of add_host, remove_host and set_metadata.")
+
+
+async def _change(call: Call, change: AggregateChange) -> Response:
+    if (zone := change.metadata.get(ZONE)) and zone != (site := (await _fetch(call)).site):
+        raise Invalid(f"This aggregate lives at {site}, so that is the only zone it can have.")
+    changed = await call.services.compute.aggregates.change(call.request.caller, _id(call), change)
+    return json_response({"aggregate": _render(call, changed)})
+
+
+async def _fetch(call: Call) -> Aggregate:
+    return await call.services.compute.aggregates.get(call.request.caller, _id(call))
+
+
+def _id(call: Call) -> int:
+    text = call.request.params["aggregate"]
+    if not (text.isascii() and text.isdigit() and len(text) <= len(str(MAX_INTEGER))):
+        raise NotFound(f"There is no aggregate with the id {text[:255]}.")
+    return int(text)
+
+
+def _render(call: Call, aggregate: Aggregate) -> dict[str, Any]:
+    return {
+        "id": aggregate.id,
+        "name": aggregate.name,
+        ZONE: aggregate.metadata.get(ZONE),
+        "hosts": aggregate.hosts,
+        "metadata": aggregate.metadata,
+        "created_at": show_exact_time(aggregate.created_at),
+        "updated_at": aggregate.updated_at and show_exact_time(aggregate.updated_at),
+        "deleted": False,
+        "deleted_at": None,
+    } | ({"uuid": aggregate.uuid} if call.version >= 41 else {})

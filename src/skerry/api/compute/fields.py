@@ -1,0 +1,111 @@
+"""The kinds of value that Nova's requests carry, and the limits on them."""
+
+import ipaddress
+from datetime import UTC, datetime
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+from msgspec import UNSET, Meta, UnsetType
+
+from skerry.api.errors import HttpRefusal
+from skerry.api.messages import Request
+from skerry.runtime.errors import Invalid
+
+T = TypeVar("T")
+
+MAX_TEXT_CHARS = 255
+MAX_TAG_CHARS = 60
+MAX_INTEGER = 2**31 - 1
+
+Text = Annotated[str, Meta(max_length=MAX_TEXT_CHARS)]
+Key = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_CHARS)]
+Name = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_CHARS, pattern=r"\A[^\x00-\x1f]*\Z")]
+Tag = Annotated[str, Meta(min_length=1, max_length=MAX_TAG_CHARS, pattern=r"\A[^,/]*\Z")]
+Metadata = dict[Key, Text]
+DiskConfig = Literal["AUTO", "MANUAL"]
+Count = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
+# Nova takes numbers and booleans in quotes too; `number` and `flag` read them.
+Numeral = int | Text
+Flag = bool | Text
+
+_FLAGS = dict.fromkeys(("1", "t", "true", "on", "y", "yes"), True) | dict.fromkeys(
+    ("0", "f", "false", "off", "n", "no"), False
+)
+
+
+class Fields(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """Part of a request. A field that Skerry does not know is refused, never dropped."""
+
+
+def convert(value: Any, shape: type[T], what: str) -> T:
+    try:
+        return msgspec.convert(value, shape, strict=False)
+    except msgspec.ValidationError as error:
+        raise Invalid(f"Invalid or unsupported {what}: {error}") from None
+
+
+def query(request: Request, shape: type[T]) -> T:
+    return convert(request.args, shape, "query parameter")
+
+
+def unsupported(feature: str) -> HttpRefusal:
+    return HttpRefusal(501, f"Skerry does not support {feature}. Nothing was done.")
+
+
+def given(value: T | UnsetType, default: T) -> T:
+    return default if value is UNSET else value
+
+
+def number(value: Numeral, name: str, least: int = 0) -> int:
+    if isinstance(value, str):
+        value = convert(value, int, name)
+    if not least <= value <= MAX_INTEGER:
+        raise Invalid(f"{name} must be from {least} to {MAX_INTEGER}.")
+    return value
+
+
+def flag(value: Flag, name: str) -> bool:
+    if isinstance(value, bool):
+        return value
+    try:
+        return _FLAGS[value.strip().lower()]
+    except KeyError:
+        raise Invalid(f"{name} must be true or false, not {value!r}.") from None
+
+
+def switch(value: str | None, name: str) -> bool:
+    """A query parameter that is on when it is named with no value."""
+    return value is not None and (value == "" or flag(value, name))
+
+
+def ip_address(text: str, version: int) -> str:
+    """The canonical spelling of an address. Empty text, which clears one, stays empty."""
+    if not text:
+        return ""
+    try:
+        return str(ipaddress.IPv4Address(text) if version == 4 else ipaddress.IPv6Address(text))
+    except ValueError:
+        raise Invalid(f"{text!r} is not an IPv{version} address.") from None
+
+
+def reference(ref: Numeral) -> str:
+    """The id in a flavorRef or imageRef, which may be a whole URL."""
+    return str(ref).rpartition("/")[2]
+
+
+def parse_time_ms(text: str, name: str) -> int:
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        raise Invalid(f"{name} must be an ISO 8601 time, such as 2027-01-31T12:00:00Z.") from None
+    return int(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp() * 1000)
+
+
+def show_time(ms: int) -> datetime:
+    """Encodes as Nova's `created`: whole seconds, with a final Z."""
+    return datetime.fromtimestamp(ms // 1000, UTC)
+
+
+def show_exact_time(ms: int) -> str:
+    """Nova's other spelling: microseconds, in UTC but with no zone."""
+    return datetime.fromtimestamp(ms / 1000, UTC).isoformat(timespec="microseconds")[:-6]

@@ -1,0 +1,63 @@
+"""A server's action history."""
+
+from typing import Any
+
+from msgspec import UNSET, UnsetType, field
+
+from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute.fields import Text, parse_time_ms, query, show_exact_time
+from skerry.api.compute.paging import Paged, page_of
+from skerry.api.messages import Response, json_response
+from skerry.api.routing import Access
+from skerry.models.servers import PastAction
+from skerry.runtime.errors import NotFound
+
+
+class _Filters(Paged):
+    changes_since: Text | UnsetType = field(default=UNSET, name="changes-since")
+    changes_before: Text | UnsetType = field(default=UNSET, name="changes-before")
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    path = "/servers/{id}/os-instance-actions"
+    routes.add("GET", path, list_actions, Access.READER)
+    routes.add("GET", path + "/{request_id}", show_action, Access.READER)
+
+
+async def list_actions(call: Call) -> Response:
+    filters = query(call.request, _Filters)
+    call.check_fields(filters, changes_since=58, changes_before=66)
+    actions = await _history(call)
+    if filters.changes_since is not UNSET:
+        since_ms = parse_time_ms(filters.changes_since, "changes-since")
+        actions = [action for action in actions if action.started_at >= since_ms]
+    if filters.changes_before is not UNSET:
+        before_ms = parse_time_ms(filters.changes_before, "changes-before")
+        actions = [action for action in actions if action.started_at <= before_ms]
+    page, links = page_of(call.request, filters, actions, lambda a: a.request_id, "links")
+    return json_response({"instanceActions": [_render(call, action) for action in page]} | links)
+
+
+async def show_action(call: Call) -> Response:
+    request_id = call.request.params["request_id"]
+    for action in await _history(call):
+        if action.request_id == request_id:
+            return json_response({"instanceAction": _render(call, action) | {"events": []}})
+    raise NotFound(f"The server's history has no request {request_id[:255]}.")
+
+
+async def _history(call: Call) -> list[PastAction]:
+    return await call.services.compute.history(call.request.caller, call.request.params["id"])
+
+
+def _render(call: Call, action: PastAction) -> dict[str, Any]:
+    started = show_exact_time(action.started_at)
+    return {
+        "action": action.action,
+        "instance_uuid": call.request.params["id"],
+        "request_id": action.request_id,
+        "user_id": action.user_id,
+        "project_id": action.project_id,
+        "start_time": started,
+        "message": action.error,
+    } | ({"updated_at": started} if call.version >= 58 else {})

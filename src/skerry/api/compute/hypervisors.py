@@ -1,0 +1,178 @@
+"""Hosts, as Nova's hypervisors."""
+
+import asyncio
+from typing import Any
+
+from msgspec import UNSET, UnsetType
+
+from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute.fields import Fields, Text, query, switch, unsupported
+from skerry.api.compute.paging import Paged, page_of
+from skerry.api.messages import Response, json_response
+from skerry.api.routing import Access
+from skerry.models.hosts import Host
+from skerry.runtime.errors import Invalid, NotFound
+
+# Naming a host's servers takes a call to its site for each host.
+MAX_HOSTS_WITH_SERVERS = 200
+
+
+class _Filters(Paged):
+    hypervisor_hostname_pattern: Text | UnsetType = UNSET
+    with_servers: Text | UnsetType = UNSET
+
+
+class _ShowOptions(Fields):
+    with_servers: Text | None = None
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    path = "/os-hypervisors"
+    routes.add("GET", path, list_brief, Access.ADMIN)
+    routes.add("GET", path + "/detail", list_detail, Access.ADMIN)
+    routes.add("GET", path + "/statistics", show_statistics, Access.ADMIN)
+    routes.add("GET", path + "/{host}", show, Access.ADMIN)
+    routes.add("GET", path + "/{host}/uptime", show_uptime, Access.ADMIN)
+    routes.add("GET", path + "/{host}/search", search, Access.ADMIN, until=52)
+    routes.add("GET", path + "/{host}/servers", search_with_servers, Access.ADMIN, until=52)
+
+
+async def all_hosts(call: Call) -> list[Host]:
+    """The hosts of every site that answers. The reply counts the sites that do not."""
+    hosts, unreachable = await call.services.compute.hosts.everywhere(call.request.caller)
+    call.request.reply_headers["Skerry-Unavailable-Sites"] = str(len(unreachable))
+    return sorted(hosts, key=lambda host: host.number)
+
+
+async def find_host(call: Call, name_or_id: str) -> Host:
+    return (await call.services.compute.hosts.find(call.request.caller, name_or_id)).host
+
+
+def public_id(call: Call, host: Host) -> int | str:
+    return host.id if call.version >= 53 else host.number
+
+
+def health(host: Host) -> dict[str, str]:
+    return {
+        "state": "up" if host.up and not host.fenced else "down",
+        "status": "disabled" if host.disabled else "enabled",
+    }
+
+
+async def list_brief(call: Call) -> Response:
+    return await _list(call, is_detailed=False)
+
+
+async def list_detail(call: Call) -> Response:
+    return await _list(call, is_detailed=True)
+
+
+async def show(call: Call) -> Response:
+    with_servers = switch(query(call.request, _ShowOptions).with_servers, "with_servers")
+    if with_servers:
+        call.needs(53, "with_servers")
+    host = await find_host(call, call.request.params["host"])
+    (row,) = await _rows(call, [host], is_detailed=True, with_servers=with_servers)
+    return json_response({"hypervisor": row})
+
+
+async def show_uptime(call: Call) -> Response:
+    await find_host(call, call.request.params["host"])
+    raise unsupported("reading a host's uptime")
+
+
+async def show_statistics(call: Call) -> Response:
+    rooms = [_room(host) for host in await all_hosts(call) if not host.disabled]
+    totals = {name: sum(room[name] for room in rooms) for name in _ROOM_FIELDS}
+    return json_response({"hypervisor_statistics": totals | {"count": len(rooms)}})
+
+
+async def search(call: Call) -> Response:
+    hosts = _matching(await all_hosts(call), call.request.params["host"])
+    return json_response({"hypervisors": await _rows(call, hosts)})
+
+
+async def search_with_servers(call: Call) -> Response:
+    hosts = _matching(await all_hosts(call), call.request.params["host"])
+    return json_response({"hypervisors": await _rows(call, hosts, with_servers=True)})
+
+
+async def _list(call: Call, is_detailed: bool) -> Response:
+    filters = query(call.request, _Filters)
+    call.check_fields(filters, hypervisor_hostname_pattern=53, with_servers=53)
+    with_servers = filters.with_servers is not UNSET and switch(
+        filters.with_servers, "with_servers"
+    )
+    hosts = await all_hosts(call)
+    if filters.hypervisor_hostname_pattern is not UNSET:
+        hosts = _matching(hosts, filters.hypervisor_hostname_pattern)
+    links: dict[str, object] = {}
+    if call.version >= 33:
+        if with_servers:
+            filters.limit = min(filters.limit, MAX_HOSTS_WITH_SERVERS)
+        page, links = page_of(
+            call.request, filters, hosts, lambda h: str(public_id(call, h)), "hypervisors_links"
+        )
+        hosts = list(page)
+    elif call.request.query:
+        call.needs(33, "Paging hypervisors")
+    return json_response(
+        {"hypervisors": await _rows(call, hosts, is_detailed, with_servers)} | links
+    )
+
+
+def _matching(hosts: list[Host], part: str) -> list[Host]:
+    if found := [host for host in hosts if part in host.name]:
+        return found
+    raise NotFound(f"No hypervisor's name contains {part[:255]!r}.")
+
+
+async def _rows(
+    call: Call, hosts: list[Host], is_detailed: bool = False, with_servers: bool = False
+) -> list[dict[str, Any]]:
+    rows: list[dict[str, Any]] = [
+        {"id": public_id(call, host), "hypervisor_hostname": host.name}
+        | health(host)
+        | (_detail(call, host) if is_detailed else {})
+        for host in hosts
+    ]
+    if with_servers:
+        if len(hosts) > MAX_HOSTS_WITH_SERVERS:
+            raise Invalid(f"Servers are shown for at most {MAX_HOSTS_WITH_SERVERS} hosts at once.")
+        find, caller = call.services.compute.hosts.find, call.request.caller
+        details = await asyncio.gather(*(find(caller, host.id) for host in hosts))
+        for row, detail in zip(rows, details, strict=True):
+            if detail.servers or call.version >= 75:
+                row["servers"] = [{"uuid": uuid, "name": name} for uuid, name in detail.servers]
+    return rows
+
+
+def _detail(call: Call, host: Host) -> dict[str, Any]:
+    return _room(host) | {
+        "hypervisor_type": "skerry",
+        "hypervisor_version": 1,
+        "host_ip": None,
+        "cpu_info": {} if call.version >= 28 else "{}",
+        "service": {
+            "id": public_id(call, host),
+            "host": host.name,
+            "disabled_reason": host.disabled_reason,
+        },
+    }
+
+
+_ROOM_FIELDS = (
+    *("vcpus", "memory_mb", "local_gb"),
+    *("vcpus_used", "memory_mb_used", "local_gb_used"),
+    *("free_ram_mb", "free_disk_gb", "disk_available_least", "running_vms", "current_workload"),
+)
+
+
+def _room(host: Host) -> dict[str, int]:
+    total, used, free = host.physical, host.used, host.physical - host.used
+    amounts = (
+        *(total.vcpus, total.ram_mb, total.disk_gb),
+        *(used.vcpus, used.ram_mb, used.disk_gb),
+        *(free.ram_mb, free.disk_gb, free.disk_gb, host.guests, 0),
+    )
+    return dict(zip(_ROOM_FIELDS, amounts, strict=True))

@@ -1,0 +1,226 @@
+"""POST /servers: from Nova's request to a launch order."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import UNSET, Meta, UnsetType, field
+
+from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute.fields import (
+    MAX_TEXT_CHARS,
+    DiskConfig,
+    Fields,
+    Flag,
+    Key,
+    Metadata,
+    Name,
+    Numeral,
+    Tag,
+    Text,
+    flag,
+    given,
+    ip_address,
+    number,
+    reference,
+)
+from skerry.api.compute.hypervisors import find_host
+from skerry.api.compute.servers import view_for
+from skerry.api.messages import Response, json_response
+from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id, site_of_network
+from skerry.api.routing import Access
+from skerry.compute.orders import LaunchOrder
+from skerry.mapper import replace
+from skerry.runtime.errors import Invalid, NotFound
+
+MAX_LIST_ITEMS = 16
+_Few = Meta(max_length=MAX_LIST_ITEMS)
+
+
+class GuestSetup(Fields):
+    """What Nova can put into a guest at a create or a rebuild, and Skerry cannot."""
+
+    admin_pass: str | None = field(default=None, name="adminPass")
+    personality: list[Any] | None = None
+    trusted_image_certificates: list[Any] | None = None
+
+
+def refuse_guest_setup(sent: Any) -> None:
+    if sent.admin_pass:
+        raise Invalid("Skerry sets no guest passwords (adminPass). Use key_name or user_data.")
+    if sent.personality:
+        raise Invalid("Skerry injects no files (personality). Use user_data.")
+    if sent.trusted_image_certificates:
+        raise Invalid("Skerry checks no image signatures (trusted_image_certificates).")
+
+
+class _Network(Fields):
+    uuid: Key | None = None
+    fixed_ip: Key | None = None
+    port: Key | None = None
+
+
+class _Disk(Fields):
+    source_type: Text = ""
+    destination_type: Text = ""
+    uuid: Text = ""
+    boot_index: Numeral | None = None
+    delete_on_termination: Flag = True
+
+
+class _SecurityGroup(Fields):
+    name: Key
+
+
+class _Hints(Fields):
+    group: Key | None = None
+
+
+class _NewServer(GuestSetup, kw_only=True):
+    name: Name
+    flavor: Numeral = field(name="flavorRef")
+    image: Text = field(default="", name="imageRef")
+    availability_zone: Key | None = None
+    host: Key | UnsetType = UNSET
+    hypervisor_hostname: Key | UnsetType = UNSET
+    networks: Literal["auto", "none"] | Annotated[list[_Network], _Few] = "auto"
+    min_count: Numeral = 1
+    max_count: Numeral | None = None
+    return_reservation_id: Flag = False
+    key_name: Key | None = None
+    user_data: str | None = None
+    description: Text | UnsetType | None = UNSET
+    metadata: Metadata = field(default_factory=dict)
+    tags: tuple[Tag, ...] | UnsetType = UNSET
+    security_groups: Annotated[tuple[_SecurityGroup, ...], _Few] = ()
+    block_device_mapping_v2: Annotated[tuple[_Disk, ...], _Few] = ()
+    access_ipv4: Text = field(default="", name="accessIPv4")
+    access_ipv6: Text = field(default="", name="accessIPv6")
+    disk_config: DiskConfig = field(default="MANUAL", name="OS-DCF:diskConfig")
+    config_drive: Flag = False
+
+
+class _Create(Fields):
+    server: _NewServer
+    hints: _Hints | None = field(default=None, name="os:scheduler_hints")
+    hints_alias: _Hints | None = field(default=None, name="OS-SCH-HNT:scheduler_hints")
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    routes.add("POST", "/servers", create, Access.MEMBER)
+
+
+async def create(call: Call) -> Response:
+    request = call.request
+    body = request.json(_Create)
+    by_reservation = flag(body.server.return_reservation_id, "return_reservation_id")
+    order = _order(call, body.server, body.hints or body.hints_alias)
+    if order.host and not order.site:
+        order = replace(order, site=await _site_of_host(call, order.host))
+    launched = await call.services.compute.launch(request.caller, order, request.id)
+    if launched.waited_for_rights:
+        request.reply_headers["Skerry-Waited-For-Rights"] = "1"
+    if by_reservation:
+        return json_response({"reservation_id": launched.reservation_id}, 202)
+    server_id = launched.server_ids[0]
+    links = view_for(call).links(server_id)
+    server = {"id": server_id, "links": links, "OS-DCF:diskConfig": order.disk_config}
+    return json_response({"server": server}, 202, {"Location": links[0].href})
+
+
+def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
+    call.check_fields(sent, description=19, tags=52, host=74, hypervisor_hostname=74)
+    refuse_guest_setup(sent)
+    min_count = number(sent.min_count, "min_count", least=1)
+    max_count = min_count if sent.max_count is None else sent.max_count
+    site, host = _placement(sent)
+    fixed_address = None
+    if isinstance(sent.networks, list) and sent.networks:
+        site, fixed_address = _network(call, sent.networks, site)
+    return LaunchOrder(
+        name=sent.name,
+        flavor_id=reference(sent.flavor),
+        image_id=_image(sent),
+        site=site,
+        host=host,
+        min_count=min_count,
+        max_count=number(max_count, "max_count", least=min_count),
+        wants_address=sent.networks != "none",
+        fixed_address=fixed_address,
+        group_id=hints.group if hints else None,
+        key_name=sent.key_name,
+        user_data=sent.user_data or None,
+        description=given(sent.description, None),
+        metadata=sent.metadata,
+        tags=tuple(dict.fromkeys(sent.tags)) if sent.tags else (),
+        security_groups=_security_groups(call, sent.security_groups),
+        access_ipv4=ip_address(sent.access_ipv4, 4),
+        access_ipv6=ip_address(sent.access_ipv6, 6),
+        disk_config=sent.disk_config,
+        config_drive=flag(sent.config_drive, "config_drive"),
+        idempotency_key=_idempotency_key(call),
+    )
+
+
+def _placement(sent: _NewServer) -> tuple[str | None, str | None]:
+    """The site and host. An admin may write the zone as ZONE:HOST or ZONE::HOST."""
+    site, *hosts = (sent.availability_zone or "").split(":")
+    named = {name for name in (*hosts, sent.host, sent.hypervisor_hostname) if name}
+    if len(named) > 1:
+        raise Invalid("The request names more than one host.")
+    return site or None, named.pop() if named else None
+
+
+async def _site_of_host(call: Call, name: str) -> str:
+    call.request.caller.require("admin")
+    try:
+        return (await find_host(call, name)).site
+    except NotFound as error:
+        raise Invalid(error.message) from None
+
+
+def _network(call: Call, networks: list[_Network], site: str | None) -> tuple[str, str | None]:
+    """Naming a site's network places the server at that site."""
+    network = networks[0]
+    if len(networks) > 1 or network.port or not network.uuid:
+        raise Invalid("A server joins one network, its site's, named by uuid and not by a port.")
+    owner = site_of_network(call.services.homes.topology, network.uuid)
+    if owner is None:
+        raise Invalid(f"Network {network.uuid} does not exist.")
+    if site not in (None, owner.name):
+        raise Invalid(f"Network {network.uuid} is at {owner.name}, not at {site}.")
+    return owner.name, ip_address(network.fixed_ip, 4) if network.fixed_ip else None
+
+
+def _image(sent: _NewServer) -> str:
+    """The stock client repeats the image as a mapping onto local disk; no other is possible."""
+    images = {reference(sent.image)} if sent.image else set()
+    for disk in sent.block_device_mapping_v2:
+        if (disk.source_type, disk.destination_type, str(disk.boot_index)) != (
+            "image",
+            "local",
+            "0",
+        ):
+            raise Invalid("Skerry has no volumes: a server boots from an image on local disk.")
+        images.add(disk.uuid)
+    if len(images) != 1:
+        raise Invalid("A server needs exactly one image. Name it in imageRef.")
+    return images.pop()
+
+
+def _security_groups(call: Call, groups: tuple[_SecurityGroup, ...]) -> tuple[str, ...]:
+    if not groups:
+        return ()
+    default = DEFAULT_SECURITY_GROUP["name"]
+    for group in groups:
+        if group.name not in (default, security_group_id(call.request.caller.project_id)):
+            raise Invalid(
+                f"Security group {group.name} does not exist. Skerry filters no traffic, "
+                f"so the only group is {default!r}, which allows everything."
+            )
+    return (default,)
+
+
+def _idempotency_key(call: Call) -> str | None:
+    key = call.request.headers.get("idempotency-key")
+    if key is not None and not (0 < len(key) <= MAX_TEXT_CHARS and key.isascii()):
+        raise Invalid(f"An Idempotency-Key has 1 to {MAX_TEXT_CHARS} ASCII characters.")
+    return key

@@ -1,0 +1,174 @@
+"""Quota sets and limits. Instances, cores and RAM are settable; the other limits are fixed."""
+
+from typing import Any
+
+from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query
+from skerry.api.messages import Response, json_response
+from skerry.api.routing import Access
+from skerry.compute.limits import MAX_METADATA_ITEMS
+from skerry.directory.rules import MAX_KEY_PAIRS_PER_USER, MAX_SERVER_GROUPS_PER_PROJECT
+from skerry.models.directory import MAX_PROPERTIES
+from skerry.models.quota import DEFAULT_LIMIT
+from skerry.models.size import Size
+from skerry.quota.usage import Limits
+from skerry.runtime.errors import Invalid, Unavailable
+
+UNLIMITED = -1
+_SETTABLE = {"instances": "instances", "cores": "cores", "ram": "ram_mb"}
+
+
+class _Update(Fields):
+    quota_set: dict[Text, Numeral | bool]
+
+
+class _Whose(Fields):
+    tenant_id: Text | None = None
+    project_id: Text | None = None
+    # Nothing is ever reserved, so counting reservations or not gives the same answer.
+    reserved: Text | None = None
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    path = "/os-quota-sets/{project}"
+    routes.add("GET", path, show, Access.READER)
+    routes.add("GET", path + "/detail", show_usage, Access.READER)
+    routes.add("GET", path + "/defaults", show_defaults, Access.READER)
+    routes.add("PUT", path, update, Access.ADMIN)
+    routes.add("DELETE", path, reset, Access.ADMIN)
+    routes.add("GET", "/limits", show_limits, Access.READER)
+
+
+async def show(call: Call) -> Response:
+    project_id = call.request.params["project"]
+    limits = await call.services.quota.limits(call.request.caller, project_id)
+    return _reply(_quota_set(call, limits.enforced) | {"id": project_id}, limits)
+
+
+async def show_defaults(call: Call) -> Response:
+    quota_set = _quota_set(call, DEFAULT_LIMIT) | {"id": call.request.params["project"]}
+    return json_response({"quota_set": quota_set})
+
+
+async def show_usage(call: Call) -> Response:
+    project_id = call.request.params["project"]
+    limits, used = await _usage(call, project_id)
+    rows = {
+        name: {"limit": limit, "in_use": used.get(name, 0), "reserved": 0}
+        for name, limit in _quota_set(call, limits.enforced).items()
+    }
+    return _reply(rows | {"id": project_id}, limits)
+
+
+async def update(call: Call) -> Response:
+    sent = call.request.json(_Update).quota_set
+    # A limit below current use is always allowed, which is all that `force` asks for.
+    flag(str(sent.pop("force", True)), "force")
+    fixed, changes = _fixed_limits(call), {}
+    for name, value in sent.items():
+        limit = number(str(value), name, least=UNLIMITED)
+        if name in _SETTABLE:
+            changes[_SETTABLE[name]] = limit
+        elif limit != fixed.get(name):
+            raise Invalid(
+                f"Only {', '.join(_SETTABLE)} can be set, not {name}. Nothing was changed."
+            )
+    limits = await _set(call, changes)
+    return _reply(_quota_set(call, limits.enforced), limits)
+
+
+async def reset(call: Call) -> Response:
+    await _set(call, {name: getattr(DEFAULT_LIMIT, name) for name in _SETTABLE.values()})
+    return Response(202)
+
+
+async def show_limits(call: Call) -> Response:
+    whose = query(call.request, _Whose)
+    project_id = whose.tenant_id or whose.project_id or call.request.caller.project_id
+    limits, used = await _usage(call, project_id)
+    quota_set = _quota_set(call, limits.enforced)
+    absolute = {
+        label: quota_set[name] for label, name in _LIMIT_LABELS.items() if name in quota_set
+    } | {label: used.get(name, 0) for label, name in _USE_LABELS.items() if name in quota_set}
+    if call.version < 39:
+        absolute["maxImageMeta"] = MAX_PROPERTIES
+    return json_response({"limits": {"rate": [], "absolute": absolute}})
+
+
+_LIMIT_LABELS = {
+    "maxTotalInstances": "instances",
+    "maxTotalCores": "cores",
+    "maxTotalRAMSize": "ram",
+    "maxServerMeta": "metadata_items",
+    "maxTotalKeypairs": "key_pairs",
+    "maxServerGroups": "server_groups",
+    "maxServerGroupMembers": "server_group_members",
+    "maxPersonality": "injected_files",
+    "maxPersonalitySize": "injected_file_content_bytes",
+    "maxTotalFloatingIps": "floating_ips",
+    "maxSecurityGroups": "security_groups",
+    "maxSecurityGroupRules": "security_group_rules",
+}
+_USE_LABELS = {
+    "totalInstancesUsed": "instances",
+    "totalCoresUsed": "cores",
+    "totalRAMUsed": "ram",
+    "totalServerGroupsUsed": "server_groups",
+    "totalFloatingIpsUsed": "floating_ips",
+    "totalSecurityGroupsUsed": "security_groups",
+}
+
+
+async def _set(call: Call, changes: dict[str, int]) -> Limits:
+    request = call.request
+    if "user_id" in request.args:
+        raise Invalid("Quotas belong to projects; Skerry has none for single users.")
+    return await call.services.quota.set_limits(
+        request.caller, request.params["project"], **changes
+    )
+
+
+async def _usage(call: Call, project_id: str) -> tuple[Limits, dict[str, int]]:
+    caller = call.request.caller
+    usage = await call.services.quota.show(caller, project_id)
+    if usage.unavailable:
+        raise Unavailable(
+            f"The project's use cannot be counted without {', '.join(usage.unavailable)}. "
+            "Try again later; its limits alone are at /os-quota-sets/PROJECT."
+        )
+    groups = call.services.directory.server_groups.all(caller, project_id != caller.project_id)
+    own_groups = sum(group.project_id == project_id for group in groups)
+    return usage.limits, _amounts(usage.used) | {"server_groups": own_groups}
+
+
+def _reply(quota_set: dict[str, Any], limits: Limits) -> Response:
+    """The body has the limits in force. A lower one that some site has yet to accept is apart."""
+    headers = {}
+    if limits.is_pending:
+        pending = _amounts(limits.requested).items()
+        headers["Skerry-Pending-Limits"] = ", ".join(f"{name}={limit}" for name, limit in pending)
+    return json_response({"quota_set": quota_set}, 200, headers)
+
+
+def _amounts(size: Size) -> dict[str, int]:
+    return {name: getattr(size, unit) for name, unit in _SETTABLE.items()}
+
+
+def _quota_set(call: Call, limit: Size) -> dict[str, Any]:
+    return _amounts(limit) | _fixed_limits(call)
+
+
+def _fixed_limits(call: Call) -> dict[str, int]:
+    limits = {
+        "metadata_items": MAX_METADATA_ITEMS,
+        "key_pairs": MAX_KEY_PAIRS_PER_USER,
+        "server_groups": MAX_SERVER_GROUPS_PER_PROJECT,
+        "server_group_members": UNLIMITED,
+    }
+    if call.version < 36:
+        limits |= {"fixed_ips": UNLIMITED}
+        limits |= dict.fromkeys(("floating_ips", "security_groups", "security_group_rules"), 0)
+    if call.version < 57:
+        files = ("injected_files", "injected_file_content_bytes", "injected_file_path_bytes")
+        limits |= dict.fromkeys(files, 0)
+    return limits

@@ -1,0 +1,122 @@
+"""Server groups. The policy is in the directory; the members come from the listing index."""
+
+import asyncio
+from typing import Any, Literal
+
+from msgspec import UNSET, UnsetType
+
+from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute.fields import Count, Fields, Name, Numeral, Text, number, query, switch
+from skerry.api.messages import Response, json_response
+from skerry.api.routing import Access
+from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
+from skerry.models.directory import ServerGroup
+from skerry.runtime.errors import Invalid
+
+MAX_LOOKUPS_AT_ONCE = 25
+
+_Policy = Literal["affinity", "anti-affinity", "soft-affinity", "soft-anti-affinity"]
+
+
+class _Rules(Fields):
+    max_server_per_host: Numeral | None = None
+
+
+class _New(Fields):
+    name: Name
+    policies: tuple[_Policy] | UnsetType = UNSET
+    policy: _Policy | UnsetType = UNSET
+    rules: _Rules | UnsetType = UNSET
+
+
+class _Create(Fields):
+    server_group: _New
+
+
+class _Filters(Fields):
+    all_projects: Text | None = None
+    limit: Count = MAX_PAGE_ROWS
+    offset: Count = 0
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    path = "/os-server-groups"
+    routes.add("GET", path, list_groups, Access.READER)
+    routes.add("POST", path, create, Access.MEMBER)
+    routes.add("GET", path + "/{group}", show, Access.READER)
+    routes.add("DELETE", path + "/{group}", delete, Access.MEMBER)
+
+
+async def list_groups(call: Call) -> Response:
+    filters, caller = query(call.request, _Filters), call.request.caller
+    all_projects = switch(filters.all_projects, "all_projects")
+    if all_projects:
+        caller.require("admin")
+    groups = call.services.directory.server_groups.all(caller, all_projects)
+    groups = groups[filters.offset :][: min(filters.limit, MAX_PAGE_ROWS)]
+    rows: list[dict[str, Any]] = []
+    for start in range(0, len(groups), MAX_LOOKUPS_AT_ONCE):
+        batch = groups[start : start + MAX_LOOKUPS_AT_ONCE]
+        members = await asyncio.gather(*(_members(call, group) for group in batch))
+        rows += (_render(call, *pair) for pair in zip(batch, members, strict=True))
+    return json_response({"server_groups": rows})
+
+
+async def create(call: Call) -> Response:
+    sent, caller = call.request.json(_Create).server_group, call.request.caller
+    call.check_fields(sent, policy=64, rules=64)
+    if call.version < 64 and sent.policies is not UNSET:
+        (policy,) = sent.policies
+    elif sent.policy is not UNSET and sent.policies is UNSET:
+        policy = sent.policy
+    else:
+        raise Invalid("Name one policy: in `policies` before microversion 2.64, then in `policy`.")
+    if policy.startswith("soft"):
+        call.needs(15, f"The policy {policy}")
+    per_host = None if sent.rules is UNSET else sent.rules.max_server_per_host
+    if per_host is not None and policy != "anti-affinity":
+        raise Invalid("Only an anti-affinity group takes max_server_per_host.")
+    group = ServerGroup(
+        id="",
+        project_id=caller.project_id,
+        user_id=caller.user_id,
+        name=sent.name,
+        policy=policy,
+        max_server_per_host=None if per_host is None else number(per_host, "The rule", least=1),
+    )
+    created = await call.services.directory.server_groups.create(caller, group)
+    return json_response({"server_group": _render(call, created, [])})
+
+
+async def show(call: Call) -> Response:
+    request = call.request
+    group = await call.services.directory.server_groups.get(request.caller, request.params["group"])
+    return json_response({"server_group": _render(call, group, await _members(call, group))})
+
+
+async def delete(call: Call) -> Response:
+    request = call.request
+    await call.services.directory.server_groups.delete(request.caller, request.params["group"])
+    return Response(204)
+
+
+async def _members(call: Call, group: ServerGroup) -> list[str]:
+    members: list[str] = []
+    marker = None
+    while True:
+        wanted = ListQuery(project_id=group.project_id, server_group_id=group.id, marker=marker)
+        page = await call.services.listing.page(call.request.caller, wanted)
+        members += (row.server.id for row in page.rows)
+        if (marker := page.next_marker) is None:
+            return members
+
+
+def _render(call: Call, group: ServerGroup, members: list[str]) -> dict[str, Any]:
+    row: dict[str, Any] = {"id": group.id, "name": group.name, "members": members}
+    if call.version >= 13:
+        row |= {"project_id": group.project_id, "user_id": group.user_id}
+    if call.version < 64:
+        return row | {"policies": [group.policy], "metadata": {}}
+    per_host = group.max_server_per_host
+    rules = {"max_server_per_host": per_host} if per_host else {}
+    return row | {"policy": group.policy, "rules": rules}

@@ -1,0 +1,187 @@
+"""GET /servers and /servers/detail: Nova's filters, sorting and paging over the listing index."""
+
+from collections.abc import Callable
+from typing import Any, Literal, get_args
+
+from msgspec import UNSET, UnsetType, field
+
+from skerry.api.compute.ages import age_headers
+from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute.fields import (
+    Count,
+    Fields,
+    Text,
+    flag,
+    parse_time_ms,
+    query,
+    reference,
+    switch,
+)
+from skerry.api.compute.server_view import Brief, Detail
+from skerry.api.compute.servers import view_for
+from skerry.api.messages import Response, json_response
+from skerry.api.network.selection import next_link
+from skerry.api.routing import Access
+from skerry.listing.query import MAX_PAGE_ROWS, Freshness, ListQuery, Page, SortKey
+from skerry.models.servers import Server, Status
+from skerry.runtime.errors import Forbidden, Invalid
+
+_SORT_KEYS: dict[str, SortKey] = {
+    "created_at": "created_at",
+    "updated_at": "updated_at",
+    "display_name": "name",
+    "uuid": "id",
+    "availability_zone": "site",
+    "host": "host",
+    "node": "host",
+    "vm_state": "status",
+}
+# Nova's other statuses are valid filters too, although no server here is ever in them.
+_STATUSES = {
+    *get_args(Status),
+    *("MIGRATING", "PASSWORD", "RESCUE", "SHELVED", "SHELVED_OFFLOADED", "SOFT_DELETED"),
+}
+
+
+class _Filters(Fields):
+    limit: Count = MAX_PAGE_ROWS
+    marker: str | None = None
+    sort_key: Text = "created_at"
+    sort_dir: Literal["asc", "desc"] = "desc"
+    freshness: Text | None = None
+    complete: Text | None = None
+    all_tenants: Text | None = None
+    project_id: Text | None = None
+    tenant_id: Text | None = None
+    deleted: Text | None = None
+    availability_zone: Text | None = None
+    name: str | None = None
+    ip: str | None = None
+    status: Text | None = None
+    flavor: Text | None = None
+    image: Text | None = None
+    host: Text | None = None
+    node: Text | None = None
+    user_id: Text | None = None
+    reservation_id: Text | None = None
+    key_name: Text | None = None
+    locked: Text | UnsetType = UNSET
+    tags: str | UnsetType = UNSET
+    tags_any: str | UnsetType = field(default=UNSET, name="tags-any")
+    not_tags: str | UnsetType = field(default=UNSET, name="not-tags")
+    not_tags_any: str | UnsetType = field(default=UNSET, name="not-tags-any")
+    changes_since: Text | None = field(default=None, name="changes-since")
+    changes_before: Text | UnsetType = field(default=UNSET, name="changes-before")
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    routes.add("GET", "/servers", list_brief, Access.READER)
+    routes.add("GET", "/servers/detail", list_detail, Access.READER)
+
+
+async def list_brief(call: Call) -> Response:
+    return await _list(call, view_for(call).brief)
+
+
+async def list_detail(call: Call) -> Response:
+    return await _list(call, view_for(call).detail)
+
+
+async def _list(call: Call, render: Callable[[Server], Brief | Detail]) -> Response:
+    request = call.request
+    filters = query(request, _Filters)
+    wants_ages = switch(filters.freshness, "freshness")
+    wanted = _list_query(call, filters)
+    page = Page([], Freshness(), None)
+    if wanted.limit:
+        page = await call.services.listing.page(request.caller, wanted)
+    rows = []
+    for listed in page.rows:
+        row = render(listed.server)
+        if listed.is_unavailable:
+            row.status = "UNKNOWN"
+        if wants_ages:
+            row.age_ms = listed.age_ms
+        rows.append(row)
+    body: dict[str, Any] = {"servers": rows}
+    if page.next_marker:
+        body["servers_links"] = next_link(request, page.next_marker)
+    if wants_ages:
+        body["freshness"] = page.freshness
+    return json_response(body, 200, age_headers(page.freshness))
+
+
+def _list_query(call: Call, sent: _Filters) -> ListQuery:
+    call.check_fields(
+        sent, tags=26, tags_any=26, not_tags=26, not_tags_any=26, changes_before=66, locked=73
+    )
+    if switch(sent.deleted, "deleted"):
+        raise Invalid("Skerry keeps no deleted servers, so it cannot list them.")
+    host, sort = sent.host or sent.node, _sort_key(call, sent)
+    if (host or sort == "host") and not call.request.caller.is_admin:
+        raise Forbidden("Only an admin may filter or sort servers by host.")
+    since, before = sent.changes_since, sent.changes_before
+    since_ms = None if since is None else parse_time_ms(since, "changes-since")
+    before_ms = None if before is UNSET else parse_time_ms(before, "changes-before")
+    if since_ms is not None and before_ms is not None and since_ms > before_ms:
+        raise Invalid("changes-since must not be later than changes-before.")
+    return ListQuery(
+        project_id=_project(call, sent),
+        site=sent.availability_zone or None,
+        name=sent.name or None,
+        ip=sent.ip or None,
+        statuses=_statuses(call) if sent.status else (),
+        flavor_id=reference(sent.flavor) if sent.flavor else None,
+        image_id=reference(sent.image) if sent.image else None,
+        host=host,
+        user_id=sent.user_id,
+        reservation_id=sent.reservation_id,
+        key_name=sent.key_name,
+        locked=None if sent.locked is UNSET else flag(sent.locked, "locked"),
+        tags=_tags(call, "tags") if sent.tags else (),
+        tags_any=_tags(call, "tags-any") if sent.tags_any else (),
+        not_tags=_tags(call, "not-tags") if sent.not_tags else (),
+        not_tags_any=_tags(call, "not-tags-any") if sent.not_tags_any else (),
+        changes_since_ms=since_ms,
+        changes_before_ms=before_ms,
+        sort=sort,
+        descending=sent.sort_dir == "desc",
+        limit=min(sent.limit, MAX_PAGE_ROWS),
+        marker=sent.marker,
+        complete=switch(sent.complete, "complete"),
+    )
+
+
+def _project(call: Call, sent: _Filters) -> str | None:
+    """As in Nova, a project filter narrows `all_tenants`, and never widens a plain listing."""
+    caller = call.request.caller
+    if not switch(sent.all_tenants, "all_tenants"):
+        return caller.project_id
+    caller.require("admin")
+    return sent.project_id or sent.tenant_id or None
+
+
+def _sort_key(call: Call, sent: _Filters) -> SortKey:
+    if sent.sort_key not in _SORT_KEYS or len(_values(call, "sort_key")) > 1:
+        raise Invalid(f"Servers sort by one of {', '.join(_SORT_KEYS)}.")
+    return _SORT_KEYS[sent.sort_key]
+
+
+def _statuses(call: Call) -> tuple[str, ...]:
+    statuses = tuple(status.upper() for status in _values(call, "status"))
+    if "UNKNOWN" in statuses or "DELETED" in statuses:
+        raise Invalid(
+            "Filters see the last known status of servers that exist, "
+            "so UNKNOWN and DELETED cannot be asked for."
+        )
+    if call.version >= 38 and not _STATUSES.issuperset(statuses):
+        raise Invalid(f"A status is one of {', '.join(sorted(_STATUSES))}.")
+    return statuses
+
+
+def _tags(call: Call, name: str) -> tuple[str, ...]:
+    return tuple(tag for value in _values(call, name) for tag in value.split(","))
+
+
+def _values(call: Call, name: str) -> list[str]:
+    return [value for key, value in call.request.query_pairs if key == name]

@@ -1,0 +1,233 @@
+"""A server as Nova shows it, at each microversion.
+
+Every status call and every row of a listing passes through `ServerView.detail`, so it builds
+structs rather than dicts, and what many rows share is encoded once (see journal/rendering.md).
+"""
+
+import hashlib
+import re
+from datetime import UTC, datetime
+from functools import lru_cache
+from typing import Any
+from urllib.parse import quote
+
+import msgspec
+from msgspec import UNSET, Raw, Struct, UnsetType, field
+
+from skerry.api.compute.fields import show_time
+from skerry.models.servers import Server, ServerFlavor
+
+MAX_SHARED_PARTS = 512
+MAX_HOST_IDS = 1024
+
+_NO_ITEMS = Raw(b"[]")
+_NO_MEMBERS = Raw(b"{}")
+_NOT_IN_HOSTNAME = re.compile(r"[^a-z0-9]+")
+_moment = datetime.fromtimestamp
+
+
+class Link(Struct, gc=False):
+    rel: str
+    href: str
+
+
+class Address(Struct, gc=False):
+    addr: str
+    version: int = 4
+    type: str | UnsetType = field(default="fixed", name="OS-EXT-IPS:type")
+
+
+class Brief(Struct, gc=False):
+    id: str
+    name: str
+    links: tuple[Link, ...]
+    # Only for a server whose site is unavailable.
+    status: str | UnsetType = UNSET
+    age_ms: int | UnsetType = field(default=UNSET, name="skerry:age_ms")
+
+
+class Detail(Struct, gc=False):
+    id: str
+    name: str
+    status: str
+    tenant_id: str
+    user_id: str
+    links: tuple[Link, ...]
+    flavor: "Raw | _Flavor"
+    image: Raw
+    addresses: dict[str, tuple[Address]] | Raw
+    metadata: dict[str, str]
+    created: datetime
+    updated: datetime
+    host_id: str = field(name="hostId")
+    access_ipv4: str = field(name="accessIPv4")
+    access_ipv6: str = field(name="accessIPv6")
+    disk_config: str = field(name="OS-DCF:diskConfig")
+    progress: int = 0
+    fault: dict[str, Any] | UnsetType = UNSET
+    zone: str | UnsetType = field(default=UNSET, name="OS-EXT-AZ:availability_zone")
+    vm_state: str | UnsetType = field(default=UNSET, name="OS-EXT-STS:vm_state")
+    task_state: str | UnsetType | None = field(default=UNSET, name="OS-EXT-STS:task_state")
+    power_state: int | UnsetType = field(default=UNSET, name="OS-EXT-STS:power_state")
+    launched_at: datetime | UnsetType | None = field(default=UNSET, name="OS-SRV-USG:launched_at")
+    terminated_at: UnsetType | None = field(default=UNSET, name="OS-SRV-USG:terminated_at")
+    volumes: Raw | UnsetType = field(default=UNSET, name="os-extended-volumes:volumes_attached")
+    key_name: str | UnsetType | None = UNSET
+    config_drive: str | UnsetType = UNSET
+    security_groups: list[dict[str, str]] | Raw | UnsetType = UNSET
+    locked: bool | UnsetType = UNSET
+    description: str | UnsetType | None = UNSET
+    tags: tuple[str, ...] | UnsetType = UNSET
+    trusted_image_certificates: UnsetType | None = UNSET
+    server_groups: tuple[str, ...] | UnsetType = UNSET
+    locked_reason: str | UnsetType | None = UNSET
+    host: str | UnsetType | None = field(default=UNSET, name="OS-EXT-SRV-ATTR:host")
+    node: str | UnsetType | None = field(default=UNSET, name="OS-EXT-SRV-ATTR:hypervisor_hostname")
+    instance_name: str | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:instance_name")
+    hostname: str | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:hostname")
+    reservation_id: str | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:reservation_id")
+    launch_index: int | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:launch_index")
+    admin_user_data: str | UnsetType | None = field(default=UNSET, name="OS-EXT-SRV-ATTR:user_data")
+    user_data: str | UnsetType | None = UNSET
+    age_ms: int | UnsetType = field(default=UNSET, name="skerry:age_ms")
+
+
+class ServerView:
+    """Renders servers for one caller, microversion and endpoint."""
+
+    __slots__ = ("_is_admin", "_root_url", "_servers_url", "_version")
+
+    def __init__(self, root_url: str, version: int, is_admin: bool) -> None:
+        self._root_url, self._version, self._is_admin = root_url, version, is_admin
+        self._servers_url = root_url + "/servers/"
+
+    def links(self, server_id: str) -> tuple[Link, ...]:
+        return (Link("self", self._servers_url + server_id),)
+
+    def brief(self, server: Server) -> Brief:
+        return Brief(server.id, server.name, self.links(server.id))
+
+    def detail(self, server: Server) -> Detail:
+        row = self._essentials(server)
+        row.zone = server.site
+        row.vm_state = server.vm_state
+        row.task_state = server.task
+        row.power_state = server.power_state
+        launched = server.launched_at
+        if launched == server.updated_at:
+            row.launched_at = row.updated
+        else:
+            row.launched_at = None if launched is None else _moment(launched // 1000, UTC)
+        row.terminated_at = None
+        row.volumes = _NO_ITEMS
+        row.key_name = server.key_name
+        row.config_drive = "True" if server.config_drive else ""
+        groups = server.security_groups
+        row.security_groups = [{"name": name} for name in groups] if groups else _NO_ITEMS
+        if self._is_admin:
+            self._add_placement(row, server)
+        return row
+
+    def single(self, server: Server) -> Detail:
+        """The reply to a show, which has a little more than a listing's row."""
+        return self._with_group(self.detail(server), server)
+
+    def after_change(self, server: Server) -> Detail:
+        """The reply to an update or a rebuild, which Nova kept short until 2.75."""
+        if self._version >= 75:
+            return self.single(server)
+        row = self._with_group(self._essentials(server), server)
+        if server.address:
+            row.addresses = {server.site: (Address(server.address, type=UNSET),)}
+        return row
+
+    def _essentials(self, server: Server) -> Detail:
+        version, flavor = self._version, server.flavor
+        row = Detail(
+            server.id,
+            server.name,
+            server.status,
+            server.project_id,
+            server.user_id,
+            (Link("self", self._servers_url + server.id),),
+            _embedded_flavor(flavor)
+            if version >= 47
+            else _pointer(self._root_url, "flavors", flavor.id),
+            _pointer(self._root_url, "images", server.image_id),
+            {server.site: (Address(server.address),)} if server.address else _NO_MEMBERS,
+            server.metadata,
+            _moment(server.created_at // 1000, UTC),
+            _moment(server.updated_at // 1000, UTC),
+            host_id(server.project_id, server.host) if server.host else "",
+            server.access_ipv4,
+            server.access_ipv6,
+            server.disk_config,
+        )
+        if (fault := server.fault) and server.status == "ERROR":
+            row.fault = {
+                "code": fault.code,
+                "message": fault.message,
+                "created": show_time(fault.at),
+            }
+        if version >= 9:
+            row.locked = server.locked_by is not None
+        if version >= 19:
+            row.description = server.description
+        if version >= 26:
+            row.tags = server.tags
+        if version >= 63:
+            row.trusted_image_certificates = None
+        if version >= 73:
+            row.locked_reason = server.locked_reason
+        return row
+
+    def _with_group(self, row: Detail, server: Server) -> Detail:
+        if self._version >= 71:
+            row.server_groups = (server.group.id,) if server.group else ()
+        return row
+
+    def _add_placement(self, row: Detail, server: Server) -> None:
+        row.host = row.node = server.host
+        row.instance_name = server.id
+        if self._version >= 3:
+            row.hostname = (
+                _NOT_IN_HOSTNAME.sub("-", server.name.lower())[:63].strip("-") or "server"
+            )
+            row.reservation_id = server.reservation_id
+            row.launch_index = server.launch_index
+
+
+@lru_cache(MAX_HOST_IDS)
+def host_id(project_id: str, host: str) -> str:
+    """Tells a tenant which of its servers share a host, but not which host that is."""
+    return hashlib.sha224((project_id + host).encode()).hexdigest()
+
+
+@lru_cache(MAX_SHARED_PARTS)
+def _pointer(root_url: str, collection: str, item_id: str) -> Raw:
+    if collection == "images":
+        root_url = root_url.removesuffix("/compute/v2.1") + "/image/v2"
+    link = Link("bookmark", f"{root_url}/{collection}/{quote(item_id)}")
+    return Raw(msgspec.json.encode({"id": item_id, "links": [link]}))
+
+
+class _Flavor(Struct, gc=False):
+    original_name: str
+    vcpus: int
+    ram: int
+    disk: int
+    ephemeral: int
+    swap: int
+    extra_specs: dict[str, str]
+
+
+def _embedded_flavor(flavor: ServerFlavor) -> _Flavor:
+    return _Flavor(
+        flavor.name,
+        flavor.vcpus,
+        flavor.ram_mb,
+        flavor.disk_gb,
+        flavor.ephemeral_gb,
+        flavor.swap_mb,
+        flavor.extra_specs,
+    )

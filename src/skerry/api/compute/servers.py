@@ -1,0 +1,125 @@
+"""One server: show, update, delete, and its addresses."""
+
+from typing import Any
+
+from msgspec import UNSET, UnsetType, field
+
+from skerry.api.compute.ages import age_headers, read_server
+from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute.fields import DiskConfig, Fields, Name, Text, ip_address, switch
+from skerry.api.compute.server_view import Address, Detail, ServerView
+from skerry.api.messages import Response, json_response
+from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id
+from skerry.api.routing import Access
+from skerry.compute.orders import Action, Delete, Edit
+from skerry.models.servers import Server
+from skerry.runtime.errors import NotFound
+
+
+class ServerChanges(Fields):
+    name: Name | UnsetType = UNSET
+    description: Text | UnsetType | None = UNSET
+    access_ipv4: Text | UnsetType = field(default=UNSET, name="accessIPv4")
+    access_ipv6: Text | UnsetType = field(default=UNSET, name="accessIPv6")
+    disk_config: DiskConfig | UnsetType = field(default=UNSET, name="OS-DCF:diskConfig")
+
+    def edit(self, call: Call) -> Edit:
+        call.check_fields(self, description=19)
+        ipv4, ipv6 = self.access_ipv4, self.access_ipv6
+        return Edit(
+            name=self.name,
+            description=self.description,
+            access_ipv4=UNSET if ipv4 is UNSET else ip_address(ipv4, 4),
+            access_ipv6=UNSET if ipv6 is UNSET else ip_address(ipv6, 6),
+            disk_config=self.disk_config,
+        )
+
+
+class _Update(Fields):
+    server: ServerChanges
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    routes.add("GET", "/servers/{id}", show, Access.READER)
+    routes.add("PUT", "/servers/{id}", update, Access.MEMBER)
+    routes.add("DELETE", "/servers/{id}", delete, Access.MEMBER)
+    routes.add("GET", "/servers/{id}/ips", list_addresses, Access.READER)
+    routes.add("GET", "/servers/{id}/ips/{network}", list_addresses_on, Access.READER)
+    routes.add("GET", "/servers/{id}/os-security-groups", list_security_groups, Access.READER)
+    routes.add("GET", "/servers/{id}/os-volume_attachments", list_volumes, Access.READER)
+
+
+def view_for(call: Call) -> ServerView:
+    return ServerView(call.root_url, call.version, call.request.caller.is_admin)
+
+
+async def fetch(call: Call) -> Server:
+    """The path's server, from its home."""
+    return await call.services.compute.show(call.request.caller, call.request.params["id"])
+
+
+async def act(call: Call, action: Action) -> Server:
+    request = call.request
+    return await call.services.compute.act(request.caller, request.params["id"], action, request.id)
+
+
+async def user_data_of(call: Call, server: Server) -> str | None:
+    if not server.has_user_data:
+        return None
+    return await call.services.compute.user_data(call.request.caller, server.id)
+
+
+async def show(call: Call) -> Response:
+    request = call.request
+    reading = await read_server(call, request.params["id"])
+    server = reading.row.server
+    row = view_for(call).single(server)
+    if reading.row.is_unavailable:
+        row.status = "UNKNOWN"
+    elif request.caller.is_admin and call.version >= 3:
+        row.admin_user_data = await user_data_of(call, server)
+    body: dict[str, Detail | Any] = {"server": row}
+    if request.query and switch(request.args.get("freshness"), "freshness"):
+        row.age_ms = reading.row.age_ms
+        body["freshness"] = reading.freshness
+    return json_response(body, 200, age_headers(reading.freshness))
+
+
+async def update(call: Call) -> Response:
+    server = await act(call, call.request.json(_Update).server.edit(call))
+    return json_response({"server": view_for(call).after_change(server)})
+
+
+async def delete(call: Call) -> Response:
+    await act(call, Delete())
+    return Response(204)
+
+
+async def list_addresses(call: Call) -> Response:
+    return json_response({"addresses": _addresses(await fetch(call))})
+
+
+async def list_addresses_on(call: Call) -> Response:
+    addresses, network = _addresses(await fetch(call)), call.request.params["network"]
+    if network not in addresses:
+        raise NotFound(f"The server has no address on network {network[:255]}.")
+    return json_response(addresses)
+
+
+async def list_security_groups(call: Call) -> Response:
+    server = await fetch(call)
+    group = DEFAULT_SECURITY_GROUP | {
+        "id": security_group_id(server.project_id),
+        "tenant_id": server.project_id,
+        "rules": [],
+    }
+    return json_response({"security_groups": [group for _ in server.security_groups]})
+
+
+async def list_volumes(call: Call) -> Response:
+    await fetch(call)
+    return json_response({"volumeAttachments": []})
+
+
+def _addresses(server: Server) -> dict[str, list[Address]]:
+    return {server.site: [Address(server.address, type=UNSET)]} if server.address else {}

@@ -1,0 +1,32 @@
+"""One flat network a site, named after it. Its ids are computed, so nothing stores them."""
+
+import uuid
+
+from skerry.models.hosts import NUMBERS_PER_SITE, uuid_of_number
+from skerry.models.servers import site_number_of
+from skerry.net.topology import Group, Topology
+
+DEFAULT_SECURITY_GROUP = {"name": "default", "description": "Allows all traffic."}
+
+
+def network_id(site: Group) -> str:
+    return uuid_of_number("network", site.number * NUMBERS_PER_SITE)
+
+
+def subnet_id(site: Group) -> str:
+    return uuid_of_number("subnet", site.number * NUMBERS_PER_SITE)
+
+
+def security_group_id(project_id: str) -> str:
+    return str(uuid.uuid5(uuid.NAMESPACE_OID, f"default security group of {project_id}"))
+
+
+def site_of_id(topology: Topology, item_id: str) -> Group | None:
+    number = site_number_of(item_id)
+    site = None if number is None else topology.site_by_number(number)
+    return None if site is None or site.retired else site
+
+
+def site_of_network(topology: Topology, item_id: str) -> Group | None:
+    site = site_of_id(topology, item_id)
+    return site if site and network_id(site) == item_id else None
