@@ -2,13 +2,12 @@
 
 from typing import Any
 
-from skerry.agent.agent import Agent
-from skerry.agent.fake import FakeHypervisor, Faults
-from skerry.directory.bootstrap import bootstrap
-
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client, flavor_id
 from simulation.fleet.layout import Layout, signing_key
 from simulation.world import Process, World
+from skerry.agent.agent import Agent
+from skerry.agent.fake import FakeHypervisor, Faults
+from skerry.directory.bootstrap import bootstrap
 from skerry.lab.geography import round_trip_ms
 from skerry.mapper import Homes
 from skerry.net.rpc import Rpc

@@ -34,6 +34,7 @@ class Drive:
         self.full = False
         self.stalled_until = 0.0
         self.syncs = 0
+        self.on_write: Callable[[], None] | None = None
         self.chance = chance
         self._unsynced: list[_UnsyncedWrite] = []
 
@@ -79,6 +80,8 @@ class Drive:
         before = bytes(content[offset : offset + len(data)])
         self._unsynced.append(_UnsyncedWrite(name, offset, before, len(data)))
         _overwrite(content, offset, data)
+        if self.on_write is not None:
+            self.on_write()
 
     def sync(self, name: str) -> None:
         self.syncs += 1

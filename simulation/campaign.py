@@ -1,0 +1,102 @@
+"""Runs seeds, alone or by the thousand, and says what became of them."""
+
+import gc
+import importlib
+import logging
+import multiprocessing
+import signal
+import traceback
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from types import ModuleType
+from typing import NamedTuple
+
+from simulation.checks import Violation
+from simulation.knobs import shrunk_limits
+from simulation.world import World
+
+SCENARIOS = ("store", "fleet")
+# A fleet's seed costs as much as about twenty of the store's.
+FLEET_EVERY = 40
+LONGEST_SEED_S = 300
+
+
+class Seed(NamedTuple):
+    scenario: str
+    number: int
+
+    @classmethod
+    def of_the_mix(cls, number: int) -> "Seed":
+        return cls("store" if number % FLEET_EVERY else "fleet", number)
+
+    @property
+    def command(self) -> str:
+        return f"python -m simulation --scenario {self.scenario} --seeds {self.number} --trace"
+
+
+@dataclass
+class Verdict:
+    seed: Seed
+    # The promise that was broken, or the kind of crash; None if the seed passed.
+    failure: str | None = None
+    evidence: str = ""
+    digest: tuple[int, int, int] = (0, 0, 0)
+    tally: Counter[str] = field(default_factory=Counter)
+
+
+def run_seed(seed: Seed, trace: bool = False) -> Verdict:
+    scenario = _scenario(seed.scenario)
+    verdict, world = Verdict(seed), World(seed.number)
+    with _logging(world, trace), shrunk_limits(world.random_for("limits")), world:
+        try:
+            verdict.tally = scenario.run(world)
+        except Exception as error:
+            is_violation = isinstance(error, Violation)
+            verdict.failure = error.promise if is_violation else f"crash ({type(error).__name__})"
+            told = str(error) if is_violation else "".join(traceback.format_exception(error, -6))
+            verdict.evidence = f"at {world.now:.6f}: {told}"
+        verdict.digest = world.digest
+    verdict.tally.update({"steps": world.timeline.steps, "virtual seconds": round(world.now)})
+    return verdict
+
+
+def run_seeds(seeds: list[Seed], jobs: int) -> Iterator[Verdict]:
+    """Verdicts come in the order in which they are reached. Workers inherit any planted bug."""
+    for name in {seed.scenario for seed in seeds}:
+        _scenario(name)
+    gc.freeze()
+    with multiprocessing.get_context("fork").Pool(jobs) as pool:
+        yield from pool.imap_unordered(_run_in_worker, seeds)
+
+
+def _scenario(name: str) -> ModuleType:
+    return importlib.import_module(f"simulation.scenarios.{name}")
+
+
+def _run_in_worker(seed: Seed) -> Verdict:
+    def give_up(*_: object) -> None:
+        raise Violation("every step ends", f"still computing after {LONGEST_SEED_S} s")
+
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(LONGEST_SEED_S)
+    gc.disable()
+    try:
+        return run_seed(seed)
+    finally:
+        signal.alarm(0)
+        gc.collect()
+
+
+@contextmanager
+def _logging(world: World, trace: bool) -> Iterator[None]:
+    root, handler = logging.getLogger(), world.log_handler()
+    level = root.level
+    root.setLevel(logging.DEBUG if trace else logging.CRITICAL + 1)
+    root.addHandler(handler)
+    try:
+        yield
+    finally:
+        root.removeHandler(handler)
+        root.setLevel(level)

@@ -1,0 +1,38 @@
+"""Shrinks the product's limits, so that a run of seconds meets what production meets in days."""
+
+import importlib
+import random
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from unittest.mock import patch
+
+SMALL_VALUES: dict[str, tuple[float, ...]] = {
+    "store.compaction.MIN_LOG_FILE_BYTES": (600, 3000),
+    "store.compaction.KEPT_ENTRIES": (0, 2, 8),
+    "store.compaction.TRIM_EVERY_S": (0.05, 0.5),
+    "store.snapshot.CHUNK_BYTES": (300, 4000),
+    "store.log.MAX_BATCH_BYTES": (1, 500),
+    "store.leadership.MAX_LAZY_ENTRIES": (2,),
+    "store.leadership.MAX_UNACKNOWLEDGED_BYTES": (1000,),
+    "store.feeds.MIN_KEPT_CHANGES": (0, 4),
+    "store.outcomes.GENERATION_S": (0.3, 2.0),
+    "store.files.MIN_ZEROS_AHEAD_BYTES": (64,),
+    "listing.index.MAX_TOMBSTONES_PER_SITE": (2,),
+    "listing.publisher.PART_BYTES": (600,),
+    "listing.publisher.MAX_PUSH_BYTES": (1500,),
+    "listing.shelf.MAX_BLOCK_ROWS": (4,),
+    "directory.log.MAX_BATCH_ENTRIES": (2,),
+}
+
+
+@contextmanager
+def shrunk_limits(chance: random.Random) -> Iterator[None]:
+    """A quarter of all seeds keep every limit as it is shipped."""
+    share = chance.choice((0.0, 0.5, 0.8, 1.0))
+    with ExitStack() as patches:
+        for path, values in SMALL_VALUES.items():
+            if chance.random() < share:
+                module, _, name = f"skerry.{path}".rpartition(".")
+                value = chance.choice(values)
+                patches.enter_context(patch.object(importlib.import_module(module), name, value))
+        yield
