@@ -1,0 +1,82 @@
+"""An operator's view of one simulated site, and the check that its books balance."""
+
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+from simulation.fleet import Fleet
+from simulation.fleet.client import COMPUTE, Client
+from skerry.agent.fake import Faults
+from skerry.compute.host_admin import HostAdmin
+from skerry.compute.orders import Finding, HostChange, SettingsChange
+from skerry.mapper import Reader
+from skerry.models.hosts import Guest, Host
+
+T = TypeVar("T")
+
+HOST_1, HOST_2, HOST_3, HOST_4 = (f"site-001-host-0{n}" for n in (1, 2, 3, 4))
+
+
+class Site:
+    def __init__(self, fleet: Fleet, name: str = "site-001") -> None:
+        self.fleet, self.name = fleet, name
+        self.world, self.tenant, self.admin = fleet.world, fleet.tenant, fleet.admin
+        self.hypervisor, self.agent = fleet.hypervisors[name], fleet.agent(name)
+        self.hosts = HostAdmin(fleet.operator.program)
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        return self.fleet.operator.run(work)
+
+    @property
+    def store(self) -> Reader:
+        return self.fleet.leader(self.name).program.homes.local
+
+    def host(self, name: str) -> Host:
+        return self.run(self.hosts.find(None, name)).host
+
+    def change(self, host: str, **change: bool) -> None:
+        self.run(self.hosts.change(None, self.host(host), HostChange(**change)))
+
+    def configure(self, **settings: Any) -> None:
+        self.run(self.hosts.configure(None, self.name, SettingsChange(**settings)))
+
+    def misbehave(self, **faults: Any) -> None:
+        self.hypervisor.faults = Faults(**faults)
+
+    def host_of(self, server_id: str) -> str:
+        return self.admin.show(server_id).server["OS-EXT-SRV-ATTR:host"]
+
+    def guests_of(self, server_id: str) -> dict[str, Guest]:
+        found = {h.name: self.hypervisor.guest(h.name, server_id) for h in self.hypervisor.hosts}
+        return {host: guest for host, guest in found.items() if guest}
+
+    def findings(self) -> list[Finding]:
+        return self.run(self.hosts.cross_check(None, self.name))
+
+    def assert_books_balance(self) -> None:
+        """At rest: the records agree with each other, and with what the hypervisor holds."""
+        assert self.findings() == []
+        for host in self.run(self.hosts.at_site(None, self.name)):
+            assert host.used == self.hypervisor.used(host.name), host.name
+        assert self.hypervisor.overcommit_attempts == []
+
+    def cores_that_fit(self, tenant: Client | None = None) -> int:
+        """Launches one-core servers until the site or the quota refuses."""
+        count = 0
+        while (tenant or self.tenant).launch(1, self.name).expect(202, 403, 409).status == 202:
+            count += 1
+        return count
+
+
+def cores_used(client: Client) -> int:
+    return client.get(f"{COMPUTE}/limits").expect(200).json["limits"]["absolute"]["totalCoresUsed"]
+
+
+def listed(client: Client) -> list[dict[str, Any]]:
+    client.fleet.world.run_for(5)
+    return client.list().expect(200).json["servers"]
+
+
+def new_flavor(fleet: Fleet, name: str, vcpus: int = 1, ram: int = 512, disk: int = 1) -> str:
+    flavor = {"id": name, "name": name, "vcpus": vcpus, "ram": ram, "disk": disk}
+    fleet.admin.post(f"{COMPUTE}/flavors", {"flavor": flavor}).expect(200)
+    return name
