@@ -13,7 +13,7 @@ from skerry.listing.index import Index
 from skerry.listing.protocol import PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
 from skerry.listing.routes import index_members, index_regions
-from skerry.listing.upstream import Intake, Upstream
+from skerry.listing.upstream import RENEW_S, Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
 
@@ -25,6 +25,8 @@ TAKE_OVER_STEP_S = 0.7
 SILENT_S = 1.2
 # A node that still lacks sites this long after it started, and can pull nothing, answers anyway.
 REBUILD_PATIENCE_S = 10.0
+# Offers are repeated at each renewal of a subscription.
+OFFER_STANDS_S = RENEW_S + 1
 
 
 @dataclass(slots=True)
@@ -137,9 +139,19 @@ class Collection:
 
     def _is_rebuilt(self, now: float) -> bool:
         """Answering sooner would drop from listings the servers of a cut site that a peer holds."""
-        if all(number in self._index.copies for number in self.intake.live_sites):
-            return True
-        peers = self._peers.values()
-        if self.intake.pulling or any(peer.is_pulling for peer in peers):
+        is_patient = now - self._started_at < REBUILD_PATIENCE_S
+        return not self.unheard_sites() or not (is_patient or self._is_fetching(now))
+
+    def _is_fetching(self, now: float) -> bool:
+        return bool(self.intake.pulling) or now - self.intake.offered_at < OFFER_STANDS_S
+
+    def unheard_sites(self) -> int:
+        return len(self.intake.live_sites) - len(self._index.copies)
+
+    def may_lack_known_rows(self) -> bool:
+        """Whether a site that this node has never heard of may be held by another."""
+        if not self.unheard_sites():
             return False
-        return now - self._started_at > REBUILD_PATIENCE_S
+        now = self._clock.monotonic()
+        is_alone = bool(self._peers) and now - self.intake.peer_answered_at > OFFER_STANDS_S
+        return is_alone or now - self.intake.offered_at < OFFER_STANDS_S

@@ -4,12 +4,13 @@ The cheap tests look at bytes. They may let a wrong row through but never rule o
 Patterns run on RE2, in time linear in the text, so none can stall a node.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from operator import attrgetter
 from typing import Any
 
 from skerry.listing import rows
 from skerry.listing.query import ListQuery
+from skerry.listing.shelf import Block
 from skerry.models.servers import Server
 from skerry.runtime.errors import Invalid
 
@@ -21,6 +22,7 @@ MAX_FILTER_VALUES = 64
 # pattern. Costs only decide how often a search lets other work run.
 PATTERN_US_PER_BYTE_STEP = 0.01
 MAX_BLOCK_PATTERN_US = 5000
+READ_US = 0.4
 DECODE_US = 4
 
 Test = Callable[[Server], bool]
@@ -99,7 +101,7 @@ class Filters:
         self._tests = [_equals(field, value) for field, value in verbatim.items()]
         self._tests += _other_tests(query, self._name, self._ip)
         self.is_empty = not self._tests
-        self.reads_labels = bool(self._name or self._statuses)
+        self._reads_labels = bool(self._name or self._statuses)
         # Whether a search skips what it does not want a block at a time.
         self.is_quick = len(self._tests) == bool(self._name) + bool(self._statuses)
         self.spent_us = 0.0
@@ -107,25 +109,35 @@ class Filters:
     def admit(self, server: Server) -> bool:
         return all(test(server) for test in self._tests)
 
-    def admit_row(self, row: rows.Row) -> bool:
-        self.spent_us += 0.3
+    def candidates(self, block: Block, after: bytes | None, descending: bool) -> Iterable[rows.Row]:
+        """The block's rows past a position, less many that cannot match."""
+        if self._reads_labels:
+            self.spent_us += 0 if block.labels else len(block.rows) * READ_US
+            if not self._may_admit_labels(block.joined_labels()):
+                return ()
+        found: Iterable[rows.Row] = block.rows_past(after, descending)
         for needle in self._needles:
-            if needle not in row:
-                return False
-        if self.reads_labels and not self.may_admit_labels(rows.label_of(row)):
+            self.spent_us += len(block.rows) * READ_US
+            if not (found := [row for row in found if row.find(needle) >= 0]):
+                break
+        return found
+
+    def admit_row(self, row: rows.Row) -> bool:
+        self.spent_us += READ_US
+        if self._reads_labels and not self._may_admit_labels(rows.label_of(row)):
             return False
         self.spent_us += DECODE_US + len(row) / 100
         if self._ip:
             self.spent_us += self._ip.cost_us(b"255.255.255.255")
         return self.admit(rows.unpack(row))
 
-    def may_admit_labels(self, labels: bytes) -> bool:
-        self.spent_us += 0.5 + len(labels) / 2000
+    def _may_admit_labels(self, labels: bytes) -> bool:
+        self.spent_us += 1 + len(labels) / 2000
         if self._statuses and not any(status in labels for status in self._statuses):
             return False
         if self._name is None:
             return True
-        self.spent_us += self._name.cost_us(labels)
+        self.spent_us += min(self._name.cost_us(labels), MAX_BLOCK_PATTERN_US)
         return self._name.may_match(labels)
 
 

@@ -16,7 +16,8 @@ from skerry.listing.rows import ID_BYTES, LABEL_MARK, PROJECT_AT, REVISION, TAG,
 from skerry.listing.shelf import Shelf
 from skerry.runtime import Clock
 
-MAX_TOMBSTONES_PER_SITE = 4096
+# A site keeps this many, or one for each of its rows: past that, all its rows cost little more.
+MAX_TOMBSTONES_PER_SITE = 2048
 TOMBSTONE_BYTES = 8 + ID_BYTES
 # Two routes from one site can give watermarks this far out of step with their revisions.
 ROUTE_SKEW_S = 2.0
@@ -190,7 +191,7 @@ class Index:
             shelf.put(server_id, row)
             if watchers:
                 self._notify(project, server_id, old, row)
-        excess = len(copy.tombstones) - MAX_TOMBSTONES_PER_SITE * TOMBSTONE_BYTES
+        excess = len(copy.tombstones) - max(MAX_TOMBSTONES_PER_SITE, len(held)) * TOMBSTONE_BYTES
         if excess > 0:
             del copy.tombstones[:excess]
         copy.revision, copy.digest = revision, digest

@@ -113,8 +113,7 @@ class RegionListing:
             n: at_most_ms(arrived_at - watermarks[n]) for n in sorted(named) if n in watermarks
         }
         ages = Ages(held, by_site, at_most_ms(arrived_at - oldest), revisions)
-        unheard = len(self.collection.intake.live_sites) - len(self.index.copies)
-        is_behind = 2 * (stale + unheard) > len(watermarks) + unheard
+        is_behind = 2 * stale > len(watermarks) or self.collection.may_lack_known_rows()
         servers = self._codec.compress(rows.join_bodies(found.rows))
         return Answer(self._rpc.name, is_behind, ages, servers, found.is_all)
 

@@ -15,6 +15,7 @@ from skerry.models.servers import Server, site_number_of
 Row = bytes
 
 ID_BYTES = 16
+SITE = slice(8, 10)
 TAG = slice(16, 24)
 REVISION = slice(24, 32)
 PROJECT_AT = 34
@@ -43,7 +44,7 @@ def is_well_formed(row: Row, site_number: int) -> bool:
             and server.project_id != ""
             and _frame(server, body_of(row)) == row
         )
-    except (msgspec.DecodeError, ValueError, OverflowError, RecursionError):
+    except (msgspec.DecodeError, IndexError, ValueError, OverflowError, RecursionError):
         return False
 
 
@@ -53,6 +54,11 @@ def id_bytes(server_id: str) -> bytes:
 
 def site_of(row_or_id: bytes) -> int:
     return (row_or_id[8] & 0x7F) << 8 | row_or_id[9]
+
+
+def site_bytes(site: int) -> bytes:
+    """What row[SITE] is for that site's rows."""
+    return (0x8000 | site & 0x7FFF).to_bytes(2)
 
 
 def project_of(row: Row) -> bytes:

@@ -4,6 +4,7 @@ A page is the index as it stood when `Search.run` began, even if a rare filter m
 take many turns: rows that change meanwhile are seen as they were.
 """
 
+from itertools import islice
 from typing import NamedTuple
 
 from skerry.listing import order
@@ -11,7 +12,7 @@ from skerry.listing.filters import Filters
 from skerry.listing.index import EVERY_PROJECT, Index
 from skerry.listing.pacing import TURN_US, Pacer
 from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
-from skerry.listing.rows import ID_BYTES, Row, site_of
+from skerry.listing.rows import ID_BYTES, SITE, Row, site_bytes, site_of
 from skerry.listing.shelf import Shelf
 from skerry.listing.views import Views
 from skerry.runtime import Runtime
@@ -55,7 +56,9 @@ class Search:
     async def run(self, after: bytes | None, count: int, without_site: int = NO_SITE) -> Found:
         count = max(1, min(count, MAX_FOUND_ROWS))
         self._reached = after
-        if not self._take_turn(count, without_site):
+        if self._filters.is_empty:
+            self._take_unfiltered(count, without_site)
+        elif not self._take_turn(count, without_site):
             await self._take_more_turns(count, without_site)
             self._restore_changed(after, without_site)
         found = self._found[:count]
@@ -66,23 +69,30 @@ class Search:
             is_all = False
         return Found(found, is_all)
 
+    def _take_unfiltered(self, count: int, without_site: int) -> None:
+        """The common page, with no call for each row. At worst it skips one site's rows."""
+        descending, found = self._query.descending, self._found
+        unwanted = site_bytes(without_site)
+        for block in self._shelf.blocks_from(self._reached, descending):
+            rows = block.rows_past(self._reached, descending)
+            found += islice((row for row in rows if row[SITE] != unwanted), count - len(found))
+            if len(found) >= count:
+                return
+
     def _take_turn(self, count: int, without_site: int) -> bool:
         """Returns whether the search is over. Otherwise it goes on from `_reached`."""
         query, filters, found, changed = self._query, self._filters, self._found, self._originals
-        is_filtered = not filters.is_empty
-        filters.spent_us = 0
-        for block in self._shelf.blocks_from(self._reached, query.descending):
-            filters.spent_us += 10 if block.labels else len(block.rows) / 4
-            if filters.reads_labels and not filters.may_admit_labels(block.joined_labels()):
-                if filters.spent_us > TURN_US and block.rows:
-                    self._advance((min if query.descending else max)(block.rows))
-                    return False
-                continue
-            for row in block.rows_past(self._reached, query.descending):
+        for number, block in enumerate(self._shelf.blocks_from(self._reached, query.descending)):
+            candidates = filters.candidates(block, self._reached, query.descending)
+            if number == 0:
+                # The last turn ended in this block. Were it charged again, a costly pattern
+                # would use up every turn here.
+                filters.spent_us = 0
+            for row in candidates:
                 if (
                     site_of(row) != without_site
                     and not (changed and row[:ID_BYTES] in changed)
-                    and (not is_filtered or filters.admit_row(row))
+                    and filters.admit_row(row)
                 ):
                     found.append(row)
                     if len(found) >= count:
@@ -90,6 +100,9 @@ class Search:
                 if filters.spent_us > TURN_US:
                     self._advance(order.position_of_row(row, query.sort))
                     return False
+            if filters.spent_us > TURN_US and block.rows:
+                self._advance((min if query.descending else max)(block.rows))
+                return False
         return True
 
     def _advance(self, position: bytes) -> None:

@@ -201,7 +201,7 @@ class SiteListing:
         sites: int,
         exact_site: int,
     ) -> Page | None:
-        """A page of `sites`. None if `exact_site` is this one and cannot be read, or if nothing can."""
+        """A page of `sites`. None if `exact_site`, which is this one, or all of them are silent."""
         notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
         about = sorted({note.site for note in notes})
         if sites.bit_count() == 1:

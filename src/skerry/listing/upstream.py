@@ -32,6 +32,8 @@ class Intake:
         self.rpc, self.index, self.codec, self.run = rpc, index, codec, run
         self.live_sites: dict[int, str] = {}
         self.pulling: set[int] = set()
+        # When a site that this node has no copy of was last on offer, and a peer last answered.
+        self.offered_at = self.peer_answered_at = -math.inf
         # Sites heard from directly since this node last published.
         self.collected: dict[int, None] = {}
 
@@ -94,6 +96,8 @@ class Upstream:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
+            if self._only_site is None:
+                intake.peer_answered_at = asked_at
             self._renew_at = asked_at + RENEW_S * self._runtime.random.uniform(0.8, 1)
         except SkerryError:
             self._renew_at = clock.monotonic() + RETRY_S
@@ -118,6 +122,8 @@ class Upstream:
 
     def _take(self, update: Update) -> None:
         if self._apply(update) is Fit.GAP:
+            if update.site not in self._intake.index.copies:
+                self._intake.offered_at = self._runtime.clock.monotonic()
             self._gaps[update.site] = Update(update.site, update.revision, 0, update.as_of)
             if self._pullers < MAX_PULLS_PER_PUBLISHER:
                 self._pullers += 1

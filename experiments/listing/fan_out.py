@@ -1,0 +1,25 @@
+"""No index: ask all of the project's sites at once, and merge. Every page is linearizable."""
+
+import asyncio
+
+from skerry.directory import Caller
+from skerry.listing import Freshness, Listed, ListQuery, Page, merge, order, rows
+from skerry.listing.protocol import SITE_PAGE, Codec, PageRequest
+from skerry.listing.search import NO_SITE
+from skerry.net.rpc import Rpc
+
+TIMEOUT_S = 30.0
+
+
+async def page(rpc: Rpc, sites: list[str], caller: Caller, query: ListQuery) -> Page:
+    """`sites` comes from an oracle, free of charge. A real fleet would have to track it."""
+    after = order.parse_marker(query.marker, query.sort) if query.marker else None
+    request = PageRequest(caller.token, query, after, query.limit, NO_SITE, [])
+    replies = await asyncio.gather(
+        *(rpc.call(f"{site}/node-1", SITE_PAGE, request, TIMEOUT_S) for site in sites)
+    )
+    codec = Codec()
+    batches = [merge.Batch(rows.split_bodies(codec.expand(r.servers)), r.is_all) for r in replies]
+    everything = [server for batch in batches for server in batch.servers]
+    servers, next_marker = merge.cut_page(everything, batches, query)
+    return Page([Listed(server, 0, False) for server in servers], Freshness(), next_marker)

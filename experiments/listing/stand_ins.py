@@ -1,0 +1,105 @@
+"""What surrounds the listing code in the comparison: a store, tokens, and TCP under loss."""
+
+import asyncio
+import random
+from collections import Counter, deque
+from collections.abc import Iterator
+from itertools import takewhile
+from types import SimpleNamespace
+
+from sortedcontainers import SortedDict
+
+from simulation.world import World
+from simulation.world.network import End
+from skerry.directory import Caller
+from skerry.lab.wan.tcp import SEGMENT_BYTES, Flow
+from skerry.mapper import encode_record, replace
+from skerry.models.servers import Server
+from skerry.store.interface import Change
+
+READ_INDEX_S = 0.0003
+FEED_CHANGES = 20_000
+# Length prefix and TLS record; IP and TCP headers, once for a segment and once for its ack.
+FRAME_OVERHEAD_BYTES = 26
+SEGMENT_OVERHEAD_BYTES = 2 * 52
+
+
+class OneReplicaStore:
+    """A site's servers, with the store's feed but no replication."""
+
+    def __init__(self) -> None:
+        self.replica = self.view = self
+        self.revision = 0
+        self._rows = SortedDict()
+        self._feed: deque[Change] = deque(maxlen=FEED_CHANGES)
+
+    def write(self, server: Server, is_removal: bool = False) -> None:
+        self.revision += 1
+        key = Server.schema.key_of(server)
+        before, after = self._rows.pop(key, None), None
+        if not is_removal:
+            after = self._rows[key] = encode_record(replace(server, revision=self.revision))
+        self._feed.append(Change(self.revision, key, before, after))
+
+    def scan(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[tuple]:
+        keys = self._rows.irange(start, end, (True, False), reverse)
+        return ((key, self._rows[key]) for key in keys)
+
+    def changes(self, _prefix: bytes, after: int) -> list[Change] | None:
+        if self._feed and after < self._feed[0].revision - 1:
+            return None
+        return list(takewhile(lambda change: change.revision > after, reversed(self._feed)))[::-1]
+
+    async def sync(self, _timeout_s: float) -> None:
+        await asyncio.sleep(READ_INDEX_S)
+
+
+ADMIN = Caller("t" * 250, "admin", "admin", ("admin", "member", "reader"), True, None)
+
+
+async def _authenticate(_token: str) -> Caller:
+    return ADMIN
+
+
+TOKENS = SimpleNamespace(authenticate=_authenticate)
+
+
+class Wan:
+    """Gives the simulator's links the lab's model of TCP: loss by the packet, and a window."""
+
+    def __init__(self, world: World, loss: float) -> None:
+        self.bytes_by_process: Counter[str] = Counter()
+        self.bytes = self.frames = 0
+        self._world, self._loss, self._chance = world, loss, random.Random(world.seed).random
+        plain = End._transmit
+        End._transmit = lambda end, frame: (
+            self._send(end, frame)
+            if frame and end.peer.site != end.owner.identity.site
+            else plain(end, frame)
+        )
+
+    def _send(self, end: End, frame: bytes) -> None:
+        now = self._world.now
+        if not hasattr(end, "flow"):
+            end.flow = Flow(2 * end._delay_s, self._loss, self._chance, now)
+            end.frames, end.timer = deque(), None
+        size = len(frame) + FRAME_OVERHEAD_BYTES
+        segments = -(-size // SEGMENT_BYTES)
+        on_wire = size + segments * SEGMENT_OVERHEAD_BYTES
+        self.bytes += on_wire
+        self.frames += 1
+        self.bytes_by_process[end.peer.name] += on_wire
+        self.bytes_by_process[end.owner.identity.name] += on_wire
+        end.flow.send(now, bytes(size))
+        end.frames.append((end.flow.deliveries[-1], frame))
+        self._deliver(end)
+
+    def _deliver(self, end: End) -> None:
+        world, deliveries = self._world, end.flow.deliveries
+        while deliveries and deliveries[0].due <= world.now + 1e-9:
+            if deliveries.popleft() is end.frames[0][0]:
+                end.other.owner.loop.after(0, end.other._receive, end.frames.popleft()[1])
+        if end.timer:
+            end.timer.cancel()
+        if deliveries:
+            end.timer = world.after(deliveries[0].due - world.now, self._deliver, end)

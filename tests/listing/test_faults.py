@@ -1,0 +1,219 @@
+"""Listings of a simulated fleet whose sites, links, clocks and index nodes fail.
+
+With six sites in two regions, the index nodes stand at sites 1, 2, 4 and 5.
+"""
+
+import random
+
+import pytest
+
+from simulation.world.network import Weather
+from skerry.listing import BOUND_MS, publisher, rows
+from skerry.listing.index import SiteCopy
+from skerry.mapper import replace
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    fleet = make_fleet(sites=6, regions=2, replicas=1)
+    fleet.servers = {site: fleet.tenant.at(site).boot(name=site) for site in fleet.sites}
+    fleet.world.run_for(2)
+    return fleet
+
+
+def listed(fleet, at, query=""):
+    """Each server's status by name, and the unavailable sites."""
+    body = fleet.tenant.at(at).list(f"freshness=true&{query}").expect(200).json
+    statuses = {server["name"]: server["status"] for server in body["servers"]}
+    return statuses, body["freshness"]["unavailable_sites"]
+
+
+def all_active_but(fleet, *unavailable):
+    statuses = {site: "UNKNOWN" if site in unavailable else "ACTIVE" for site in fleet.sites}
+    return statuses, list(unavailable)
+
+
+def index_nodes(fleet, region):
+    return fleet.nodes(region)[:2]
+
+
+def test_cut_sites_servers_stay_listed_as_unknown_with_their_true_age(fleet):
+    fleet.cut("site-003")
+    cut_at, server_id = fleet.world.now, fleet.servers["site-003"]
+    fleet.world.run_for(20)
+    for microversion in ("2.1", "2.79"):
+        tenant = fleet.tenant.at("site-006").using(microversion)
+        reply = tenant.list("freshness=true&name=site-003&status=ACTIVE").expect(200)
+        (server,) = reply.json["servers"]
+        assert (server["id"], server["status"]) == (server_id, "UNKNOWN")
+        assert 0 <= server["skerry:age_ms"] - (fleet.world.now - cut_at) * 1000 < 1500
+        assert reply.headers["skerry-unavailable-sites"] == "1"
+        assert b"site-003" in tenant.list("complete=true").expect(503).body
+        assert tenant.show(server_id).server["status"] == "UNKNOWN"
+    only = listed(fleet, "site-006", "availability_zone=site-003")
+    assert only == ({"site-003": "UNKNOWN"}, ["site-003"])
+    fleet.heal()
+    fleet.world.run_for(10)
+    assert listed(fleet, "site-006") == listed(fleet, "site-003") == all_active_but(fleet)
+
+
+def test_cut_site_lists_its_own_servers_and_names_every_other_site(fleet):
+    fleet.cut("site-003")
+    others = [site for site in fleet.sites if site != "site-003"]
+    assert listed(fleet, "site-003") == ({"site-003": "ACTIVE"}, others)
+
+
+def test_cut_site_with_an_index_node_also_lists_what_it_last_knew(fleet):
+    fleet.cut("site-001")
+    fleet.world.run_for(10)
+    assert listed(fleet, "site-001") == all_active_but(fleet, *fleet.sites[1:])
+    assert listed(fleet, "site-002") == all_active_but(fleet, "site-001")
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "power_off"])
+def test_losing_the_collector_makes_no_site_unavailable(fleet, fault):
+    getattr(fleet["region-01/node-1"], fault)()
+    for _ in range(16):
+        fleet.world.run_for(0.5)
+        assert listed(fleet, "site-002") == listed(fleet, "site-006") == all_active_but(fleet)
+
+
+def test_sites_turn_to_another_region_and_come_back(fleet):
+    for node in index_nodes(fleet, "region-01"):
+        node.kill()
+    fleet.tenant.at("site-003").boot(name="meanwhile")
+    fleet.world.run_for(8)
+    expected = all_active_but(fleet)[0] | {"meanwhile": "ACTIVE"}, []
+    assert listed(fleet, "site-002") == listed(fleet, "site-006") == expected
+    for node in index_nodes(fleet, "region-01"):
+        node.start()
+    fleet.world.run_for(20)
+    assert listed(fleet, "site-002") == expected
+    served = [n.runtime.counts["listing_pages_served"] for n in index_nodes(fleet, "region-01")]
+    assert sum(served) == 1
+    assert list(fleet["site-003/node-1"].program.listing._publisher._leases) == ["region-01/node-1"]
+
+
+def test_rebuilding_index_never_drops_a_cut_sites_servers(fleet, monkeypatch):
+    monkeypatch.setattr(publisher, "PART_BYTES", 1)
+    fleet.tenant.at("site-003").boot(name="site-003")
+    fleet.world.run_for(2)
+    fleet.cut("site-003")
+    fleet.world.run_for(6)
+    for region in fleet.regions:
+        for node in index_nodes(fleet, region):
+            node.kill()
+            node.start()
+        for _ in range(12):
+            assert listed(fleet, "site-002") == all_active_but(fleet, "site-003")
+            fleet.world.run_for(0.3)
+    assert len(fleet.tenant.at("site-006").list("name=site-003").json["servers"]) == 2
+
+
+def test_index_that_restarted_while_cut_off_is_passed_over_until_it_has_caught_up(fleet):
+    fleet.cut("site-003")
+    node, peers = fleet["region-01/node-1"], ["region-01/node-2"]
+    peers += [peer.name for peer in index_nodes(fleet, "region-02")]
+    fleet.world.internet.partition([node.name], peers)
+    fleet.world.internet.partition([node.name], [f"{site}/node-1" for site in fleet.sites[3:]])
+    node.kill()
+    node.start()
+    fleet.world.run_for(15)
+    assert node.program.listing.collection.is_ready
+    assert listed(fleet, "site-002") == all_active_but(fleet, "site-003")
+    assert node.runtime.counts["listing_pages_served"] == 1
+
+
+def test_index_answers_in_the_end_without_a_site_that_nobody_has(fleet):
+    fleet.cut("site-003")
+    for region in fleet.regions:
+        for node in index_nodes(fleet, region):
+            node.kill()
+            node.start()
+    fleet.world.run_for(15)
+    statuses, unavailable = listed(fleet, "site-002")
+    assert (len(statuses), unavailable) == (5, ["site-003"])
+    assert fleet.tenant.at("site-002").show(fleet.servers["site-003"]).status == 503
+
+
+def test_site_put_back_to_an_old_copy_of_its_disk_is_reloaded(fleet):
+    node, tenant = fleet["site-003/node-1"], fleet.tenant.at("site-003")
+    old_disk = node.drive.image()
+    tenant.destroy(fleet.servers["site-003"]).expect(204)
+    tenant.boot(name="lost")
+    fleet.world.run_for(2)
+    assert "lost" in listed(fleet, "site-006")[0]
+    fleet.agent("site-003").kill()
+    node.power_off()
+    node.drive.restore(old_disk)
+    node.start()
+    fleet.world.run_for(10)
+    assert listed(fleet, "site-006") == all_active_but(fleet)
+
+
+def test_retired_site_is_neither_listed_nor_missed(fleet):
+    fleet.cut("site-003")
+    retired = replace(fleet.groups["site-003"], retired=True)
+    for group in fleet.groups:
+        for node in fleet.nodes(group) if group != "site-003" else ():
+            node.call(node.program.homes.topology.put, retired)
+    fleet.world.run_for(6)
+    assert listed(fleet, "site-006") == ({s: "ACTIVE" for s in fleet.sites if s != "site-003"}, [])
+
+
+def test_site_can_feed_only_its_own_rows(fleet, make_server):
+    node, project_id = fleet["site-003/node-1"], fleet.tenant.project_id
+    feed = node.program.listing._publisher
+    real = feed._index.copies[3]
+    for number, row in (
+        (2, rows.pack(make_server(site=2, project_id=project_id, revision=10**6))),
+        (3, rows.pack(make_server(site=2, project_id=project_id, revision=10**6))),
+        (3, rows.pack(make_server(site=3, project_id=project_id, revision=10**6))[:-1]),
+    ):
+        forged = SiteCopy(number)
+        forged.rows, forged.revision = {row[: rows.ID_BYTES]: row}, 10**6
+        forged.digest = (
+            fleet["region-01/node-1"].program.listing.index.copies[number].digest_after((row,), [])
+        )
+        forged.as_of, feed._published[number] = real.as_of + 1, 0
+        node.call(feed.publish, [forged])
+        fleet.world.run_for(0.4)
+        assert listed(fleet, "site-001") == all_active_but(fleet)
+    assert fleet["region-01/node-1"].runtime.counts["listing_pushes_dropped"] == 3
+
+
+@pytest.mark.parametrize(
+    "seed", [1, 2, *(pytest.param(s, marks=pytest.mark.slow) for s in range(3, 30))]
+)
+def test_age_is_an_upper_bound_through_pauses_delays_and_clock_steps(make_fleet, seed):
+    fleet, chance = make_fleet(seed, sites=4, regions=2), random.Random(seed)
+    world, writer = fleet.world, fleet.tenant.at("site-004")
+    server_id = writer.boot(name="0")
+    acknowledged, pages = [world.now], []
+    world.internet.weather = Weather(retransmit=0.03, drop=0.01, reorder=0.03, repeat=0.03)
+    nodes = [node for group in fleet.groups if group != "site-004" for node in fleet.nodes(group)]
+    nodes += fleet.nodes("site-004")[1:]
+    for _ in range(80):
+        body = {"server": {"name": str(len(acknowledged))}}
+        if writer.put(f"/compute/v2.1/servers/{server_id}", body).status == 200:
+            acknowledged.append(world.now)
+        if chance.random() < 0.25:
+            victim = chance.choice(nodes)
+            victim.pause()
+            world.after(chance.uniform(0.5, 7), victim.resume)
+            chance.choice(nodes).wall_skew_s = chance.choice((-3600, 0, 3600))
+        reader = fleet.tenant.at(chance.choice(fleet.sites[:3]))
+        pages.append(reader.begin("GET", "/compute/v2.1/servers/detail?freshness=true"))
+        world.run_for(0.3)
+    checked = 0
+    for page in pages:
+        if page.result().status == 200:
+            freshness, servers = page.result().json["freshness"], page.result().json["servers"]
+            assert freshness["age_ms"] <= BOUND_MS
+            ages = [server["skerry:age_ms"] for server in servers]
+            ages += [] if "site-004" in freshness["unavailable_sites"] else [freshness["age_ms"]]
+            seen = int(servers[0]["name"]) if servers else -1
+            for age_ms in ages:
+                assert all(at >= page.ended_at - age_ms / 1000 for at in acknowledged[seen + 1 :])
+                checked += 1
+    assert checked > 80

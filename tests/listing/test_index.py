@@ -1,0 +1,125 @@
+"""A copy of a site is always a state that the site really had."""
+
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from skerry.listing import index as index_module
+from skerry.listing import rows
+from skerry.listing.index import TOMBSTONE_BYTES, Fit, Index, SiteCopy, Update
+from skerry.mapper import replace
+
+
+class Site:
+    """The source of a stream, on a clock that it shares with its readers."""
+
+    def __init__(self, clock):
+        self.clock, self.index, self.copy = clock, Index(clock), SiteCopy(1)
+
+    def write(self, put=(), remove=()):
+        self.clock.now += 1
+        revision = self.copy.revision + 1
+        packed = tuple(rows.pack(replace(server, revision=revision)) for server in put)
+        gone = [rows.id_bytes(server.id) for server in remove]
+        self.index.change(self.copy, packed, gone, revision, self.copy.digest_after(packed, gone))
+        self.copy.as_of = self.clock.now
+        return self.copy.since(revision - 1)
+
+
+@pytest.fixture
+def clock():
+    clock = SimpleNamespace(now=0.0)
+    clock.monotonic = lambda: clock.now
+    return clock
+
+
+def shelved(index):
+    shelves = index.shelves.values()
+    blocks = [block for shelf in shelves for block in shelf.blocks_from(None, descending=False)]
+    return sorted(row for block in blocks for row in block.rows.values())
+
+
+def test_update_after_a_lost_one_changes_nothing(clock, make_server):
+    site, index = Site(clock), Index(clock)
+    index.apply(site.write([make_server()]))
+    before = shelved(index), index.copies[1].as_of
+    site.write([make_server()])
+    assert index.apply(site.write([make_server()])) is Fit.GAP
+    assert (shelved(index), index.copies[1].as_of) == before
+    assert index.apply(site.copy.since(index.copies[1].revision)) is Fit.APPLIED
+    assert shelved(index) == shelved(site.index)
+
+
+def test_late_update_does_not_bring_a_server_back(clock, make_server):
+    site, index, server = Site(clock), Index(clock), make_server()
+    created = site.write([server])
+    index.apply(created)
+    index.apply(site.write(remove=[server]))
+    assert index.apply(created) is Fit.OUTDATED
+    assert shelved(index) == []
+
+
+@pytest.mark.parametrize("later_deletes", [1, 2, 3])
+def test_reader_at_the_edge_of_the_tombstones_never_keeps_a_deleted_server(
+    clock, make_server, monkeypatch, later_deletes
+):
+    monkeypatch.setattr(index_module, "MAX_TOMBSTONES_PER_SITE", 3)
+    site, index, doomed = Site(clock), Index(clock), make_server()
+    index.apply(site.write([doomed]))
+    site.write(remove=[doomed])
+    for _ in range(later_deletes):
+        site.write(remove=[make_server()])
+    fit = index.apply(site.copy.since(index.copies[1].revision))
+    assert fit is Fit.APPLIED or index.apply(site.copy.whole()) is Fit.APPLIED
+    assert shelved(index) == []
+
+
+def test_tombstones_stay_bounded(clock, make_server, monkeypatch):
+    monkeypatch.setattr(index_module, "MAX_TOMBSTONES_PER_SITE", 10)
+    site, index = Site(clock), Index(clock)
+    for _ in range(100):
+        server = make_server(project_id=f"project-{clock.now}")
+        index.apply(site.write([server]))
+        index.apply(site.write(remove=[server]))
+    assert len(index.copies[1].tombstones) == 10 * TOMBSTONE_BYTES
+    assert index.shelves == {}
+
+
+@pytest.mark.parametrize("writes_after_restore", [1, 3, 6])
+def test_restored_site_replaces_its_old_history_and_a_cut_peer_cannot_undo_it(
+    clock, make_server, writes_after_restore
+):
+    old, restored, index = Site(clock), Site(clock), Index(clock)
+    for _ in range(3):
+        index.apply(old.write([make_server()]))
+    clock.now += 60
+    for _ in range(writes_after_restore):
+        update = restored.write([make_server()])
+    assert index.apply(update) is Fit.GAP
+    assert index.apply(restored.copy.whole()) is Fit.APPLIED
+    assert index.apply(old.copy.whole()) is Fit.OUTDATED
+    assert shelved(index) == shelved(restored.index)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_any_mix_of_lost_repeated_and_late_updates_leaves_a_state_that_the_site_had(
+    clock, make_server, seed
+):
+    chance, site, index = random.Random(seed), Site(clock), Index(clock)
+    live, updates, state_at = [], list[Update](), {0: []}
+    for _ in range(150):
+        if live and chance.random() < 0.4:
+            site.write(remove=[live.pop(chance.randrange(len(live)))])
+        elif live and chance.random() < 0.4:
+            site.write([replace(chance.choice(live), name=f"renamed-{clock.now}")])
+        else:
+            live.append(make_server(project_id=chance.choice("ab")))
+            site.write(live[-1:])
+        state_at[clock.now] = shelved(site.index)
+        updates.append(site.copy.since(max(site.copy.revision - chance.randint(1, 4), 0)))
+        if index.apply(chance.choice(updates[-4:])) is Fit.GAP and chance.random() < 0.3:
+            index.apply(site.copy.whole())
+        if copy := index.copies.get(1):
+            assert shelved(index) == sorted(copy.rows.values()) == state_at[copy.as_of]
+    assert index.copies[1].as_of > 100
