@@ -11,6 +11,7 @@ from skerry.directory import claims as token_format
 from skerry.directory import sign_in
 from skerry.directory.editor import Editor
 from skerry.directory.membership import Memberships
+from skerry.directory.placement import home_of
 from skerry.mapper import replace
 from skerry.models.directory import ApplicationCredential, Project, User
 from skerry.net.topology import Group
@@ -154,10 +155,10 @@ def test_a_sites_key_and_copy_lead_to_no_admin_rights_elsewhere(wide):
         request = sign_in._Countersign(login, token_format.parse(admin.token).claims)
         with pytest.raises(Unauthenticated):
             rogue.run(homes.rpc.call_group("region-01", sign_in._COUNTERSIGN, request, 5))
+        change = sign_in._NewPassword(admin.user_id, secret, own_hash)
+        home = home_of(homes.topology, admin.user_id).name
         with pytest.raises(Unauthenticated):
-            rogue.run(
-                rogue.program.directory.sign_in.change_password(admin.user_id, secret, "mine")
-            )
+            rogue.run(homes.rpc.call_group(home, sign_in._CHANGE_PASSWORD, change, 5))
 
 
 def test_retiring_a_site_voids_its_tokens_and_cannot_be_undone(wide):

@@ -103,10 +103,19 @@ class Copy:
 
     def _apply(self, tx: Transaction, batches: list[Batch]) -> None:
         is_region = self._group.kind == "region"
+        may_append = is_region and not log.is_restoring(tx)
         for batch in batches:
             for entry in log.apply(tx, batch, keep_log=is_region):
-                if is_region and entry.body is None and entry.kind == User.schema.name:
+                if entry.kind == log.PURGE:
+                    self._purge(tx, entry.origin, int(log.entry_key(entry)[0]))
+                elif entry.kind == User.schema.name and entry.body is None and may_append:
                     self._drop_grants(tx, log.entry_key(entry)[0])
+
+    def _purge(self, tx: Transaction, origin: int, floor: int) -> None:
+        for kind in log.KINDS.values():
+            for record in tx.query(kind).keep(lambda old: old.sequence <= floor).all():
+                if home_of(self._homes.topology, log.key_of(record)[0]).number == origin:
+                    tx.delete(record)
 
     def _drop_grants(self, tx: Transaction, user_id: str) -> None:
         """A grant is homed with its project, so a deleted user's home cannot remove them all."""

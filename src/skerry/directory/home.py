@@ -27,7 +27,7 @@ from skerry.directory.procedures import (
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, NameClaim
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
 
 class DirectoryHome:
@@ -36,18 +36,25 @@ class DirectoryHome:
         self._origin = homes.topology.group(homes.group).number
         homes.serve_read(FETCH, self._fetch, may_read)
         homes.serve_read(CLAIMANT, self._claimant, may_read)
-        homes.serve_read(READ_LOG, log.read, may_read)
+        homes.serve_read(READ_LOG, self._read_log, may_read)
         homes.serve_write(CHANGE, self._change, may_read)
         homes.serve_write(CLAIM, self._claim, may_read)
         homes.serve_write(CHALLENGE, self._challenge, may_read)
 
+    def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.Batch]:
+        if any(cursor.origin == self._origin for cursor in cursors):
+            _require_restored(reader)
+        return log.read(reader, cursors)
+
     def _fetch(self, reader: Reader, address: Address) -> Stored:
+        _require_restored(reader)
         kind = self._kind_homed_here(address)
         record = reader.get(kind, *address.key)
         body = None if record is None else encode_record(record)
         return Stored(body, log.version(reader, kind, address.key))
 
     def _claimant(self, reader: Reader, name: Address) -> str | None:
+        _require_restored(reader)
         claim = reader.get(NameClaim, name.kind, *name.key)
         return claim.owner_id if claim else None
 
@@ -95,6 +102,7 @@ class DirectoryHome:
             log.append(tx, self._origin, kind, key, owner)
 
     def _context(self, tx: Transaction, token: str | None) -> rules.Context:
+        _require_restored(tx)
         if token is None and tx.peer.role not in ("operator", "region"):
             raise Forbidden("A site may change the directory only with a user's token.")
         caller = None if token is None else self._tokens.check(token)
@@ -110,6 +118,14 @@ class DirectoryHome:
         if not self._is_home(address.key[0]):
             raise Invalid(f"This region is not the home of that {_noun(kind)}.")
         return kind
+
+
+def _require_restored(reader: Reader) -> None:
+    if log.is_restoring(reader):
+        raise Unavailable(
+            "The home region was restored from a backup, and is taking back its later changes from "
+            "the other regions. Nothing was done. Try again shortly."
+        )
 
 
 def _take(tx: Transaction, claim: Claim) -> None:

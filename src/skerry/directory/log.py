@@ -12,11 +12,13 @@ import msgspec
 
 from skerry.mapper import Reader, Transaction, decode_record, encode_record, replace
 from skerry.models import directory as models
-from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition
+from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition, Republication
 
 MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
 """About a second and a half of the worst link between regions."""
+PURGE = "purge"
+"""The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
 
 Key = tuple[str, ...]
 
@@ -97,10 +99,20 @@ def append(
         record = replace(record, sequence=sequence, revision=0)
     _store(tx, kind, key, record)
     body = None if record is None else encode_record(record)
-    name, packed = kind.schema.name, msgspec.msgpack.encode(key)
-    tx.put(LogEntry(kind=name, key=packed, origin=origin, sequence=sequence, body=body))
-    tx.put(LogPosition(origin=origin, sequence=sequence, settled=sequence))
+    _log(tx, origin, sequence, kind.schema.name, key, body)
     return body
+
+
+def append_purge(tx: Transaction, origin: int, floor: int) -> None:
+    _log(tx, origin, next_sequence(tx, origin), PURGE, (str(floor), str(origin)), None)
+
+
+def is_restoring(reader: Reader) -> bool:
+    """At a region: whether it came from a backup, and may not yet speak for its own log."""
+    if not reader.restored_at:
+        return False
+    progress = reader.get(Republication, reader.restored_at)
+    return progress is None or not progress.is_done
 
 
 def read(reader: Reader, cursors: list[Cursor]) -> list[Batch]:
@@ -144,6 +156,14 @@ def apply(tx: Transaction, batch: Batch, keep_log: bool) -> list[LogEntry]:
 
 def entry_key(entry: LogEntry) -> Key:
     return _decode_key(entry.key)
+
+
+def _log(
+    tx: Transaction, origin: int, sequence: int, kind: str, key: Key, body: bytes | None
+) -> None:
+    packed = msgspec.msgpack.encode(key)
+    tx.put(LogEntry(kind=kind, key=packed, origin=origin, sequence=sequence, body=body))
+    tx.put(LogPosition(origin=origin, sequence=sequence, settled=sequence))
 
 
 def _store(tx: Transaction, kind: type[Any], key: Key, record: DirectoryRecord | None) -> None:

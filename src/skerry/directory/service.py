@@ -8,6 +8,7 @@ from skerry.directory.feed import FeedReader, FeedSource
 from skerry.directory.home import DirectoryHome
 from skerry.directory.membership import Memberships, keep_topology_current
 from skerry.directory.passwords import DEFAULT_COST, Passwords
+from skerry.directory.restore import Restorer
 from skerry.directory.sign_in import SignIn
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes
@@ -32,3 +33,4 @@ class Directory:
         if homes.rpc.identity.role == "region":
             DirectoryHome(homes, tokens)
             FeedSource(homes)
+            Restorer(homes, copy)

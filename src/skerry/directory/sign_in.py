@@ -113,6 +113,11 @@ class SignIn:
 
     async def change_password(self, user_id: str, original: str, new: str) -> None:
         """Needs no token, as the user's home checks the original. Voids all the user's tokens."""
+        # Checking here first keeps a storm of guesses away from the region.
+        if not await self._passwords.matches(
+            original, (await self._enabled_user(user_id)).password
+        ):
+            raise wrong_credentials()
         home = home_of(self._homes.topology, user_id)
         request = _NewPassword(user_id, original, await self._passwords.hash(new))
         await self._homes.rpc.call_group(

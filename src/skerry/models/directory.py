@@ -224,3 +224,13 @@ class NameClaim(Record, kw_only=True, frozen=True):
     owner_id: str
     basis: int
     """The owner's version when it claimed. It takes the name only from exactly that version."""
+
+
+@model("directory_restore", home="region", key=("restored_at",))
+class Republication(Record, kw_only=True, frozen=True):
+    """How far a region is in making every copy agree with it again, after one restore."""
+
+    restored_at: int
+    floor: int
+    """Every record that the region still has is logged again, above this sequence."""
+    is_done: bool = False

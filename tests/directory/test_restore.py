@@ -1,0 +1,82 @@
+"""A region goes back to an old backup, while other groups hold what it did since."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from skerry.directory import log
+from skerry.directory.placement import home_of
+from skerry.models.directory import Project
+from skerry.store import restore_replica
+from skerry.store.operations import download_backup
+
+REGION = "region-01"
+PROJECTS = "/identity/v3/projects"
+
+
+@pytest.fixture(autouse=True)
+def small_batches(monkeypatch):
+    monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 3)
+
+
+def names_homed_there(fleet, count):
+    topology = fleet.operator.program.topology
+    return [n for n in map("p{}".format, range(40)) if home_of(topology, n).name == REGION][:count]
+
+
+def create(fleet, name):
+    return fleet.admin.post(PROJECTS, {"project": {"name": name}})
+
+
+def back_up_then_change_then_restore(fleet):
+    """One project is deleted after the backup, and one is made. Returns their names."""
+    deleted, made = names_homed_there(fleet, 2)
+    deleted_id = create(fleet, deleted).json["project"]["id"]
+    operator = fleet.operator
+    backup = operator.run(download_backup(operator.runtime, operator.program.rpc, REGION))
+    fleet.admin.delete(f"{PROJECTS}/{deleted_id}").expect(204)
+    create(fleet, made).expect(201)
+    fleet.world.run_for(5)
+
+    nodes = fleet.nodes(REGION)
+    voters = [node.name for node in nodes]
+    for node in nodes:
+        node.kill()
+        node.drive.wipe()
+        main, node.main = node.main, None
+        node.start()
+        node.run(restore_replica(node.disk, node.boot_memory, REGION, voters, node.runtime, backup))
+        node.kill()
+        node.main = main
+    for node in nodes:
+        node.start()
+    return deleted, made
+
+
+def everywhere(fleet):
+    copies = (fleet.leader(group).program.homes.local.query(Project) for group in fleet.groups)
+    (names,) = {frozenset(project.name for project in copy) for copy in copies}
+    return names - {"admin", "demo"}
+
+
+def test_it_takes_its_later_changes_back_from_another_region_before_it_decides(wide):
+    deleted, made = back_up_then_change_then_restore(wide)
+    wide.cut(*wide.sites[4:])
+    wide.world.run_for(40)
+    create(wide, made).expect(503)
+    wide.heal()
+    wide.world.run_for(15)
+
+    assert everywhere(wide) == {made}
+    create(wide, made).expect(409)
+    create(wide, deleted).expect(201)
+    wide.tenant.at("site-008").get(f"{COMPUTE}/flavors").expect(200)
+
+
+def test_with_no_other_region_every_site_goes_back_with_it(fleet):
+    deleted, made = back_up_then_change_then_restore(fleet)
+    fleet.world.run_for(15)
+
+    assert everywhere(fleet) == {deleted}
+    create(fleet, deleted).expect(409)
+    create(fleet, made).expect(201)
+    fleet.tenant.get(f"{COMPUTE}/flavors").expect(200)
