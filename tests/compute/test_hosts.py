@@ -162,4 +162,5 @@ def test_the_cross_check_names_each_kind_of_damage(site):
         "leaked_address",
         "unclaimed_address",
         "quota_books",
+        "unchecked",
     }

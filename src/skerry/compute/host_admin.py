@@ -28,7 +28,7 @@ from skerry.mapper import Homes, Procedure
 from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
 from skerry.models.servers import PastAction, site_number_of
 from skerry.quota import SiteQuota
-from skerry.runtime.errors import NotFound, SkerryError, Unavailable
+from skerry.runtime.errors import NotFound, OutcomeUnknown, Unavailable
 
 REGISTER: Procedure[Signed[list[HostSpec]], list[Host]] = admin_procedure(
     "hosts.register", list[HostSpec], list[Host]
@@ -138,11 +138,14 @@ class HostAdmin:
         """Has the agents list their guests again, then checks the site's books."""
         if caller is not None:
             caller.require("admin")
-        with suppress(SkerryError):
-            await self._homes.rpc.call_group(
-                known_site(self._homes, site), RECHECK, None, RECHECK_WAIT_S + 1
-            )
-        return await self._calls.read(caller, site, CROSS_CHECK, None)
+        rpc, site = self._homes.rpc, known_site(self._homes, site)
+        try:
+            unchecked = await rpc.call_group(site, RECHECK, None, RECHECK_WAIT_S + 1)
+        except OutcomeUnknown as error:
+            raise Unavailable(f"Cannot check {site}: {error}") from None
+        message = "Its agent did not answer, so its guests were not compared with its claims."
+        found = await self._calls.read(caller, site, CROSS_CHECK, None)
+        return found + [Finding("unchecked", host, message) for host in unchecked]
 
     def _site_named_by(self, wanted: str) -> str | None:
         topology = self._homes.topology

@@ -34,10 +34,12 @@ from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 # Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
 ROUND_S = 5.0
 SILENT_ROUNDS = 3
-RECHECK_WAIT_S = 2.0
+RECHECK_WAIT_S = 4.0
+RECHECK_POLL_S = 0.05
 
 # Makes every agent attach again, so that the claims are compared with the guests afresh.
-RECHECK: Method[None, None] = Method("compute.recheck", None, None)
+# Returns the hosts that count as up but did not.
+RECHECK = Method[None, list[str]]("compute.recheck", None, list[str])
 
 
 @dataclass
@@ -166,21 +168,22 @@ class Sessions:
             del self._sessions[session.number]
         self._wake()
 
-    async def _recheck(self, _peer: Identity, _request: None) -> None:
+    async def _recheck(self, _peer: Identity, _request: None) -> list[str]:
         self._require_leader()
         clock = self._homes.runtime.clock
-        if clock.monotonic() < self._next_recheck:
-            return
         # Attaching pauses an agent's work, so no caller may keep it at that.
-        self._next_recheck = clock.monotonic() + ROUND_S
+        if clock.monotonic() >= self._next_recheck:
+            self._next_recheck = clock.monotonic() + ROUND_S
+            self._end(list(self._sessions.values()))
         deadline = clock.monotonic() + RECHECK_WAIT_S
-        expected = self._attached_hosts()
-        self._end(list(self._sessions.values()))
-        while not expected <= self._attached_hosts() and clock.monotonic() < deadline:
-            await asyncio.sleep(RECHECK_WAIT_S / 20)
+        while (unattached := self._unattached_hosts()) and clock.monotonic() < deadline:
+            await asyncio.sleep(RECHECK_POLL_S)
+        return unattached
 
-    def _attached_hosts(self) -> set[str]:
-        return {host for s in self._sessions.values() for host in s.hosts - s.unattached}
+    def _unattached_hosts(self) -> list[str]:
+        attached = {host for s in self._sessions.values() for host in s.hosts - s.unattached}
+        expected = (host for host in self._homes.local.query(Host) if host.up and not host.fenced)
+        return [host.name for host in expected if host.name not in attached]
 
     async def _watch_liveness(self) -> None:
         silent: dict[str, int] = {}

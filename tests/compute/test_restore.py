@@ -1,0 +1,135 @@
+"""A site that has forgotten what its hosts still run."""
+
+import pytest
+
+from skerry.runtime.errors import NotFound
+from skerry.store import restore_replica
+from skerry.store.operations import download_backup
+from tests.compute.sites import cores_used, listed
+
+
+def address_of(site, server_id):
+    (guest,) = site.guests_of(server_id).values()
+    return guest.address
+
+
+def back_up(site):
+    operator = site.fleet.operator
+    return operator.run(download_backup(operator.runtime, operator.program.rpc, site.name))
+
+
+def restore(site, backup):
+    nodes = site.fleet.nodes(site.name)
+    voters = [node.name for node in nodes]
+    for node in nodes:
+        node.power_off()
+        node.drive.wipe()
+    for node in nodes:
+
+        async def main(process, run_node=node.main):
+            disk, memory, runtime = process.disk, process.boot_memory, process.runtime
+            await restore_replica(disk, memory, site.name, voters, runtime, backup)
+            process.main = run_node
+            return await run_node(process)
+
+        node.main = main
+        node.start()
+    site.fleet.wait_until_serving()
+
+
+def kinds(site):
+    return {finding.subject: finding.kind for finding in site.findings()}
+
+
+def test_guests_that_a_backup_does_not_know_keep_their_room_address_and_quota(site):
+    site.configure(network="192.0.2.0/29")
+    known = site.tenant.boot(2, networks="auto")
+    backup = back_up(site)
+    unknown = [site.tenant.boot(4, networks="auto") for _ in range(3)]
+
+    site.agent.kill()
+    restore(site, backup)
+    assert b"restored" in site.tenant.launch().expect(503).body
+    site.agent.start()
+    site.fleet.wait_until_serving()
+
+    assert kinds(site) == dict.fromkeys(unknown, "unknown_guest")
+    assert [server["id"] for server in listed(site.tenant)] == [known]
+    assert cores_used(site.tenant) == 14
+    last = site.tenant.boot(networks="auto")
+    assert len({address_of(site, server_id) for server_id in (known, last, *unknown)}) == 5
+    site.tenant.launch(networks="auto").expect(409)
+    assert site.cores_that_fit() == 32 - 15
+
+
+def test_an_unknown_guest_goes_only_when_the_operator_says_so(site):
+    known, backup = site.tenant.boot(), back_up(site)
+    unknown = site.tenant.boot(8, networks="auto")
+    restore(site, backup)
+    site.world.run_for(60)
+    (host,) = site.guests_of(unknown)
+
+    with pytest.raises(NotFound):
+        site.run(site.hosts.remove_unknown_guest(None, site.host(site.host_of(known)), known))
+    site.run(site.hosts.remove_unknown_guest(None, site.host(host), unknown))
+    site.world.run_until(lambda: cores_used(site.tenant) == 1)
+    assert site.guests_of(unknown) == {}
+    site.assert_books_balance()
+
+
+def test_a_restore_boots_stops_and_shrinks_nothing(site):
+    tenant = site.tenant
+    deleted, stopped, grown = tenant.boot(), tenant.boot(), tenant.boot()
+    backup = back_up(site)
+    tenant.destroy(deleted), tenant.act(stopped, "os-stop"), tenant.resize(grown, 8)
+    tenant.wait_for(grown, "VERIFY_RESIZE")
+    tenant.act(grown, "confirmResize").expect(204)
+    before = [site.guests_of(server_id) for server_id in (deleted, stopped, grown)]
+
+    restore(site, backup)
+    assert kinds(site) == {deleted: "missing_guest"}
+    assert [site.guests_of(server_id) for server_id in (deleted, stopped, grown)] == before
+    statuses = [tenant.show(server_id).server["status"] for server_id in (deleted, stopped, grown)]
+    assert statuses == ["ERROR", "SHUTOFF", "ERROR"]
+    assert site.host(site.host_of(grown)).used.vcpus >= 8
+
+    tenant.destroy(deleted), tenant.act(stopped, "os-start")
+    tenant.act(grown, "reboot", {"type": "HARD"})
+    tenant.wait_for(stopped, "ACTIVE"), tenant.wait_for(grown, "ACTIVE")
+    site.assert_books_balance()
+
+
+def test_an_instruction_in_the_backup_does_not_undo_later_ones(site):
+    server_id = site.tenant.boot()
+    site.misbehave(change_ms=2000)
+    site.tenant.act(server_id, "os-stop")
+    backup = back_up(site)
+    site.tenant.wait_for(server_id, "SHUTOFF")
+    site.tenant.act(server_id, "os-start")
+    site.tenant.wait_for(server_id, "ACTIVE")
+    before = site.guests_of(server_id)
+
+    restore(site, backup)
+    site.world.run_for(5)
+    assert site.guests_of(server_id) == before
+    site.tenant.wait_for(server_id, "ACTIVE")
+
+
+def test_agents_notice_disks_that_were_all_rolled_back_unannounced(site):
+    nodes = site.fleet.nodes(site.name)
+
+    def power_cycle(between):
+        for node in nodes:
+            node.power_off()
+        results = [between(node) for node in nodes]
+        for node in nodes:
+            node.start()
+        site.fleet.wait_until_serving()
+        return results
+
+    site.tenant.boot()
+    images = dict(zip(nodes, power_cycle(lambda node: node.drive.image()), strict=True))
+    unknown = site.tenant.boot(8)
+    power_cycle(lambda node: node.drive.restore(images[node]))
+    assert kinds(site) == {unknown: "unknown_guest"}
+    assert site.cores_that_fit() == 32 - 9
