@@ -41,6 +41,7 @@ class Storm:
         targets: list[Target],
         mean_gap_s: float,
         extra_kinds: dict[str, Callable[["Storm"], None]] | None = None,
+        favoured: tuple[str, ...] = (),
     ) -> None:
         self.world, self.targets = world, targets
         self.chance = chance = world.random_for("storm")
@@ -48,6 +49,7 @@ class Storm:
         self._mean_gap_s = mean_gap_s * chance.choice((0.3, 1.0, 1.0, 2.0))
         self._all_kinds = KINDS | (extra_kinds or {})
         self._kinds = chance.sample(list(self._all_kinds), chance.choice((2, 3, 4, 6, 9, 14)))
+        self._kinds += [kind for kind in favoured if chance.random() < 0.35]
         self._undos: dict[Callable[[], None], None] = {}
         self._backups: dict[Process, list[DiskImage]] = {}
         self._raging = False
@@ -64,12 +66,15 @@ class Storm:
     def note(self, message: str, *arguments: object) -> None:
         log.info("FAULT " + message, *arguments)
 
-    def later(self, undo: Callable[[], None], longest_s: float = LONGEST_FAULT_S) -> None:
-        """Undo a fault after a while, short ones being as likely as long ones."""
+    def later(
+        self,
+        undo: Callable[[], None],
+        longest_s: float = LONGEST_FAULT_S,
+        shortest_s: float = SHORTEST_FAULT_S,
+    ) -> None:
+        """Undo a fault after a while. Durations spread over orders of magnitude."""
         self._undos[undo] = None
-        duration_s = (
-            SHORTEST_FAULT_S * (longest_s / SHORTEST_FAULT_S) ** self.chance.random() ** 0.6
-        )
+        duration_s = shortest_s * (longest_s / shortest_s) ** self.chance.random() ** 0.6
         self.world.after(duration_s, self._undo, undo)
 
     def victim(self) -> tuple[Target, Process]:

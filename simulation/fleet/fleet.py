@@ -96,7 +96,7 @@ class Fleet:
     def wait_until_serving(self, within_s: float = 60.0) -> None:
         """Wait until every group has a leader and every running node and agent is ready."""
         deadline = self.world.now + within_s
-        while waiting := self._not_serving():
+        while waiting := self.not_serving():
             assert self.world.now < deadline, f"still waiting for {waiting}"
             self.world.run_for(0.05)
 
@@ -157,7 +157,7 @@ class Fleet:
     def _round_trip_s(self, one: str, other: str) -> float:
         return round_trip_ms(self.groups[one].position, self.groups[other].position) / 1000
 
-    def _not_serving(self) -> list[str]:
+    def not_serving(self) -> list[str]:
         leaderless = [group for group in self.groups if self.current_leader(group) is None]
         processes = self.world.processes.values()
         return leaderless + [p.name for p in processes if p.running and not _is_ready(p)]

@@ -97,6 +97,7 @@ class Process:
         self.wall_skew_s = 0.0
         self.clock_rate = 1.0
         self.lives = 0
+        self.resumed_at = 0.0
         self.running = False
         # Called inside the process whenever it has run, which is the only time that it changes.
         self.after_step: Callable[[Process], None] | None = None
@@ -159,6 +160,7 @@ class Process:
 
     def resume(self) -> None:
         if self.paused:
+            self.resumed_at = self.world.now
             self.loop.resume(timers_first=self._chance.random() < 0.5)
 
     def begin(self, work: Coroutine[Any, Any, T]) -> Pending[T]:

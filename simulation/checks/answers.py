@@ -1,0 +1,182 @@
+"""Judges what the API tells its clients against what was committed while they waited."""
+
+from collections import Counter, defaultdict
+from typing import Any
+
+from simulation.checks import Violation
+from simulation.checks.records import UNITS, Records
+from simulation.fleet import Reply
+from simulation.world import World
+from skerry.models.servers import History, Server
+from skerry.models.size import Size
+
+AGE_BOUND_MS = 5000
+UNKNOWN_OUTCOME = 504
+
+
+class Effects:
+    """Every write leaves a token behind: its request id, or a name that only it uses."""
+
+    def __init__(self, records: Records) -> None:
+        self._records = records
+        self._landed: set[str] = set()
+        self._refused: set[str] = set()
+        # For each launch, however often it was sent with its key, the request that made it.
+        self._made_by: dict[str, str] = {}
+        self._batches: dict[str, list[str]] = defaultdict(list)
+        self._deletes_not_refused: Counter[str] = Counter()
+        records.on_server, records.on_history = self._server, self._history
+
+    def answered(self, token: str, reply: Reply) -> None:
+        if reply.status < 300 and token not in self._landed:
+            raise Violation("what is acknowledged is committed", f"{token} got {reply}")
+        if _is_refusal(reply):
+            if token in self._landed:
+                raise Violation("nothing refused appears", f"{token} got {reply}")
+            self._refused.add(token)
+
+    def launch_answered(self, launch: str, reply: Reply, least: int, most: int) -> None:
+        if reply.status != 202:
+            return self.answered(reply.headers["x-openstack-request-id"], reply)
+        batch = self._batches[launch]
+        if reply.id not in batch:
+            raise Violation("what is acknowledged is committed", f"launch {launch} got {reply}")
+        if not least <= len(batch) <= most:
+            raise Violation("one request has one effect", f"launch {launch} made {batch}")
+
+    def delete_sent(self, server_id: str) -> None:
+        self._deletes_not_refused[server_id] += 1
+
+    def delete_answered(self, server_id: str, reply: Reply) -> None:
+        is_going = _is_going(self._records.living.get(server_id))
+        if reply.status < 300 and not is_going:
+            raise Violation("what is acknowledged is committed", f"{server_id} is not deleted")
+        if _is_refusal(reply):
+            self._deletes_not_refused[server_id] -= 1
+            if is_going:
+                self._check_deleted_on_request(server_id)
+
+    def _server(self, before: Server | None, after: Server | None) -> None:
+        if before and _is_going(after):
+            self._check_deleted_on_request(before.id)
+        elif before and _is_going(before):
+            raise Violation("a delete is final", f"{after} came back")
+        if after and before is None:
+            launch = after.metadata["launch"]
+            if self._made_by.setdefault(launch, after.request_id) != after.request_id:
+                raise Violation("one key has one effect", f"launch {launch} was made twice")
+            self._batches[launch].append(after.id)
+            self._land(after.request_id)
+        elif after and before and after.name != before.name:
+            if after.name in self._landed:
+                raise Violation("one request has one effect", f"renamed to {after.name} again")
+            self._land(after.name)
+
+    def _history(self, history: History) -> None:
+        done = Counter((past.request_id, past.action) for past in history.actions)
+        for (request_id, action), times in done.items():
+            if times > 1:
+                raise Violation("one request has one effect", f"{action} {request_id} ran twice")
+            self._land(request_id)
+
+    def _land(self, token: str) -> None:
+        if token in self._refused:
+            raise Violation("nothing refused appears", f"{token} committed after its refusal")
+        self._landed.add(token)
+
+    def _check_deleted_on_request(self, server_id: str) -> None:
+        if not self._deletes_not_refused[server_id]:
+            raise Violation("nothing refused appears", f"{server_id} went with no delete")
+
+
+class Reads:
+    """Each check runs at the moment of the answer; `began` is when the request was sent."""
+
+    def __init__(self, world: World, records: Records) -> None:
+        self._world, self._records = world, records
+
+    def show(self, server_id: str, began: float, reply: Reply) -> None:
+        if reply.status == 404:
+            self.not_found(server_id, began)
+        elif reply.status == 200 and reply.server["status"] == "UNKNOWN":
+            self._check_row(reply.server, self._as_of(reply.server["skerry:age_ms"], began))
+        elif reply.status == 200:
+            self._check_row(reply.server, began, "reads are linearizable")
+
+    def not_found(self, server_id: str, began: float) -> None:
+        if None not in self._records.servers[server_id].since(began):
+            raise Violation("a 404 is never a guess", f"{server_id} exists")
+
+    def listing(
+        self, project_id: str, site: str | None, began: float, reply: Reply, own_launches: list[str]
+    ) -> None:
+        """`own_launches` were acknowledged by the same endpoint before this listing began."""
+        freshness, rows = reply.json["freshness"], {r["id"]: r for r in reply.json["servers"]}
+        if freshness["age_ms"] > AGE_BOUND_MS:
+            raise Violation("a listing is within its bound", str(freshness))
+        if len(rows) != len(reply.json["servers"]):
+            raise Violation("a listing has each server once", str(reply))
+        as_of = self._as_of(freshness["age_ms"], began)
+        for row in rows.values():
+            is_unavailable = row["OS-EXT-AZ:availability_zone"] in freshness["unavailable_sites"]
+            if row["status"] == "UNKNOWN" and not is_unavailable:
+                raise Violation("a listing names its unavailable sites", f"{row} in {freshness}")
+            if row["tenant_id"] != project_id:
+                raise Violation("a listing keeps to its project", str(row))
+            row_as_of = self._as_of(row["skerry:age_ms"], began)
+            self._check_row(row, row_as_of if is_unavailable else max(row_as_of, as_of))
+        for server in self._records.living.values():
+            if server.id in rows or server.project_id != project_id:
+                continue
+            if site not in (None, server.site):
+                continue
+            if server.id in own_launches:
+                raise Violation("a client sees what it just did", f"{server.id} is not listed")
+            is_covered = server.site not in freshness["unavailable_sites"]
+            if is_covered and None not in self._records.servers[server.id].since(as_of):
+                raise Violation("ages are true", f"{server.id} is missing at {freshness}")
+
+    def over_quota(self, project_id: str, wanted: Size, began: float, reply: Reply) -> None:
+        """Sites answer a poll at different moments, so each counts at its peak since `began`."""
+        records = self._records
+        for unit in UNITS:
+            use = records.use[project_id].values()
+            peak = sum(max(getattr(size, unit) for size in site.since(began)) for site in use)
+            ledgers = records.ledgers[project_id].since(began)
+            if peak + getattr(wanted, unit) > min(getattr(x.limit, unit) for x in ledgers):
+                return
+        evidence = f"{wanted} on top of {records.total_use(project_id)} got {reply}"
+        raise Violation("403 means that the quota is used up", evidence)
+
+    def limit_set(self, project_id: str, limits: dict[str, int], began: float) -> None:
+        """A later change may have overtaken this one, but not before this one was committed."""
+        is_committed = False
+        for ledger in self._records.ledgers[project_id].since(began):
+            is_committed |= ledger.limit.instances == limits["instances"]
+            if is_committed and ledger.limit.covers(ledger.enforced):
+                return
+        raise Violation("an acknowledged limit is in force", f"{limits}, but {ledger}")
+
+    def _as_of(self, age_ms: int, began: float) -> float:
+        """An age of 0 means linearizable: true at some moment while the client waited."""
+        return self._world.now - age_ms / 1000 if age_ms else began
+
+    def _check_row(self, row: dict[str, Any], since: float, promise: str = "ages are true") -> None:
+        shown = row["name"], row["flavor"]["vcpus"], row["locked"]
+        state = row["status"], row["OS-EXT-STS:task_state"]
+        versions = self._records.servers[row["id"]].since(since)
+        for server in filter(None, versions):
+            if shown == (server.name, server.flavor.vcpus, server.locked) and (
+                row["status"] == "UNKNOWN" or state == (server.status, server.task)
+            ):
+                return
+        truth = [s and (s.name, s.flavor.vcpus, s.locked, s.status, s.task) for s in versions]
+        raise Violation(promise, f"{row['id']} shows {shown + state}; since {since:.4f}: {truth}")
+
+
+def _is_refusal(reply: Reply) -> bool:
+    return reply.status >= 400 and reply.status != UNKNOWN_OUTCOME
+
+
+def _is_going(server: Server | None) -> bool:
+    return server is None or server.task == "deleting"
