@@ -12,7 +12,6 @@ from skerry.api.compute.paging import Paged, page_of
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.models.directory import KeyPair
-from skerry.runtime.errors import Invalid
 
 MAX_PUBLIC_KEY_CHARS = 16384
 
@@ -54,10 +53,8 @@ async def create(call: Call) -> Response:
     key_type: Literal["ssh", "x509"] = "x509" if sent.type == "x509" else "ssh"
     public_key, secret = sent.public_key, {}
     if public_key is None:
-        if key_type == "x509":
-            raise Invalid("Skerry generates only SSH keys. Send the certificate as public_key.")
-        seed = call.services.homes.runtime.secret_bytes(32)
-        public_key, secret["private_key"] = public_keys.generate(seed)
+        runtime = call.services.homes.runtime
+        public_key, secret["private_key"] = public_keys.generate(runtime, key_type, caller.user_id)
     key_pair = KeyPair(
         user_id=given(sent.user_id, caller.user_id),
         name=sent.name,

@@ -23,6 +23,7 @@ MAX_HOST_IDS = 1024
 _NO_ITEMS = Raw(b"[]")
 _NO_MEMBERS = Raw(b"{}")
 _NOT_IN_HOSTNAME = re.compile(r"[^a-z0-9]+")
+_WITH_PROGRESS = frozenset(("ACTIVE", "BUILD", "REBUILD", "RESIZE", "VERIFY_RESIZE"))
 _moment = datetime.fromtimestamp
 
 
@@ -63,7 +64,7 @@ class Detail(Struct, gc=False):
     access_ipv4: str = field(name="accessIPv4")
     access_ipv6: str = field(name="accessIPv6")
     disk_config: str = field(name="OS-DCF:diskConfig")
-    progress: int = 0
+    progress: int | UnsetType = 0
     fault: dict[str, Any] | UnsetType = UNSET
     zone: str | UnsetType = field(default=UNSET, name="OS-EXT-AZ:availability_zone")
     vm_state: str | UnsetType = field(default=UNSET, name="OS-EXT-STS:vm_state")
@@ -163,12 +164,11 @@ class ServerView:
             server.access_ipv6,
             server.disk_config,
         )
-        if (fault := server.fault) and server.status == "ERROR":
-            row.fault = {
-                "code": fault.code,
-                "message": fault.message,
-                "created": show_time(fault.at),
-            }
+        if server.status not in _WITH_PROGRESS:
+            row.progress = UNSET
+            if (fault := server.fault) and server.status == "ERROR":
+                at = show_time(fault.at)
+                row.fault = {"code": fault.code, "message": fault.message, "created": at}
         if version >= 9:
             row.locked = server.locked_by is not None
         if version >= 19:
