@@ -9,7 +9,7 @@ their wants, and a new leader polls afresh.
 from dataclasses import dataclass, field
 
 from skerry.mapper import Reader, replace
-from skerry.models.quota import Ledger, NoticedRestore
+from skerry.models.quota import NOTHING, Ledger, Loan, NoticedRestore
 from skerry.models.size import Size
 from skerry.quota.edges import beyond
 from skerry.quota.loans import Loans
@@ -21,6 +21,7 @@ from skerry.quota.step import Books, Step
 from skerry.quota.tree import Tree, is_pool
 
 POLL_PATIENCE_S = 3.0
+RAID_PATIENCE_S = 0.8
 PENDING_RETRY_S = 2.0
 SPREAD_GAP_S = 0.2
 # Long enough for the answers to a trim or a recall to come in.
@@ -32,6 +33,7 @@ class _Claim:
     site: str
     want: Want
     predates_poll: bool = False
+    has_raided: bool = False
 
 
 @dataclass(slots=True)
@@ -40,6 +42,8 @@ class _Case:
 
     queue: dict[int, _Claim] = field(default_factory=dict)
     poll: Poll | None = None
+    is_raid: bool = False
+    """The poll asks only a few rich holders, so it can find rights but prove nothing."""
     epoch: int = -1
     missing: list[str] = field(default_factory=list)
     """Those that the last poll of this epoch did not hear from."""
@@ -203,7 +207,12 @@ class _Sitting:
 
     def _start_poll(self) -> Poll:
         tree, case = self._tree, self.case
-        holders = [holder for holder, loan in self._loans.every().items() if loan.edge.balance]
+        loans = [loan for loan in self._loans.every().values() if loan.edge.balance]
+        victims = self._worth_raiding(loans)
+        case.is_raid = bool(victims)
+        if victims:
+            return self._loans.start_poll(victims, RAID_PATIENCE_S)
+        holders = [loan.holder for loan in loans]
         holders += [claim.site for claim in case.queue.values()]
         if not self._is_counted:
             holders += tree.sites() + tree.pools()
@@ -218,9 +227,26 @@ class _Sitting:
         living = [holder for holder in holders if not tree.is_retired(holder)]
         return self._loans.start_poll(living, POLL_PATIENCE_S)
 
+    def _worth_raiding(self, loans: list[Loan]) -> list[str]:
+        """A few holders that seem to have enough for every want. Each want gets one such try."""
+        claims = self.case.queue.values()
+        if self.ledger.pending or not self._is_counted or any(c.has_raided for c in claims):
+            return []
+        for claim in claims:
+            claim.has_raided = True
+        lacking = beyond(sum((claim.want.size for claim in claims), NOTHING), self._reserve)
+        askers = {claim.site for claim in claims}
+        others = [
+            n for n in loans if n.holder not in askers and not self._tree.is_retired(n.holder)
+        ]
+        return self._policy.victims(others, lacking)
+
     def _conclude(self, poll: Poll) -> None:
         """Everybody has answered or been given up on."""
         case, loans, silent = self.case, self._loans, poll.silent
+        if case.is_raid:
+            loans.poll = None
+            return
         case.missing = poll.missing
         if silent:
             self.ledger = replace(self.ledger, blocked_by=silent)

@@ -64,7 +64,8 @@ class Loans:
         unseen = edge.balance - report.edge.balance
         idle = edges.beyond(report.idle + unseen, report.owed)
         self._keep(loan, replace(loan, edge=edge, idle=idle, demand=report.demand))
-        if owed := edges.beyond(report.owed, unseen):
+        # A restored holder believes in more than it has, which is no debt.
+        if owed := edges.beyond(report.owed, unseen.at_least(NOTHING)):
             self.grant(report.sender, owed)
             self.count_as_spent(report.sender, owed)
         if report.is_unsure:

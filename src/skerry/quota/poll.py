@@ -20,7 +20,7 @@ class Poll:
         self._silent: dict[str, None] = {}
         self.missing: list[str] = []
         """The holders that were given up on, or could not answer in full."""
-        self.due = now + RESEND_S
+        self.due = now + min(RESEND_S, patience_s)
 
     @property
     def is_over(self) -> bool:

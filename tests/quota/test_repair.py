@@ -1,0 +1,131 @@
+"""Retiring a site, and restoring a site or a region from an old backup."""
+
+import pytest
+
+from simulation.fleet.fleet import PASSWORD
+from skerry.directory.membership import Memberships
+from skerry.mapper import replace
+from skerry.store import restore_replica
+from skerry.store.operations import download_backup
+from tests.quota.probes import (
+    FAR,
+    HUB,
+    NEAR,
+    SETTLE_S,
+    fill,
+    idle_cores,
+    ledger_of,
+    remove,
+    settle_at,
+    usage,
+)
+
+
+def retire(fleet, site):
+    fleet.cut(site)
+    fleet.world.run_for(6)
+    memberships = Memberships(fleet.operator.program)
+    fleet.operator.run(memberships.put(None, replace(fleet.groups[site], retired=True)))
+    fleet.world.run_for(6)
+
+
+def back_up(fleet, group):
+    operator = fleet.operator
+    return operator.run(download_backup(operator.runtime, operator.program.rpc, group))
+
+
+def restore(fleet, group, backup):
+    nodes = fleet.nodes(group)
+    names = [node.name for node in nodes]
+    for node in nodes:
+        node.power_off()
+        node.drive.wipe()
+    for node in nodes:
+        main = node.main
+
+        async def restore_first(process, main=main):
+            process.main = main
+            disk, memory = process.disk, process.boot_memory
+            await restore_replica(disk, memory, group, names, process.runtime, backup)
+            return await main(process)
+
+        node.main = restore_first
+        node.start()
+    fleet.leader(group)
+    fleet.world.run_for(6)
+
+
+def test_retiring_a_site_frees_all_that_it_held(fleet):
+    tenant = fleet.new_tenant("bereaved", cores=20)
+    settle_at(tenant, NEAR, servers=3)
+    retire(fleet, NEAR)
+    assert len(fill(tenant, FAR)) == 20
+
+
+def test_retiring_a_hub_frees_its_pool_but_not_what_other_sites_use_of_it(fleet):
+    tenant = fleet.new_tenant("borrower", instances=60, cores=60)
+    tenant = tenant.at(FAR).login("borrower", PASSWORD, "borrower")
+    fleet.world.run_for(SETTLE_S)
+    tenant.at(NEAR).boot(1, NEAR)
+    assert fleet.leader(NEAR).runtime.counts["quota_far_waits"] == 0
+    retire(fleet, HUB)
+    assert len(fill(tenant, FAR)) == 59
+
+
+def test_retiring_a_site_ends_a_lowering_that_waited_for_it(fleet):
+    tenant = fleet.new_tenant("stuck", cores=100)
+    settle_at(tenant, NEAR)
+    fleet.cut(NEAR)
+    fleet.admin.set_limits(tenant.project_id, cores=3).expect(504)
+    retire(fleet, NEAR)
+    assert not usage(tenant).limits.is_pending
+
+
+def test_restored_site_cannot_spend_rights_that_it_has_since_returned(fleet):
+    tenant = fleet.new_tenant("forgetful", cores=20)
+    settle_at(tenant, NEAR)
+    backup = back_up(fleet, NEAR)
+    assert len(fill(tenant, FAR)) == 18
+    fleet.cut(NEAR)
+    restore(fleet, NEAR, backup)
+    tenant.at(NEAR).launch(1, NEAR).expect(503)
+    fleet.heal()
+    fleet.world.run_for(5)
+    tenant.at(NEAR).launch(1, NEAR).expect(403)
+
+
+def test_guests_that_a_restored_site_forgot_still_count(fleet):
+    tenant = fleet.new_tenant("haunted", cores=20)
+    settle_at(tenant, NEAR)
+    backup = back_up(fleet, NEAR)
+    tenant.at(NEAR).boot(8, NEAR)
+    restore(fleet, NEAR, backup)
+    assert len(fill(tenant, FAR)) == 10
+
+
+def test_restored_hub_does_not_lend_the_same_rights_twice(fleet):
+    tenant = fleet.new_tenant("twice", instances=60, cores=60)
+    fleet.world.run_for(SETTLE_S)
+    assert idle_cores(tenant, f"{HUB}/pool") > 0
+    backup = back_up(fleet, HUB)
+    assert len(fill(tenant, NEAR)) == 60
+    restore(fleet, HUB, backup)
+    tenant.at("site-004").launch(1, "site-004").expect(403)
+
+
+@pytest.mark.parametrize("had_a_ledger", [True, False])
+def test_restored_ledger_does_not_grant_the_same_rights_twice(fleet, had_a_ledger):
+    tenant = fleet.new_tenant("amnesiac", **({"cores": 20} if had_a_ledger else {}))
+    region = ledger_of(tenant)
+    backup = back_up(fleet, region)
+    fleet.admin.set_limits(tenant.project_id, cores=20).expect(200)
+    servers = fill(tenant, NEAR)
+    remove(tenant, servers[:5])
+    fleet.cut(NEAR)
+    restore(fleet, region, backup)
+    assert NEAR.encode() in tenant.at("site-009").launch(16, "site-009").expect(503).body
+    assert usage(tenant).limits.is_pending
+    fleet.heal()
+    fleet.world.run_for(8)
+    fleet.admin.set_limits(tenant.project_id, cores=20).expect(200)
+    assert len(fill(tenant, FAR)) == 5

@@ -1,0 +1,181 @@
+import pytest
+
+from tests.quota.probes import (
+    FAR,
+    HUB,
+    NEAR,
+    SETTLE_S,
+    count,
+    fill,
+    idle_cores,
+    ledger_of,
+    remove,
+    settle_at,
+    usage,
+)
+
+
+def race(fleet, cores, launches_per_site):
+    tenant = fleet.new_tenant("racer", instances=-1, cores=cores, ram=-1)
+    started = fleet.world.now
+    launches = [
+        tenant.at(site).begin_launch(1, site)
+        for _ in range(launches_per_site)
+        for site in fleet.sites
+    ]
+    replies = [launch.result().expect(202, 403) for launch in launches]
+    took_s = fleet.world.now - started
+    granted = [reply.id for reply in replies if reply.status == 202]
+    assert len(granted) == cores
+    remove(tenant, granted)
+    assert len(fill(tenant, fleet.sites[-1])) == cores
+    return took_s
+
+
+def test_racers_get_exactly_the_quota_and_one_site_can_then_use_it_all(fleet):
+    race(fleet, cores=40, launches_per_site=12)
+
+
+@pytest.mark.slow
+def test_1500_launches_from_50_sites_get_exactly_500_cores_in_two_simulated_seconds(make_fleet):
+    fleet = make_fleet(sites=50, regions=3, replicas=1, hosts=8, host_vcpus=64, index_nodes=1)
+    assert race(fleet, cores=500, launches_per_site=30) < 2
+
+
+def test_two_half_funded_sites_do_not_recall_from_each_other_for_ever(fleet):
+    tenant = fleet.new_tenant("halves", cores=20)
+    settle_at(tenant, NEAR), settle_at(tenant, FAR)
+    launches = [tenant.at(site).begin_launch(16, site) for site in (NEAR, FAR)]
+    assert sorted(launch.result().status for launch in launches) == [202, 403]
+
+
+def test_small_launch_is_not_refused_because_a_large_one_ahead_of_it_is(fleet):
+    tenant = fleet.new_tenant("mixed", cores=10).at(NEAR)
+    launches = [tenant.begin_launch(cores, NEAR) for cores in (16, 8, 4, 2)]
+    assert [launch.result().status for launch in launches] == [403, 202, 403, 202]
+
+
+@pytest.mark.parametrize(("unit", "limit"), [("instances", 3), ("cores", 3), ("ram", 3500)])
+def test_each_unit_is_enforced_and_named(fleet, unit, limit):
+    tenant = fleet.new_tenant("one-unit", **{unit: limit})
+    assert len(fill(tenant, NEAR)) == 3
+    message = tenant.at(FAR).launch(1, FAR).expect(403).json["forbidden"]["message"]
+    assert f"Quota exceeded for {unit}:" in message
+
+
+def test_site_that_a_tenant_uses_gets_rights_ahead_of_need(fleet):
+    tenant = fleet.new_tenant("steady", cores=200)
+    settle_at(tenant, NEAR)
+    waits = count(fleet, NEAR, "quota_waits")
+    for _ in range(30):
+        tenant.at(NEAR).boot(1, NEAR)
+    assert count(fleet, NEAR, "quota_waits") == waits
+
+
+def test_first_launch_at_a_new_site_borrows_inside_its_region(fleet):
+    tenant = fleet.new_tenant("wanderer", instances=60, cores=180, ram=-1)
+    settle_at(tenant, NEAR)
+    tenant.at(FAR).launch(1, FAR).expect(202)
+    assert count(fleet, FAR, "quota_far_waits") == 0
+
+
+def test_large_tenant_does_not_wait_at_a_new_site(fleet):
+    tenant = fleet.new_tenant("giant", instances=-1, cores=-1, ram=-1)
+    fleet.world.run_for(SETTLE_S)
+    tenant.at(FAR).launch(16, FAR).expect(202)
+    assert count(fleet, FAR, "quota_waits") == 0
+
+
+def test_idle_project_sends_nothing(fleet):
+    tenant = fleet.new_tenant("sleeper", cores=50)
+    settle_at(tenant, NEAR), settle_at(tenant, FAR)
+    before = [count(fleet, group, "quota_notes") for group in fleet.groups]
+    fleet.world.run_for(20)
+    assert [count(fleet, group, "quota_notes") for group in fleet.groups] == before
+
+
+def test_cut_site_spends_only_the_rights_it_holds(fleet):
+    tenant = fleet.new_tenant("islander", cores=30)
+    settle_at(tenant, NEAR)
+    held = idle_cores(tenant, NEAR)
+    fleet.cut(NEAR)
+    started = fleet.world.now
+    refusal = tenant.at(NEAR).launch(1, NEAR, min_count=held + 1).expect(503)
+    assert fleet.world.now - started < 10
+    assert ledger_of(tenant).encode() in refusal.body
+    assert len(fill(tenant, NEAR, until=503)) == held
+
+
+def test_rights_at_a_cut_site_are_never_reclaimed_and_refusals_name_it(fleet):
+    tenant = fleet.new_tenant("patient", cores=30)
+    settle_at(tenant, NEAR)
+    stranded = idle_cores(tenant, NEAR)
+    fleet.cut(NEAR)
+    assert len(fill(tenant, FAR, until=503)) == 30 - 2 - stranded
+    fleet.world.run_for(60)
+    assert NEAR.encode() in tenant.at(FAR).launch(1, FAR).expect(503).body
+    assert usage(tenant).unavailable == [NEAR]
+    fleet.heal()
+    fleet.world.run_for(5)
+    assert len(fill(tenant, FAR)) == stranded
+
+
+def test_cut_hub_strands_only_its_own_rights(fleet):
+    tenant = fleet.new_tenant("neighbour", instances=60, cores=60)
+    fleet.world.run_for(SETTLE_S)
+    stranded = idle_cores(tenant, f"{HUB}/pool") + idle_cores(tenant, HUB)
+    assert 0 < stranded < 30
+    fleet.cut(HUB)
+    fleet.world.run_for(6)
+    assert len(fill(tenant, NEAR, until=503)) == 60 - stranded
+
+
+def test_site_whose_own_region_is_down_still_reaches_a_ledger_elsewhere(fleet):
+    tenant = fleet.new_tenant("orphan", instances=20, cores=20)
+    site, region = (FAR, "region-02") if ledger_of(tenant) == "region-01" else (NEAR, "region-01")
+    fleet.world.run_for(SETTLE_S)
+    for node in fleet.nodes(region):
+        node.kill()
+    assert len(fill(tenant, site)) == 20
+
+
+def test_launch_rides_out_a_change_of_the_ledgers_leader(fleet):
+    tenant = fleet.new_tenant("rider", cores=16)
+    fleet.world.run_for(SETTLE_S)
+    launch = tenant.at(NEAR).begin_launch(16, NEAR)
+    fleet.world.run_for(0.05)
+    fleet.leader(ledger_of(tenant)).kill()
+    launch.result().expect(202)
+    tenant.at(FAR).launch(1, FAR).expect(403)
+
+
+def test_multi_create_takes_what_is_left_or_nothing(fleet):
+    tenant = fleet.new_tenant("batch", instances=7)
+    settle_at(tenant, FAR)
+    tenant.at(NEAR).launch(1, NEAR, min_count=6).expect(403)
+    assert usage(tenant).used.instances == 2
+    tenant.at(NEAR).launch(1, NEAR, min_count=2, max_count=9).expect(202)
+    assert usage(tenant).used.instances == 7
+
+
+def test_racing_multi_creates_share_what_is_left(fleet):
+    tenant = fleet.new_tenant("batches", instances=5)
+    batches = [tenant.at(s).begin_launch(1, s, min_count=2, max_count=9) for s in (NEAR, FAR)]
+    assert sorted(batch.result().status for batch in batches) == [202, 403]
+    assert usage(tenant).used.instances == 5
+
+
+def test_leader_that_wakes_deposed_returns_no_rights(make_fleet):
+    fleet = make_fleet(hosts=2, host_vcpus=32)
+    tenant = fleet.new_tenant("stalled", cores=12)
+    tenant.at("site-002").boot(2, "site-002")
+    stalled = fleet.leader("site-002")
+    other = fleet.followers("site-002")[0]
+    stalled.drive.stalled_until = fleet.world.now + 30
+    # Its recall reaches the stalled leader, whose answer must wait for a commit.
+    first = tenant.at("site-003").begin_launch(8, "site-003")
+    fleet.world.run_until(lambda: fleet.current_leader("site-002") not in (stalled, None))
+    second = tenant.at(other).begin_launch(8, "site-002")
+    assert [first.result().status, second.result().status].count(202) == 1
+    fleet.world.run_for(35)
+    assert len(fill(tenant, "site-001")) == 2
