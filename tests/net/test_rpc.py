@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from skerry.net.group_call import NEXT_ROUND_S
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Elsewhere, Invalid, OutcomeUnknown, Unavailable
@@ -16,7 +17,7 @@ class Group3:
     """A caller at site a, and a group at site b in which only `leader` serves."""
 
     def __init__(self, world):
-        self.leader, self.served = "b/3", []
+        self.leader, self.served, self.turned_away = "b/3", [], 0
         groups = [
             Group(site, "site", number, "r", tuple(Member(n, site, n, n) for n in names))
             for number, (site, names) in enumerate({"a": ["a/1"], "b": SERVERS}.items())
@@ -25,6 +26,7 @@ class Group3:
         async def main(process):
             async def work(_peer, seconds):
                 if process.name != self.leader:
+                    self.turned_away += 1
                     raise Elsewhere("Not the leader.", self.leader)
                 self.served.append(process.name)
                 await asyncio.sleep(seconds)
@@ -85,6 +87,15 @@ def test_a_hedged_call_passes_a_paused_member(group):
     call = group.begin(hedge_after_s=0.3)
     assert call.result() == "b/2"
     assert call.ended_at - call.began_at < 1
+
+
+def test_overlapping_attempts_do_not_become_a_storm(world, group):
+    group.leader = None
+    group.nodes["b/3"].pause()
+    call = group.begin(hedge_after_s=0.01, timeout_s=2)
+    with pytest.raises(OutcomeUnknown):
+        call.result()
+    assert group.turned_away < 2 * 2 / (NEXT_ROUND_S / 2)
 
 
 def test_a_cut_group_is_soon_refused_at_once_and_nothing_lands_later(world, group):

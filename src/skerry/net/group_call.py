@@ -56,13 +56,14 @@ async def call_any(
                         untried.clear()
                         worth_another_round = False
             if not untried and worth_another_round:
+                pause_s = NEXT_ROUND_S * runtime.random.uniform(0.5, 1.5)
                 if not running:
-                    await asyncio.sleep(NEXT_ROUND_S * runtime.random.uniform(0.5, 1.5))
+                    await asyncio.sleep(pause_s)
+                elif await _first_done(running, pause_s):
+                    continue
                 busy = [call.target for call in running]
                 untried = [member for member in members if member not in busy]
                 worth_another_round = False
-                if running:
-                    await _first_done(running, NEXT_ROUND_S)
             elif not untried and not running:
                 break
     finally:
@@ -81,7 +82,8 @@ def _may_start(running: list[Call[Any]], hedge_after_s: float | None) -> bool:
     return hedge_after_s is not None or not any(call.is_sent for call in running)
 
 
-async def _first_done(calls: list[Call[Any]], timeout_s: float) -> None:
-    if not any(call.answer.done() for call in calls):
-        answers = [call.answer for call in calls]
+async def _first_done(calls: list[Call[Any]], timeout_s: float) -> bool:
+    answers = [call.answer for call in calls]
+    if not any(answer.done() for answer in answers):
         await asyncio.wait(answers, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+    return any(answer.done() for answer in answers)
