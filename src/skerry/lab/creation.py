@@ -1,6 +1,7 @@
 """Makes a lab's fleet with the same code that installs a real one, all on this machine."""
 
 import asyncio
+import os
 import secrets
 import shutil
 from collections.abc import Callable
@@ -56,12 +57,14 @@ def enrol(
         for done, machine in enumerate(machines, 1):
             keys = MachineKeys()
             grant = redeem(register, keys.application(issue_secret(register, machine.name)))
-            settings: dict[str, Any] = {"fleet_map": folder.fleet_map}
+            directory = folder.config(machine.name).parent
+            # Relative, so that the lab's directory can be moved or copied.
+            fleet_map = directory / os.path.relpath(folder.fleet_map, directory)
+            settings: dict[str, Any] = {"fleet_map": fleet_map}
             if machine.role == "agent":
                 settings["boot_ms"] = plan.settings.boot_ms
             elif plan.relays:
                 settings["source_host"] = source_ips[machine.site]
-            directory = folder.config(machine.name).parent
             config = await install(
                 grant, keys, directory, folder.data_dir(machine.name), **settings
             )

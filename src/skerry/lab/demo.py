@@ -83,14 +83,18 @@ class _Tour:
         )
 
     def race(self) -> None:
-        """Every site races for the last of one fleet-wide quota."""
-        self._limit_cores(2 * SITES + RACE_CORES)
-        self._say(f"{RACE_CORES} cores are left; sending {RACE_LAUNCHES} one-core launches at once")
+        """Every site races for another project's fleet-wide quota."""
+        quota = f"/compute/v2.1/os-quota-sets/{self._admin.project_id}"
+        self._admin.send("PUT", quota, {"quota_set": {"cores": RACE_CORES}}).expect(200)
+        self._say(f"the limit is {RACE_CORES} cores; sending {RACE_LAUNCHES} one-core launches")
+
+        def race_at(site: str) -> Reply:
+            racer = self._admin.at(self._sites[site]["api"][0])
+            return racer.launch("racer", "c1", IMAGES["cirros"], site)
+
         sites = [*self._sites] * (RACE_LAUNCHES // SITES)
         with ThreadPoolExecutor(RACE_LAUNCHES) as pool:
-            replies, took_ms = _timed(
-                lambda: [*pool.map(lambda s: self._launch(s, "racer"), sites)]
-            )
+            replies, took_ms = _timed(lambda: list(pool.map(race_at, sites)))
         statuses = Counter(reply.status for reply in replies)
         _require(statuses == {202: RACE_CORES, 403: RACE_LAUNCHES - RACE_CORES}, statuses)
         self._say(f"{statuses[202]} granted and {statuses[403]} refused, in {took_ms:.0f} ms")
@@ -98,8 +102,6 @@ class _Tour:
     def cut(self) -> None:
         """A site loses its WAN link, and keeps working."""
         site = self._last
-        self._limit_cores(2 * SITES + 2 * RACE_CORES)
-        self._launch(site, "before-cut").expect(202)
         self._lab.cut(site)
         self._at(site).log_in(**self._account)
         _require(self._status(site, site) == "ACTIVE", "its VM is not ACTIVE")
@@ -172,10 +174,6 @@ class _Tour:
 
     def _listing(self, site: str) -> Any:
         return self._at(site).get(f"{SERVERS}/detail?freshness=true").expect(200).json
-
-    def _limit_cores(self, cores: int) -> None:
-        path = f"/compute/v2.1/os-quota-sets/{self._tenant.project_id}"
-        self._admin.send("PUT", path, {"quota_set": {"cores": cores}}).expect(200)
 
 
 def _timed(work: Callable[[], T]) -> tuple[T, float]:

@@ -1,4 +1,4 @@
-"""Bringing a lab up: making it if it is new, starting its processes, and waiting until it serves."""
+"""Bringing a lab up: making it if it is new, starting it, and waiting until it serves."""
 
 import contextlib
 import subprocess

@@ -21,6 +21,7 @@ from skerry.runtime.errors import Refused, SkerryError, Unavailable
 
 T = TypeVar("T")
 
+PATIENCE_S = 90.0
 RETRY_EVERY_S = 0.1
 REPORT_EVERY_S = 3.0
 CHECKS_AT_ONCE = 16
@@ -37,7 +38,9 @@ def wait_until_serving(
     lab: Lab, plan: Plan, machine: int, tell: Progress, only: Collection[str] | None = None
 ) -> None:
     """`only` names the sites to wait for, when others may have been cut or killed on purpose."""
-    wait = _Wait(lab, tell, only)
+    # Over several machines, the others may be started some minutes later.
+    patience_s = START_TIMEOUT_S if plan.settings.machines else PATIENCE_S + len(plan.sites)
+    wait = _Wait(lab, tell, only, patience_s)
     here = [p for p in plan.on_machine(machine) if only is None or p.site in only]
     nodes = [process.name for process in here if process.role != "agent"]
     if only is not None:
@@ -76,9 +79,11 @@ def wait_until_serving(
 
 
 class _Wait:
-    def __init__(self, lab: Lab, tell: Progress, only: Collection[str] | None) -> None:
+    def __init__(
+        self, lab: Lab, tell: Progress, only: Collection[str] | None, patience_s: float
+    ) -> None:
         self._lab, self._tell, self._sites = lab, tell, only or ()
-        self._deadline = time.monotonic() + START_TIMEOUT_S
+        self._deadline = time.monotonic() + patience_s
 
     def until(self, what: str, attempt: Callable[[], T]) -> T:
         reported = time.monotonic()

@@ -58,6 +58,10 @@ class Reservations:
             raise Conflict("This machine has too few free ports. Bring another lab down.")
         return ports
 
+    def release(self) -> None:
+        while self._held:
+            self._held.popitem()[1].close()
+
     def _take(self, port: int) -> bool:
         if port in self._given or not self._hold(f"ports-{port // API_PORTS_A_HOLD}"):
             return False

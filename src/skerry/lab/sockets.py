@@ -1,4 +1,4 @@
-"""One request and one reply over a Unix socket in the lab's directory, which only its owner enters."""
+"""One request and one reply over a Unix socket in the lab's private directory."""
 
 import contextlib
 import logging

@@ -247,6 +247,7 @@ class Supervisor:
         self._kill(self._processes.values())
         for mark in self._marks.values():
             mark.unlink(missing_ok=True)
+        self._reservations.release()
         self._record()
         shutil.rmtree(self._folder.run, ignore_errors=True)
 

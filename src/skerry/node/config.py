@@ -25,13 +25,13 @@ class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     pass
 
 
-class Tls(_Table, kw_only=True):
+class Tls(_Table, frozen=True, kw_only=True):
     authorities: Path
     certificate: Path
     key: Path
 
 
-class Api(_Table, kw_only=True):
+class Api(_Table, frozen=True, kw_only=True):
     listen: str
     url: str
     certificate: Path | None = None
@@ -49,14 +49,14 @@ class Api(_Table, kw_only=True):
             )
 
 
-class ProcessConfig(_Table, kw_only=True):
+class ProcessConfig(_Table, frozen=True, kw_only=True):
     data_dir: Path
     fleet_map: Path
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     tls: Tls
 
 
-class NodeConfig(ProcessConfig, kw_only=True):
+class NodeConfig(ProcessConfig, frozen=True, kw_only=True):
     listen: str
     token_key: Path
     source_host: str | None = None
@@ -71,7 +71,7 @@ class NodeConfig(ProcessConfig, kw_only=True):
             raise ValueError("`boot_memory` must lie outside `data_dir`, or it rolls back with it")
 
 
-class AgentConfig(ProcessConfig, kw_only=True):
+class AgentConfig(ProcessConfig, frozen=True, kw_only=True):
     driver: Literal["fake"]
     boot_ms: Annotated[int, Meta(ge=0, le=MAX_BOOT_MS)] = 0
     hosts: Annotated[tuple[HostSpec, ...], Meta(min_length=1)]

@@ -1,4 +1,4 @@
-"""An operator's way into a running fleet: a process with the operator's certificate and no replica."""
+"""An operator's way into a running fleet: the operator's certificate, and no replica."""
 
 import asyncio
 import contextlib

@@ -151,9 +151,9 @@ def _run(
     topology = Topology(load_fleet_map(config.fleet_map))
     if not topology.admits(network.identity):
         raise Invalid(f"{config.fleet_map} does not list {network.identity.name}. Enrol it again.")
+    _lock(config.data_dir)
     os.umask(0o077)
     allow_many_files()
-    _lock(config.data_dir)
     log_as(network.identity.name, config.log_level)
     gc.set_threshold(*GC_THRESHOLDS)
 

@@ -53,7 +53,9 @@ class Flow:
         "_holes",
         "_last_sent",
         "_loss",
+        "_most_in_flight",
         "_recovered",
+        "_round_ends",
         "_round_trip",
         "_threshold",
         "_window",
@@ -76,7 +78,8 @@ class Flow:
         self._holes: list[_Hole] = []
         self._window = float(INITIAL_WINDOW)
         self._threshold = float(LARGEST_WINDOW)
-        self._recovered = 0.0
+        self._recovered = self._round_ends = 0.0
+        self._most_in_flight = 0
 
     def send(self, now: float, data: bytes) -> None:
         """Queue `data`, or the end of the stream if it is empty. Earlier bytes may move up."""
@@ -118,14 +121,16 @@ class Flow:
         while acks and (acks[0] <= sent or len(acks) + 1 > self._window):
             # As in Linux, the window grows only while the sender makes use of it.
             if self._window < self._threshold:
-                if 2 * len(acks) > self._window:
+                if 2 * self._most_in_flight > self._window:
                     self._window += 1
-            elif len(acks) + 1 > self._window < LARGEST_WINDOW:
+            elif self._most_in_flight + 2 > self._window < LARGEST_WINDOW:
                 self._window += 1 / self._window
             acknowledged = acks.popleft()
             if acknowledged > sent:
                 sent = acknowledged
         acks.append(sent + self._round_trip)
+        if len(acks) >= self._most_in_flight or sent >= self._round_ends:
+            self._most_in_flight, self._round_ends = len(acks), acks[-1]
         self._last_sent = sent
         return sent
 

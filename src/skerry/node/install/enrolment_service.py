@@ -106,7 +106,8 @@ def apply(token: Token, application: Application) -> Welcome:
                 f"Cannot reach the fleet's enrolment service at {token.address}: {error}. "
                 "The token was not used. Is `skerry fleet serve` running there?"
             ) from None
-        peer = identity_in(x509.load_der_x509_certificate(connection.sock.getpeercert(True)))
+        certificate = connection.sock.getpeercert(True) or b""
+        peer = identity_in(x509.load_der_x509_certificate(certificate))
         if peer.role != "operator":
             raise Forbidden(f"{peer.name} answered at {token.address}. The token was not sent.")
         try:

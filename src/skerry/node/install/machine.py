@@ -64,7 +64,7 @@ async def install(
     }
     config: NodeConfig | AgentConfig
     if machine.role == "agent":
-        config = AgentConfig(**defaults | {"driver": "fake", "hosts": machine.hosts} | settings)
+        config = AgentConfig(driver="fake", hosts=machine.hosts, **defaults | settings)
     else:
         defaults["listen"] = listen_address(machine.address)
         defaults["token_key"] = save("token.key", key_to_pem(keys.token))

@@ -1,0 +1,99 @@
+from pathlib import Path
+
+import pytest
+
+from skerry.compute.orders import HostSpec
+from skerry.node.install.register import Register
+from skerry.node.install.spreadsheet import read_inventory
+from skerry.runtime.errors import Conflict, Invalid
+
+EXAMPLE = (Path(__file__).parents[2] / "examples" / "inventory.csv").read_text()
+NEW_SITE = "".join(f"alta,north,node,node-{n},203.0.113.2{n},,,\n" for n in (1, 2, 3))
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(text: str | bytes):
+        path = tmp_path / "inventory.csv"
+        path.write_bytes(text if isinstance(text, bytes) else text.encode())
+        return read_inventory(path)
+
+    return read
+
+
+def test_the_example_gives_nodes_with_https_and_hosts_with_sizes(read):
+    machines = {machine.name: machine for machine in read(EXAMPLE).machines}
+    node = machines["bergen/node-2"]
+    assert (node.address, node.api) == ("198.51.100.12:7400", "https://198.51.100.12:8774")
+    assert (machines["north/node-3"].role, machines["north/node-3"].site) == ("region", "tromso")
+    assert machines["oslo-host-02"].hosts == (HostSpec("oslo-host-02", 64, 262144, 2000),)
+
+
+@pytest.mark.parametrize(
+    "saved",
+    [
+        "\ufeff" + EXAMPLE.replace("\n", "\r\n"),
+        "sep=;\n" + EXAMPLE.replace(",", ";").replace("589824", "589.824"),
+        EXAMPLE.replace(",", "\t").replace("589824", "589\u00a0824"),
+        "Fleet inventory,,,\n,,,\n" + EXAMPLE + ",,,,,,,\n\n",
+        EXAMPLE.replace("ram_mb,disk_gb", "RAM (MB), Disk GB,Notes").replace(",host,", ", Host ,"),
+        EXAMPLE.replace("589824", '"589,824"').replace("144", "144.0").replace("4000", "4000.00"),
+        EXAMPLE.replace("north,host", ",host"),
+    ],
+)
+def test_a_spreadsheets_habits_do_not_change_the_meaning(read, saved):
+    assert read(saved) == read(EXAMPLE)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("262144", "2.6E+05", "line 7: `ram_mb` is '2.6E\\+05'"),
+        (",64,", ",6.4,", "line 7: `vcpus`"),
+        ("262144", "262,144", "line 7: more cells"),
+        ("oslo-host-02", "oslo-host-01", "line 7: oslo-host-01 is also on line 6"),
+        ("bergen,north,host", "bergen,south,host", "line 12: bergen is in north"),
+        ("tromso,north,host", ",north,host", "line 17: `site` is empty"),
+        ("tromso,north,host", "tromso,north,server", "use one of"),
+        ("192.0.2.12", "192.0.2.12:0", "line 3: .* is not HOST:PORT"),
+        ("kind", "type", "no header row"),
+    ],
+)
+def test_a_doubtful_row_is_named_and_never_guessed_at(read, old, new, cause):
+    with pytest.raises(Invalid, match=cause):
+        read(EXAMPLE.replace(old, new))
+
+
+def test_a_file_in_another_encoding_says_how_to_save_it(read):
+    with pytest.raises(Invalid, match="CSV UTF-8"):
+        read(EXAMPLE.encode("utf-16"))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("oslo,north,node,node-3,192.0.2.13,,,\n", "", "oslo has 2 nodes, and needs 3 or 5"),
+        ("192.0.2.11:7401", "192.0.2.11", "2 nodes have the address 192.0.2.11:7400"),
+        ("north", "oslo", "also on line"),
+    ],
+)
+def test_an_unsound_fleet_is_not_created(read, tmp_path, old, new, cause):
+    with pytest.raises(Invalid, match=cause):
+        Register.create(tmp_path / "fleet", read(EXAMPLE.replace(old, new)))
+    assert not (tmp_path / "fleet").exists()
+
+
+def test_an_import_adds_only_what_is_new_and_all_of_it_or_none(read, tmp_path):
+    with Register.create(tmp_path / "fleet", read(EXAMPLE)) as register:
+        before = register.groups()
+        with pytest.raises(Conflict, match="other details"):
+            register.add(read(EXAMPLE.replace(",64,", ",32,") + NEW_SITE))
+        with pytest.raises(Conflict, match="would join oslo"):
+            register.add(read(EXAMPLE + "oslo,north,node,node-4,192.0.2.14,,,\n"))
+        assert register.groups() == before
+        added = register.add(read(EXAMPLE + NEW_SITE))
+        assert [machine.name for machine in added] == [f"alta/node-{n}" for n in (1, 2, 3)]
+        assert register.group("alta").number == 4
+        assert (
+            len(register.add(read("site,kind,name,vcpus,ram_mb,disk_gb\nalta,host,h,1,1,1"))) == 1
+        )
