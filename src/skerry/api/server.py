@@ -1,45 +1,220 @@
-"""Puts the gateway on a socket."""
+"""Puts the gateway on a socket: HTTP/1.1 parsed by httptools, with every size and wait bounded."""
 
 import asyncio
 import ssl
+from collections import deque
 from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+from typing import Any, cast
 
-from aiohttp import web
+import httptools
 
 from skerry.api.errors import fault_response
 from skerry.api.messages import MAX_BODY_BYTES, Request, Response
-from skerry.net.tls import split_address
+from skerry.net.tls import HANDSHAKE_TIMEOUT_S, LISTEN_BACKLOG, split_address
 
-BODY_TIMEOUT_S = 10.0
+Handle = Callable[[Request], Awaitable[Response]]
+
+MAX_HEAD_BYTES = 64 << 10
+MAX_PIPELINED = 16
+MAX_CONNECTIONS = 4096
+REQUEST_TIMEOUT_S = 10.0
+IDLE_TIMEOUT_S = 300.0
+SWEEP_EVERY_S = 5.0
+_STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus}
 
 
 async def serve_http(
-    handle: Callable[[Request], Awaitable[Response]],
-    address: str,
-    base_url: str,
-    tls: ssl.SSLContext | None = None,
+    handle: Handle, address: str, base_url: str, tls: ssl.SSLContext | None = None
 ) -> asyncio.AbstractServer:
-    async def answer(raw: web.BaseRequest) -> Response:
-        path, _, query = raw.raw_path.partition("?")
-        try:
-            async with asyncio.timeout(BODY_TIMEOUT_S):
-                body = await raw.read()
-        except web.HTTPRequestEntityTooLarge:
-            return fault_response(413, f"A body may have at most {MAX_BODY_BYTES} bytes.", path)
-        except TimeoutError:
-            return fault_response(408, "The request's body did not arrive in time.", path)
-        headers = {name.lower(): value for name, value in raw.headers.items()}
-        return await handle(Request(raw.method, path, query, headers, body, base_url))
-
-    async def respond(raw: web.BaseRequest) -> web.StreamResponse:
-        response = await answer(raw)
-        headers = response.headers | {"Content-Type": response.content_type}
-        return web.Response(status=response.status, body=response.body, headers=headers)
-
+    connections = _Connections()
     return await asyncio.get_running_loop().create_server(
-        web.Server(respond, access_log=None),
+        lambda: _Connection(handle, base_url, connections),
         *split_address(address),
         ssl=tls,
-        backlog=1024,
+        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if tls else None,
+        backlog=LISTEN_BACKLOG,
         reuse_address=True,
     )
+
+
+class _Connections:
+    """One timer for all connections, since a timer for each would cost more than a request."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.open: set[_Connection] = set()
+        self._sweep()
+
+    def add(self, connection: "_Connection") -> None:
+        self.open.add(connection)
+        if len(self.open) > MAX_CONNECTIONS:
+            # Idle connections make way, so that holding many cannot lock others out.
+            idle = sorted((c for c in self.open if not c.task), key=lambda c: c.waiting_since)
+            for oldest in idle[: MAX_CONNECTIONS // 16]:
+                oldest.drop()
+
+    def _sweep(self) -> None:
+        now = self.loop.time()
+        for connection in list(self.open):
+            connection.expire(now)
+        self.loop.call_later(SWEEP_EVERY_S, self._sweep)
+
+
+class _Refusal(Exception):
+    def __init__(self, status: int, message: str) -> None:
+        self.status, self.message = status, message
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self, handle: Handle, base_url: str, connections: _Connections) -> None:
+        self.task: asyncio.Task[None] | None = None
+        self.waiting_since = connections.loop.time()
+        self._handle, self._base_url, self._connections = handle, base_url, connections
+        self._parser = httptools.HttpRequestParser(cast(Any, self))
+        # Each entry is a request or its refusal, and whether the connection outlives it.
+        self._queue: deque[tuple[Request | Response, bool]] = deque()
+        self._is_reading, self._has_hung_up = True, False
+        self._writable: asyncio.Future[None] | None = None
+        self._begin_request()
+
+    def expire(self, now: float) -> None:
+        waited_s = now - self.waiting_since
+        if self.task is None and self._bytes and self._is_reading:
+            if waited_s > REQUEST_TIMEOUT_S:
+                self._refuse(408, f"A request must arrive within {REQUEST_TIMEOUT_S:g} s.")
+        elif waited_s > (IDLE_TIMEOUT_S if self._is_reading else 2 * REQUEST_TIMEOUT_S):
+            self.drop()
+
+    def drop(self) -> None:
+        self._connections.open.discard(self)
+        self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._connections.add(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._connections.open.discard(self)
+        self._queue.clear()
+        self.resume_writing()
+
+    def eof_received(self) -> bool:
+        # A client may close its half and still wait for the answer.
+        self._is_reading, self._has_hung_up = False, True
+        return self.task is not None and not self._transport.get_extra_info("sslcontext")
+
+    def pause_writing(self) -> None:
+        self._writable = self._connections.loop.create_future()
+
+    def resume_writing(self) -> None:
+        if self._writable:
+            self._writable.set_result(None)
+            self._writable = None
+
+    def data_received(self, data: bytes) -> None:
+        if not self._is_reading:
+            return
+        if not self._bytes:
+            self.waiting_since = self._connections.loop.time()
+        self._bytes += len(data)
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserUpgrade:
+            self._is_reading = False
+        except httptools.HttpParserError as error:
+            if isinstance(refusal := error.__context__, _Refusal):
+                self._refuse(refusal.status, refusal.message)
+            else:
+                self._refuse(400, f"Malformed HTTP request: {error}.")
+        else:
+            if self._bytes > MAX_HEAD_BYTES + (2 * MAX_BODY_BYTES if self._has_head else 0):
+                self._refuse(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
+
+    def on_url(self, part: bytes) -> None:
+        self._url += part
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if not self._has_head:
+            self._headers[name.decode("latin-1").lower()] = value.decode("latin-1").strip()
+
+    def on_headers_complete(self) -> None:
+        self._has_head = True
+        headers = self._headers
+        if self._bytes > MAX_HEAD_BYTES:
+            size = len(self._url) + sum(map(len, headers)) + sum(map(len, headers.values()))
+            if size > MAX_HEAD_BYTES:
+                raise _Refusal(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
+        if "content-length" in headers:
+            _check_body_size(int(headers["content-length"]))
+        if "expect" in headers and self.task is None:
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    def on_body(self, part: bytes) -> None:
+        _check_body_size(len(self._body) + len(part))
+        self._body += part
+
+    def on_message_complete(self) -> None:
+        # The parser stops at the head of an offer to upgrade, so it never reads such a body.
+        offers_upgrade = self._parser.should_upgrade()
+        if offers_upgrade and self._headers.keys() & {"content-length", "transfer-encoding"}:
+            raise _Refusal(400, "This API speaks HTTP/1.1. Send the request without Upgrade.")
+        if len(self._queue) >= MAX_PIPELINED:
+            raise _Refusal(429, f"At most {MAX_PIPELINED} requests may wait on one connection.")
+        path, _, query = self._url.decode(errors="replace").partition("?")
+        method = self._parser.get_method().decode()
+        request = Request(method, path, query, self._headers, bytes(self._body), self._base_url)
+        self._begin_request()
+        self._enqueue(request, self._parser.should_keep_alive() and not offers_upgrade)
+
+    def _begin_request(self) -> None:
+        self._bytes, self._has_head = 0, False
+        self._url, self._body = b"", bytearray()
+        self._headers: dict[str, str] = {}
+
+    def _refuse(self, status: int, message: str) -> None:
+        self._is_reading = False
+        self._enqueue(fault_response(status, message, self._url.decode(errors="replace")), False)
+
+    def _enqueue(self, item: Request | Response, keep_alive: bool) -> None:
+        self._queue.append((item, keep_alive))
+        if self.task is None:
+            self.task = self._connections.loop.create_task(self._answer_all())
+
+    async def _answer_all(self) -> None:
+        transport = self._transport
+        try:
+            while self._queue:
+                item, keep_alive = self._queue.popleft()
+                is_request = isinstance(item, Request)
+                response = await self._handle(item) if isinstance(item, Request) else item
+                if transport.is_closing():
+                    return
+                is_head = isinstance(item, Request) and item.method == "HEAD"
+                transport.writelines(
+                    (_head(response, keep_alive), b"" if is_head else response.body)
+                )
+                if not (is_request or self._has_hung_up) and transport.can_write_eof():
+                    # Closing with input unread would reset the connection and lose the refusal.
+                    return transport.write_eof()
+                if not keep_alive or not (self._is_reading or self._queue):
+                    return transport.close()
+                if self._writable:
+                    await self._writable
+        finally:
+            self.task = None
+
+
+def _check_body_size(size: int) -> None:
+    if size > MAX_BODY_BYTES:
+        raise _Refusal(413, f"A request body may have at most {MAX_BODY_BYTES} bytes.")
+
+
+def _head(response: Response, keep_alive: bool) -> bytes:
+    head = _STATUS_LINES[response.status]
+    for name, value in response.headers.items():
+        # A value may hold a user's text, which must not start a new line.
+        head += f"{name}: {value if value.isprintable() else ascii(value)}\r\n"
+    if response.status != 204:
+        head += f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n"
+    return (head + ("\r\n" if keep_alive else "Connection: close\r\n\r\n")).encode()

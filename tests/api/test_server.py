@@ -1,0 +1,115 @@
+"""The HTTP server on a real socket, with clients that behave and clients that do not."""
+
+import asyncio
+
+import pytest
+import uvloop
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skerry.api import server
+from skerry.api.messages import MAX_BODY_BYTES, Response
+
+GET = b"GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\n"
+
+
+async def echo(request):
+    await asyncio.sleep(0.001)
+    text = f"[{request.method} {request.path} {request.query} {request.body.decode('latin-1')}]"
+    return Response(200, text.encode(), {"Echo": "one\r\nInjected: two"})
+
+
+def talk(client):
+    async def run():
+        listener = await server.serve_http(echo, "127.0.0.1:0", "")
+        address = listener.sockets[0].getsockname()
+        try:
+            return await asyncio.wait_for(client(lambda: asyncio.open_connection(*address)), 30)
+        finally:
+            listener.close()
+
+    return uvloop.run(run())
+
+
+def exchange(*pieces, hang_up=True):
+    async def client(connect):
+        reader, writer = await connect()
+        for piece in pieces:
+            writer.write(piece)
+            await asyncio.sleep(0)
+        if hang_up:
+            writer.write_eof()
+        answer = await reader.read()
+        writer.close()
+        return answer
+
+    return talk(client)
+
+
+def test_pipelined_requests_are_answered_in_order_whatever_their_framing():
+    sized = b"POST /b HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi"
+    chunked = b"PUT /c HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n1\r\ny\r\n0\r\n\r\n"
+    answer = exchange(*(bytes([byte]) for byte in GET), sized + chunked)
+    places = [answer.index(text) for text in (b"[GET /a b=c ]", b"[POST /b  hi]", b"[PUT /c  xy]")]
+    assert places == sorted(places)
+
+
+def test_a_head_request_gets_no_body_and_a_header_value_stays_on_its_line():
+    answer = exchange(b"HEAD /a HTTP/1.1\r\n\r\n")
+    assert answer.startswith(b"HTTP/1.1 200") and answer.endswith(b"\r\n\r\n")
+    assert b"\r\nInjected" not in answer
+
+
+def test_an_offer_to_upgrade_is_declined_and_the_request_served():
+    offer = b"GET /a HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n"
+    assert exchange(offer).startswith(b"HTTP/1.1 200")
+
+
+@pytest.mark.parametrize(
+    ("sent", "status"),
+    [
+        (b"\x16\x03\x01 not http", b"400"),
+        (b"POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n", b"400"),
+        (b"POST / HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % (MAX_BODY_BYTES + 1), b"413"),
+        (
+            b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n200000\r\n" + bytes(2 << 20),
+            b"413",
+        ),
+        (b"GET / HTTP/1.1\r\nA: " + b"a" * 100_000, b"431"),
+        (b"GET / HTTP/1.1\r\nA: " + b"a" * 100_000 + b"\r\n\r\n", b"431"),
+    ],
+    ids=lambda value: repr(value[:12]),
+)
+def test_bad_requests_are_refused_without_waiting_for_their_end(sent, status):
+    assert exchange(sent, hang_up=False).split()[1] == status
+
+
+def test_a_request_that_never_ends_is_refused(monkeypatch):
+    monkeypatch.setattr(server, "REQUEST_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(server, "SWEEP_EVERY_S", 0.02)
+    assert exchange(b"GET / HTTP/1.1\r\n", hang_up=False).split()[1] == b"408"
+
+
+def test_idle_connections_cannot_lock_a_client_out(monkeypatch):
+    monkeypatch.setattr(server, "MAX_CONNECTIONS", 16)
+
+    async def client(connect):
+        idle = [await connect() for _ in range(64)]
+        reader, writer = await connect()
+        writer.write(GET)
+        line = await reader.readline()
+        closed = sum(other.at_eof() for other, _ in idle)
+        for _, end in (*idle, (reader, writer)):
+            end.close()
+        return line, closed
+
+    line, closed = talk(client)
+    assert line.startswith(b"HTTP/1.1 200")
+    assert closed >= 48
+
+
+@settings(max_examples=40, deadline=None)
+@given(st.integers(0, len(GET)), st.binary(min_size=1, max_size=8))
+def test_a_damaged_request_is_served_or_refused(place, noise):
+    answer = exchange(GET[:place] + noise + GET[place:])
+    assert answer == b"" or answer.split()[1] in (b"200", b"400")
