@@ -59,6 +59,8 @@ class Call(Generic[Reply]):
     ) -> None:
         loop = asyncio.get_running_loop()
         self.id, self.target, self.method, self.request = call_id, target, method, request
+        # What goes on the wire under this name, and to whom; a detour changes both.
+        self.name, self.next_hop = method.name, target
         self.timeout_s = timeout_s
         self.is_sent = False
         self.channel: Channel | None = None
@@ -110,7 +112,7 @@ class Channel:
         self.link.start(self._receive, self.close)
 
     def call(self, call: Call[Any]) -> None:
-        frame = encode((CALL, call.id, call.method.name, call.request))
+        frame = encode((CALL, call.id, call.name, call.request))
         if len(frame) > MAX_FRAME_BYTES:
             return call.fail(TooLarge(f"A request of {len(frame)} bytes is too large to send."))
         if self.link.backlog_bytes > MAX_BACKLOG_BYTES:

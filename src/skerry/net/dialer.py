@@ -56,9 +56,9 @@ class Dialer:
         topology.watch(self._expel)
 
     def call(self, call: Call[Any]) -> None:
-        if channel := self.open.get(call.target):
+        if channel := self.open.get(call.next_hop):
             return channel.call(call)
-        dial = self.dial(call.target)
+        dial = self.dial(call.next_hop)
         if dial.fault:
             call.give_up(dial.fault)
         elif len(dial.calls) >= MAX_WAITING_CALLS:
@@ -71,6 +71,11 @@ class Dialer:
             channel.message(name, body)
         else:
             self.dial(target).messages.append((name, body))
+
+    def is_sound(self, target: str) -> bool:
+        """Whether there is a connection, and no sign of trouble on it."""
+        channel = self.open.get(target)
+        return channel is not None and not channel.is_silent
 
     def is_down(self, target: str) -> bool:
         dial = self._dials.get(target)

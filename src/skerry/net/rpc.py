@@ -4,10 +4,24 @@ Every handler says which certificates may use it. Unavailable means that a reque
 or was turned away; OutcomeUnknown means that it was sent and not answered.
 """
 
+import zlib
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, TypeVar
 
-from skerry.net.channel import CALL, ERROR, MALFORMED, REPLY, Call, Channel, Envelope, Method
+from msgspec import Raw
+
+from skerry.net.channel import (
+    CALL,
+    ERROR,
+    MALFORMED,
+    REPLY,
+    Call,
+    Channel,
+    Envelope,
+    Method,
+    encode,
+)
+from skerry.net.detours import DELIVER, RELAY, Delivered, Detours, Relayed
 from skerry.net.dialer import Dialer
 from skerry.net.group_call import call_any
 from skerry.net.link import Network
@@ -62,6 +76,12 @@ class Rpc:
         self._dialer = Dialer(runtime, network, topology, self._dispatch)
         self._last_answered: dict[tuple[str, str], str] = {}
         self._last_call_id = 0
+        self._detours: Detours | None = None
+        if self.identity.role == "site":
+            self._detours = Detours(runtime.clock, self.site, topology, self._dialer)
+            self.serve(DELIVER, self._deliver, self._own_region)
+        elif self.identity.role == "region":
+            self.serve(RELAY, self._relay, lambda peer: peer.role == "site")
 
     async def listen(self, address: str) -> None:
         await self.network.listen(address, self._dialer.adopt)
@@ -127,6 +147,9 @@ class Rpc:
         """
         if members is None:
             everyone = self.topology.group(group).members
+            # Callers differ in whom they try first, so that no member takes every call.
+            first = zlib.crc32(self.name.encode()) % max(1, len(everyone))
+            everyone = everyone[first:] + everyone[:first]
             nearest = sorted(everyone, key=lambda m: (m.name != self.name, m.site != self.site))
             members = [member.name for member in nearest]
         last = self._last_answered.get((group, method.name))
@@ -142,11 +165,14 @@ class Rpc:
         self._last_answered[group, method.name] = answerer
         return reply
 
+    def _own_region(self, peer: Identity) -> bool:
+        return regions(peer) and group_of(peer.name) == self.topology.group(self.site).region
+
     def _reluctance(self, member: str, last_answered: str | None) -> int:
-        channel = self._dialer.open.get(member)
-        if member != self.name and (channel is None or channel.is_silent):
-            return 3 if self._dialer.is_down(member) else 2
-        return 0 if member == last_answered else 1
+        is_ready = member == self.name or self._dialer.is_sound(member)
+        if not is_ready and (member in self._dialer.open or self._dialer.is_down(member)):
+            return 4
+        return (0 if is_ready else 2) + (member != last_answered)
 
     def _start(
         self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
@@ -155,9 +181,24 @@ class Rpc:
         call = Call(self._last_call_id, member, method, request, timeout_s)
         if member == self.name:
             self.runtime.spawn(self._serve_self(call), method.name)
-        else:
-            self._dialer.call(call)
+            return call
+        is_cold = member not in self._dialer.open
+        if is_cold and self._detours and (hub := self._detours.hub_for(member)):
+            call.name, call.next_hop = RELAY.name, hub
+            call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s)
+        self._dialer.call(call)
         return call
+
+    async def _relay(self, peer: Identity, call: Relayed) -> Raw:
+        self.runtime.counts["calls_relayed"] += 1
+        delivery = Delivered(peer, call.method, call.body)
+        return await self.call(call.target, DELIVER, delivery, call.timeout_s)
+
+    async def _deliver(self, _hub: Identity, call: Delivered) -> Any:
+        origin = call.origin
+        if origin.role != "site" or origin.site == self.site or not self.topology.admits(origin):
+            raise Forbidden("A region may only pass on a call from a node of another site.")
+        return await self._answer(origin, call.method, call.body)
 
     async def _serve_self(self, call: Call[Any]) -> None:
         if call.answer.done():
@@ -190,16 +231,19 @@ class Rpc:
         try:
             if channel.serving > MAX_CALLS_PER_CONNECTION:
                 raise Overloaded(f"{self.name} has too many calls from {channel.peer.name}.")
-            handler = self._handler(channel.peer, envelope.method)
-            try:
-                request = handler.method.decode_request(envelope.body)
-            except MALFORMED as error:
-                raise Invalid(f"Cannot read a {envelope.method} request: {error}") from None
-            channel.answer(envelope.call_id, REPLY, await self._run(handler, channel.peer, request))
+            reply = await self._answer(channel.peer, envelope.method, envelope.body)
+            channel.answer(envelope.call_id, REPLY, reply)
         except SkerryError as error:
             channel.answer(envelope.call_id, ERROR, PackedError.of(error))
         finally:
             channel.serving -= 1
+
+    def _answer(self, peer: Identity, name: str, body: Raw) -> Awaitable[Any]:
+        handler = self._handler(peer, name)
+        try:
+            return self._run(handler, peer, handler.method.decode_request(body))
+        except MALFORMED as error:
+            raise Invalid(f"Cannot read a {name} request: {error}") from None
 
     def _handler(self, peer: Identity, name: str) -> _Handler:
         handler = self._calls.get(name)

@@ -1,0 +1,70 @@
+"""Calls between sites that have no connection go through the target's region."""
+
+import pytest
+from msgspec import Raw
+
+from skerry.net.channel import encode
+from skerry.net.detours import BUSY_CALLS, DELIVER, Delivered
+from skerry.net.rpc import Method, Rpc, any_node
+from skerry.net.topology import Group, Identity, Member, Topology
+from skerry.runtime.errors import Forbidden, Unavailable
+
+WHO = Method("who", None, str)
+CALLER, HUB = Identity("site", "a", "a/1"), Identity("region", "h", "r/1")
+IDENTITIES = [CALLER, HUB, *(Identity("site", site, f"{site}/1") for site in "bch")]
+
+
+@pytest.fixture
+def nodes(world):
+    groups = [
+        Group(i.name[0], i.role, number, "r", (Member(i.name, i.site, i.name, i.name),))
+        for number, i in enumerate(IDENTITIES)
+    ]
+
+    async def who(peer, _):
+        return peer.name
+
+    async def main(process):
+        rpc = Rpc(process.runtime, process.network, Topology(groups))
+        rpc.serve(WHO, who, any_node)
+        await rpc.listen(process.name)
+        return rpc
+
+    nodes = {identity.name: world.add(identity, main).start() for identity in IDENTITIES}
+    world.run_until(lambda: all(node.program for node in nodes.values()))
+    assert ask(nodes, "r/1") == "a/1"
+    return nodes
+
+
+def ask(nodes, target):
+    return nodes["a/1"].run(nodes["a/1"].program.call_group(target[0], WHO, None, 8))
+
+
+def test_a_rare_call_opens_no_connection_and_a_busy_pair_gets_one(world, nodes):
+    assert ask(nodes, "b/1") == "a/1"
+    assert not nodes["a/1"].program.is_connected("b/1")
+    for _ in range(BUSY_CALLS):
+        ask(nodes, "b/1")
+    world.run_until(lambda: nodes["a/1"].program.is_connected("b/1"))
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_sites_reach_each_other_without_their_region(nodes, fault):
+    getattr(nodes["r/1"], fault)()
+    assert ask(nodes, "b/1") == "a/1"
+
+
+def test_a_target_that_the_region_cannot_reach_is_a_refusal(nodes):
+    nodes["c/1"].kill()
+    with pytest.raises(Unavailable):
+        ask(nodes, "c/1")
+
+
+@pytest.mark.parametrize(
+    ("sender", "origin"),
+    [("a/1", IDENTITIES[3]), ("r/1", IDENTITIES[2]), ("r/1", Identity("operator", "", "root"))],
+)
+def test_only_a_region_speaks_for_others_and_only_for_other_sites(nodes, sender, origin):
+    delivery = Delivered(origin, WHO.name, Raw(encode(None)))
+    with pytest.raises(Forbidden):
+        nodes[sender].run(nodes[sender].program.call("b/1", DELIVER, delivery, 8))
