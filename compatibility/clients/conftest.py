@@ -1,0 +1,51 @@
+import os
+import time
+from collections.abc import Callable, Iterator
+
+import pytest
+import three_sites
+import yaml
+
+WAIT_S = 30
+
+
+@pytest.fixture(scope="session")
+def lab() -> Iterator[three_sites.Lab]:
+    with three_sites.running() as lab:
+        yield lab
+
+
+@pytest.fixture(scope="session")
+def environment(lab) -> dict[str, str]:
+    """For a client's process. Its clouds are named like "demo@site-002"."""
+    clouds = {
+        f"{name}@{site}": lab.cloud(name, site)
+        for name in ("admin", "demo")
+        for site in three_sites.SITES
+    }
+    path = lab.directory.parent / "clouds.yaml"
+    path.write_text(yaml.safe_dump({"clouds": clouds}))
+    inherited = {name: value for name, value in os.environ.items() if not name.startswith("OS_")}
+    return inherited | {"OS_CLIENT_CONFIG_FILE": str(path), "HOME": str(path.parent)}
+
+
+@pytest.fixture
+def wait_until() -> Callable[[Callable[[], object]], None]:
+    def wait(condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + WAIT_S
+        while not condition():
+            assert time.monotonic() < deadline, f"still false after {WAIT_S} s"
+            time.sleep(0.2)
+
+    return wait
+
+
+@pytest.fixture
+def wait_until_listed(lab, wait_until) -> Callable[[str, str, str], None]:
+    """Waits until a listing at that site shows the named server with that status."""
+
+    def wait(site: str, name: str, status: str) -> None:
+        compute = lab.connect("demo", site).compute
+        wait_until(lambda: [s.status for s in compute.servers(name=f"^{name}$")] == [status])
+
+    return wait

@@ -1,0 +1,43 @@
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+
+@pytest.fixture
+def play(environment):
+    """Runs day.yml through a site, and returns its counts of changed and failed tasks."""
+
+    def run(site, state="present"):
+        command = ["ansible-playbook", "-i", "localhost,", "-c", "local"]
+        command += ["-e", f"cloud=demo@{site} state={state}"]
+        command += ["-e", f"ansible_python_interpreter={sys.executable}"]
+        done = subprocess.run(
+            [*command, Path(__file__).with_name("day.yml")],
+            env=environment | {"LC_ALL": "C.UTF-8", "PYTHONPATH": f"{sys.prefix}/sdk-for-ansible"},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=240,
+        )
+        print(done.stdout, done.stderr)
+        recap = re.search(r"changed=(\d+) .* failed=(\d+)", done.stdout)
+        assert recap
+        return {"changed": int(recap[1]), "failed": int(recap[2])}
+
+    return run
+
+
+def test_a_second_run_changes_nothing_and_a_cut_makes_no_twin(lab, play, wait_until_listed):
+    assert play("site-001") == {"changed": 3, "failed": 0}
+    wait_until_listed("site-002", "shop", "SHUTOFF")
+    assert play("site-002") == {"changed": 0, "failed": 0}
+    with lab.cut("site-003"):
+        wait_until_listed("site-001", "shop", "UNKNOWN")
+        assert play("site-001") == {"changed": 0, "failed": 1}
+        assert play("site-003") == {"changed": 0, "failed": 0}
+    wait_until_listed("site-001", "shop", "SHUTOFF")
+    assert play("site-001", "absent") == {"changed": 2, "failed": 0}
+    assert list(lab.connect("demo", "site-001").compute.servers(name="^shop$")) == []

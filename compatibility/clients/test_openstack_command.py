@@ -1,0 +1,102 @@
+import json
+import shlex
+import subprocess
+
+import pytest
+
+CREATE = "server create --wait --flavor c1 --image cirros"
+
+
+@pytest.fixture
+def openstack(environment):
+    def run(line, cloud="demo@site-001", fails=False):
+        command = ["openstack", "--os-cloud", cloud, *shlex.split(line)]
+        done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=90)
+        assert (done.returncode != 0) == fails, done.stderr
+        if fails:
+            return done.stderr
+        return json.loads(done.stdout) if "-f json" in line else done.stdout
+
+    return run
+
+
+def test_a_tenants_day(openstack, tmp_path):
+    def status():
+        return openstack("server show wéb -f json")["status"]
+
+    (tmp_path / "setup.sh").write_text("#!/bin/sh\n")
+    assert "PRIVATE KEY" in openstack("keypair create laptop")
+    group = openstack("server group create --policy anti-affinity spread -f json")
+    created = openstack(
+        f"{CREATE} --availability-zone site-002 --key-name laptop --hint group={group['id']} "
+        f"--user-data {tmp_path}/setup.sh --property role=web --tag blue wéb -f json"
+    )
+    assert created["status"] == "ACTIVE"
+    (listed,) = openstack("server list --name wéb -f json")
+    assert (listed["Flavor"], listed["Image"]) == ("c1", "cirros")
+    (port,) = openstack("port list --server wéb -f json")
+    assert [port["Fixed IP Addresses"][0]["ip_address"]] == listed["Networks"]["site-002"]
+
+    openstack("server set --property owner=ops --tag green --description front wéb")
+    openstack("server unset --property role wéb")
+    shown = openstack("server show wéb -f json", "demo@site-003")
+    assert (shown["properties"], shown["tags"]) == ({"owner": "ops"}, ["blue", "green"])
+
+    for verb, reached in (("stop", "SHUTOFF"), ("start", "ACTIVE"), ("pause", "PAUSED")):
+        openstack(f"server {verb} wéb")
+        assert status() == reached
+    openstack("server reboot --hard --wait wéb")
+    openstack("server resize --flavor c2 --wait wéb")
+    openstack("server resize confirm wéb")
+    openstack("server rebuild --wait --image debian-12 wéb")
+    (listed,) = openstack("server list --name wéb -f json")
+    assert (listed["Flavor"], listed["Image"], listed["Status"]) == ("c2", "debian-12", "ACTIVE")
+    openstack("server lock --reason backup wéb")
+    assert "lock" in openstack("server delete wéb", fails=True)
+    openstack("server unlock wéb")
+    events = [event["Action"] for event in openstack("server event list wéb -f json")]
+    assert {"create", "stop", "resize", "rebuild", "lock"} <= set(events)
+    assert "consoles" in openstack("console log show wéb", fails=True)
+
+    openstack("server delete --wait wéb")
+    openstack("server group delete spread")
+    openstack("keypair delete laptop")
+    assert openstack("server list --name wéb -f json") == []
+
+
+@pytest.mark.parametrize(
+    ("who", "line", "expected"),
+    [
+        ("demo", "availability zone list", "site-003"),
+        ("demo", "network show site-002", "flat network"),
+        ("demo", "subnet list --network site-002", "/18"),
+        ("demo", "security group list", "default"),
+        ("demo", "limits show --absolute", "cores"),
+        ("demo", "quota show --compute --usage", "cores"),
+        ("admin", "quota set --cores 500 demo", ""),
+        ("admin", "hypervisor list --long", "site-003-host"),
+        ("admin", "hypervisor show site-002-host-01", "site-002-host-01"),
+        ("admin", "compute service set --enable site-002-host-01 nova-compute", ""),
+        ("admin", "aggregate create --zone site-002 --property gpu=yes gpus", "site-002"),
+        ("admin", "flavor create --private --project demo --property gpu=yes g1", "gpu"),
+    ],
+)
+def test_other_commands(openstack, who, line, expected):
+    assert expected in openstack(line, f"{who}@site-001")
+
+
+def test_a_cut_site_manages_its_own_servers_and_others_see_them_as_unknown(
+    lab, openstack, wait_until_listed
+):
+    there = "demo@site-003"
+    openstack(f"{CREATE} --network site-003 till")
+    wait_until_listed("site-001", "till", "ACTIVE")
+    with lab.cut("site-003"):
+        wait_until_listed("site-001", "till", "UNKNOWN")
+        assert openstack("server show till -f json")["status"] == "UNKNOWN"
+        openstack("server reboot --wait till", there)
+        assert openstack("server list --name till -f json", there)[0]["Status"] == "ACTIVE"
+        openstack("server delete --wait till", there)
+        assert openstack(f"{CREATE} till-2 -f json", there)["status"] == "ACTIVE"
+    wait_until_listed("site-001", "till-2", "ACTIVE")
+    openstack("server delete --wait till-2")
