@@ -20,6 +20,7 @@ ROOT = "/compute/v2.1"
 OLDEST, NEWEST = 1, 79
 
 _MINORS = {f"2.{minor}": minor for minor in range(OLDEST, NEWEST + 1)} | {"latest": NEWEST}
+_USUAL: dict[str | None, int] = {f"compute {text}": minor for text, minor in _MINORS.items()}
 _WELL_FORMED = re.compile(r"[1-9][0-9]{0,8}\.(0|[1-9][0-9]{0,8})")
 _VERSION_HEADERS = {
     minor: {
@@ -73,7 +74,10 @@ class ComputeRoutes:
         services = self._services
 
         def negotiate(request: Request) -> Awaitable[Response]:
-            version = _requested_version(request.headers)
+            headers = request.headers
+            version = _USUAL.get(headers.get("openstack-api-version")) or _requested_version(
+                headers
+            )
             request.reply_headers |= _VERSION_HEADERS[version]
             if method != "GET":
                 request.reply_headers["X-Compute-Request-Id"] = request.id

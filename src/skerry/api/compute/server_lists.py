@@ -5,7 +5,6 @@ from typing import Any, Literal, get_args
 
 from msgspec import UNSET, UnsetType, field
 
-from skerry.api.compute.ages import age_headers
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import (
     Count,
@@ -17,7 +16,7 @@ from skerry.api.compute.fields import (
     reference,
     switch,
 )
-from skerry.api.compute.server_view import Brief, Detail
+from skerry.api.compute.server_view import Brief, Detail, age_headers
 from skerry.api.compute.servers import view_for
 from skerry.api.messages import Response, json_response
 from skerry.api.network.selection import next_link

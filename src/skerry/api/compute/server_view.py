@@ -14,12 +14,15 @@ from urllib.parse import quote
 import msgspec
 from msgspec import UNSET, Raw, Struct, UnsetType, field
 
+from skerry.api.compute.calls import ROOT
 from skerry.api.compute.fields import show_time
+from skerry.listing.query import Freshness
 from skerry.models.servers import Server, ServerFlavor
 
 MAX_SHARED_PARTS = 512
 MAX_HOST_IDS = 1024
 
+_SERVERS, _FLAVORS, _IMAGES = f"{ROOT}/servers/", f"{ROOT}/flavors/", "/image/v2/images/"
 _NO_ITEMS = Raw(b"[]")
 _NO_MEMBERS = Raw(b"{}")
 _NOT_IN_HOSTNAME = re.compile(r"[^a-z0-9]+")
@@ -38,6 +41,16 @@ class Address(Struct, gc=False):
     type: str | UnsetType = field(default="fixed", name="OS-EXT-IPS:type")
 
 
+class _Flavor(Struct, gc=False):
+    original_name: str
+    vcpus: int
+    ram: int
+    disk: int
+    ephemeral: int
+    swap: int
+    extra_specs: dict[str, str]
+
+
 class Brief(Struct, gc=False):
     id: str
     name: str
@@ -54,7 +67,7 @@ class Detail(Struct, gc=False):
     tenant_id: str
     user_id: str
     links: tuple[Link, ...]
-    flavor: "Raw | _Flavor"
+    flavor: Raw | _Flavor
     image: Raw
     addresses: dict[str, tuple[Address]] | Raw
     metadata: dict[str, str]
@@ -96,11 +109,11 @@ class Detail(Struct, gc=False):
 class ServerView:
     """Renders servers for one caller, microversion and endpoint."""
 
-    __slots__ = ("_is_admin", "_root_url", "_servers_url", "_version")
+    __slots__ = ("_base_url", "_is_admin", "_servers_url", "_version")
 
-    def __init__(self, root_url: str, version: int, is_admin: bool) -> None:
-        self._root_url, self._version, self._is_admin = root_url, version, is_admin
-        self._servers_url = root_url + "/servers/"
+    def __init__(self, base_url: str, version: int, is_admin: bool) -> None:
+        self._base_url, self._version, self._is_admin = base_url, version, is_admin
+        self._servers_url = base_url + _SERVERS
 
     def links(self, server_id: str) -> tuple[Link, ...]:
         return (Link("self", self._servers_url + server_id),)
@@ -153,8 +166,8 @@ class ServerView:
             (Link("self", self._servers_url + server.id),),
             _embedded_flavor(flavor)
             if version >= 47
-            else _pointer(self._root_url, "flavors", flavor.id),
-            _pointer(self._root_url, "images", server.image_id),
+            else _pointer(self._base_url, _FLAVORS, flavor.id),
+            _pointer(self._base_url, _IMAGES, server.image_id),
             {server.site: (Address(server.address),)} if server.address else _NO_MEMBERS,
             server.metadata,
             _moment(server.created_at // 1000, UTC),
@@ -197,6 +210,14 @@ class ServerView:
             row.launch_index = server.launch_index
 
 
+def age_headers(freshness: Freshness) -> dict[str, str]:
+    return {
+        "Skerry-Age-Ms": str(freshness.age_ms),
+        "Skerry-Age-Bound-Ms": str(freshness.bound_ms),
+        "Skerry-Unavailable-Sites": str(len(freshness.unavailable_sites)),
+    }
+
+
 @lru_cache(MAX_HOST_IDS)
 def host_id(project_id: str, host: str) -> str:
     """Tells a tenant which of its servers share a host, but not which host that is."""
@@ -204,21 +225,9 @@ def host_id(project_id: str, host: str) -> str:
 
 
 @lru_cache(MAX_SHARED_PARTS)
-def _pointer(root_url: str, collection: str, item_id: str) -> Raw:
-    if collection == "images":
-        root_url = root_url.removesuffix("/compute/v2.1") + "/image/v2"
-    link = Link("bookmark", f"{root_url}/{collection}/{quote(item_id)}")
+def _pointer(base_url: str, collection: str, item_id: str) -> Raw:
+    link = Link("bookmark", base_url + collection + quote(item_id))
     return Raw(msgspec.json.encode({"id": item_id, "links": [link]}))
-
-
-class _Flavor(Struct, gc=False):
-    original_name: str
-    vcpus: int
-    ram: int
-    disk: int
-    ephemeral: int
-    swap: int
-    extra_specs: dict[str, str]
 
 
 def _embedded_flavor(flavor: ServerFlavor) -> _Flavor:

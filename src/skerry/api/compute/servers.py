@@ -1,19 +1,19 @@
 """One server: show, update, delete, and its addresses."""
 
-from typing import Any
-
 from msgspec import UNSET, UnsetType, field
 
-from skerry.api.compute.ages import age_headers, read_server
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import DiskConfig, Fields, Name, Text, ip_address, switch
-from skerry.api.compute.server_view import Address, Detail, ServerView
+from skerry.api.compute.server_view import Address, Detail, ServerView, age_headers
 from skerry.api.messages import Response, json_response
 from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id
 from skerry.api.routing import Access
 from skerry.compute.orders import Action, Delete, Edit
+from skerry.listing.query import BOUND_MS, Freshness
 from skerry.models.servers import Server
-from skerry.runtime.errors import NotFound
+from skerry.runtime.errors import NotFound, Unavailable
+
+_CURRENT = age_headers(Freshness())
 
 
 class ServerChanges(Fields):
@@ -50,7 +50,7 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 
 def view_for(call: Call) -> ServerView:
-    return ServerView(call.root_url, call.version, call.request.caller.is_admin)
+    return ServerView(call.request.base_url, call.version, call.request.caller.is_admin)
 
 
 async def fetch(call: Call) -> Server:
@@ -71,18 +71,39 @@ async def user_data_of(call: Call, server: Server) -> str | None:
 
 async def show(call: Call) -> Response:
     request = call.request
-    reading = await read_server(call, request.params["id"])
-    server = reading.row.server
-    row = view_for(call).single(server)
-    if reading.row.is_unavailable:
-        row.status = "UNKNOWN"
-    elif request.caller.is_admin and call.version >= 3:
+    caller = request.caller
+    try:
+        server = await call.services.compute.show(caller, request.params["id"])
+    except Unavailable as error:
+        return await _show_last_known(call, error)
+    row = ServerView(request.base_url, call.version, caller.is_admin).single(server)
+    if caller.is_admin and call.version >= 3:
         row.admin_user_data = await user_data_of(call, server)
-    body: dict[str, Detail | Any] = {"server": row}
-    if request.query and switch(request.args.get("freshness"), "freshness"):
-        row.age_ms = reading.row.age_ms
-        body["freshness"] = reading.freshness
-    return json_response(body, 200, age_headers(reading.freshness))
+    if request.query:
+        return _with_age(call, row, 0, Freshness())
+    return json_response({"server": row}, 200, _CURRENT.copy())
+
+
+async def _show_last_known(call: Call, why: Unavailable) -> Response:
+    """Only a server's home may call it missing, so without a row the answer stays 503."""
+    request = call.request
+    if switch(request.args.get("complete"), "complete"):
+        raise why
+    known = await call.services.listing.last_known(request.caller, request.params["id"])
+    if known is None:
+        raise why
+    row = view_for(call).single(known.server)
+    row.status = "UNKNOWN"
+    # As in a listing, the overall age keeps to its bound, and the row has its own true age.
+    freshness = Freshness(min(known.age_ms, BOUND_MS), unavailable_sites=(known.server.site,))
+    return _with_age(call, row, known.age_ms, freshness)
+
+
+def _with_age(call: Call, row: Detail, age_ms: int, freshness: Freshness) -> Response:
+    body: dict[str, Detail | Freshness] = {"server": row}
+    if switch(call.request.args.get("freshness"), "freshness"):
+        row.age_ms, body["freshness"] = age_ms, freshness
+    return json_response(body, 200, age_headers(freshness))
 
 
 async def update(call: Call) -> Response:
