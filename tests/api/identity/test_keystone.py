@@ -164,3 +164,10 @@ def test_names_in_any_script_come_back_as_they_were_sent(cloud):
 )
 def test_what_is_wrong_or_unsupported_is_refused_with_its_cause(cloud, path, body, status, cause):
     assert cause in cloud.admin.post(f"{V3}/{path}", body).expect(status).json["error"]["message"]
+
+
+@pytest.mark.parametrize("kind", ["users", "projects"])
+def test_a_tenant_finds_its_own_account_by_name_and_no_other(cloud, kind):
+    assert len(cloud.tenant.get(f"{V3}/{kind}?name=demo").expect(200).json[kind]) == 1
+    for query in ("", "name=admin", "name=nobody"):
+        cloud.tenant.get(f"{V3}/{kind}?{query}").expect(403)

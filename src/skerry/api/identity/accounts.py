@@ -57,6 +57,10 @@ class _ProjectBody(msgspec.Struct):
     project: _ProjectFields
 
 
+class _TagsBody(msgspec.Struct):
+    tags: Tags
+
+
 class _UserBody(msgspec.Struct):
     user: _UserFields
 
@@ -76,14 +80,14 @@ class AccountRoutes:
 
     def add_to(self, routes: Routes) -> None:
         for method, path, handler, access in (
-            ("GET", "projects", self._list_projects, Access.ADMIN),
+            ("GET", "projects", self._list_projects, Access.TOKEN),
             ("POST", "projects", self._create_project, Access.ADMIN),
             ("GET", "projects/{id}", self._show_project, Access.TOKEN),
             ("PATCH", "projects/{id}", self._update_project, Access.ADMIN),
             ("DELETE", "projects/{id}", self._delete_project, Access.ADMIN),
             ("GET", "projects/{id}/tags", self._show_tags, Access.TOKEN),
             ("PUT", "projects/{id}/tags", self._set_tags, Access.ADMIN),
-            ("GET", "users", self._list_users, Access.ADMIN),
+            ("GET", "users", self._list_users, Access.TOKEN),
             ("POST", "users", self._create_user, Access.ADMIN),
             ("GET", "users/{id}", self._show_user, Access.TOKEN),
             ("PATCH", "users/{id}", self._update_user, Access.ADMIN),
@@ -96,7 +100,7 @@ class AccountRoutes:
 
     async def _list_projects(self, request: Request) -> Response:
         wanted = views.filters(request, _PROJECT_FILTERS)
-        return _projects(request, await self._candidates(Project, wanted), wanted)
+        return _projects(request, await self._candidates(request, Project, wanted), wanted)
 
     async def _projects_of_user(self, request: Request) -> Response:
         request.caller.require_user(request.params["id"])
@@ -129,7 +133,9 @@ class AccountRoutes:
 
     async def _list_users(self, request: Request) -> Response:
         wanted = views.filters(request, _ACCOUNT_FILTERS)
-        users = [user for user in await self._candidates(User, wanted) if _passes(user, wanted)]
+        users = [
+            user for user in await self._candidates(request, User, wanted) if _passes(user, wanted)
+        ]
         return views.collection(request, "users", [views.user(request, user) for user in users])
 
     async def _create_user(self, request: Request) -> Response:
@@ -161,7 +167,17 @@ class AccountRoutes:
         request.caller.require("reader", request.params["id"])
         return await self._accounts.get(Project, request.params["id"])
 
-    async def _candidates(self, kind: type[Account], wanted: dict[str, str]) -> list[Account]:
+    async def _candidates(
+        self, request: Request, kind: type[Account], wanted: dict[str, str]
+    ) -> list[Account]:
+        """Only an admin lists, but anybody may find their own user or project by its name."""
+        caller = request.caller
+        own_id = caller.user_id if kind is User else caller.project_id
+        if not caller.is_admin and own_id and "name" in wanted:
+            own = await self._accounts.get(kind, own_id)
+            if own.name == wanted["name"]:
+                return [own]
+        caller.require("admin")
         if "name" not in wanted:
             return self._accounts.all(kind)
         found = await self._accounts.named(kind, wanted["name"])
@@ -180,10 +196,6 @@ class AccountRoutes:
         if fields.get("password") is not None:
             fields["password"] = await self._directory.passwords.hash(fields["password"])
         return fields
-
-
-class _TagsBody(msgspec.Struct):
-    tags: Tags
 
 
 def _project_fields(request: Request) -> Json:
