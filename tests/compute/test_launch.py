@@ -4,8 +4,10 @@ from ipaddress import ip_address, ip_network
 
 import pytest
 
-from simulation.fleet.client import COMPUTE
+from simulation.fleet.client import COMPUTE, IMAGE_ID
+from skerry.compute.orders import LaunchOrder, Rebuild
 from skerry.compute.progress import MAX_HOSTS_TRIED
+from skerry.models.servers import GuestSetup
 from tests.compute.sites import HOST_1, HOST_2, Site, cores_used, listed, new_flavor
 
 
@@ -132,6 +134,30 @@ def test_bad_user_data_charges_nothing_and_the_largest_comes_back_intact(site):
     assert site.admin.show(server_id).server["OS-EXT-SRV-ATTR:user_data"] == largest
     assert len(listed(site.tenant)) == 20
     assert site.agent.runtime.counts["agent_sessions"] == 1
+
+
+def test_a_guest_is_given_its_user_data_key_and_password_and_the_store_drops_the_password(site):
+    tenant, node = site.tenant, site.fleet.leader(site.name)
+    made = tenant.using("2.1").post(f"{COMPUTE}/os-keypairs", {"keypair": {"name": "laptop"}})
+    caller = node.call(node.program.tokens.check, tenant.token)
+    secrets = {"key_name": "laptop", "user_data": "aGk=", "admin_password": "first"}
+    order = LaunchOrder(name="vm", flavor_id="c1", image_id=IMAGE_ID, **secrets)
+    (server_id,) = node.run(node.program.compute.launch(caller, order, "req-1")).server_ids
+
+    def given():
+        tenant.wait_for(server_id, "ACTIVE")
+        setup = site.hypervisor.setups[site.host_of(server_id), server_id]
+        return setup.user_data, setup.public_key, setup.admin_password
+
+    assert given() == ("aGk=", made.json["keypair"]["public_key"], "first")
+    assert site.store.get(GuestSetup, server_id).admin_password is None
+
+    rebuild = Rebuild(IMAGE_ID, key_name=None, admin_password="second")
+    node.run(node.program.compute.act(caller, server_id, rebuild, "req-2"))
+    assert given() == ("aGk=", None, "second")
+    tenant.destroy(server_id)
+    tenant.wait_for(server_id, "DELETED")
+    assert site.store.get(GuestSetup, server_id) is None
 
 
 def test_a_request_that_names_something_missing_is_a_bad_request(site):

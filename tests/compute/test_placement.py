@@ -32,6 +32,15 @@ def test_launches_spread_over_the_hosts_and_fill_every_one(make_site):
     assert site.cores_that_fit() == 8
 
 
+def test_a_tight_site_packs_small_servers_to_keep_a_gap_for_a_large_one(make_site):
+    site = make_site(hosts=3, host_vcpus=40)
+    for _ in range(3):
+        site.tenant.boot(16), site.tenant.boot(16)
+    for _ in range(8):
+        site.tenant.boot(1)
+    site.tenant.boot(8)
+
+
 @pytest.mark.parametrize("per_host", [1, 2])
 def test_anti_affinity_holds_when_every_site_races(fleet, per_host):
     group = new_group(fleet.tenant, "anti-affinity", max_server_per_host=per_host)

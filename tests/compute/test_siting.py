@@ -2,8 +2,11 @@
 
 import pytest
 
+from simulation.fleet.client import IMAGE_ID
+from skerry.compute.launch import LAUNCH, Launch
+from skerry.compute.orders import LaunchOrder
 from skerry.compute.upkeep import KEY_LIFE_S, ROUND_S
-from skerry.models.servers import LaunchKey, LaunchRoute
+from skerry.models.servers import LaunchKey, LaunchRoute, ServerFlavor
 from tests.compute.sites import Site, cores_used, listed
 
 
@@ -26,6 +29,13 @@ def test_launches_spill_to_other_sites_until_the_fleet_is_full(fleet, keyed):
     tenant.launch(16, key="one more" if keyed else None).expect(409)
     for name in fleet.sites:
         Site(fleet, name).assert_books_balance()
+
+
+def test_a_launch_spills_past_a_cut_neighbour(make_fleet):
+    fleet = make_fleet(sites=4)
+    fill(fleet, "site-001"), fill(fleet, "site-002")
+    fleet.cut("site-004")
+    assert site_of(fleet.tenant, fleet.tenant.launch().expect(202).id) == "site-003"
 
 
 def test_a_launch_does_not_move_on_after_an_unknown_outcome(make_fleet):
@@ -80,6 +90,22 @@ def test_a_keyed_launch_whose_answer_was_lost_is_found_again(fleet):
     sender.kill()
     server_id = tenant.launch(key="k").expect(202).id
     assert [server["id"] for server in listed(tenant)] == [server_id]
+
+
+def test_an_attempt_that_was_declined_cannot_land_late(site):
+    node, blockers = site.fleet.leader(site.name), fill(site.fleet, site.name)
+    order = LaunchOrder(name="vm", flavor_id="c1", image_id=IMAGE_ID, idempotency_key="k")
+    flavor = ServerFlavor("c1", "c1", 1, 1024, 10)
+
+    def send(attempt):
+        launch = Launch(site.tenant.token, "req-1", order, flavor, None, b"same", attempt)
+        return node.run(node.program.homes.write(site.name, LAUNCH, launch))
+
+    assert "No valid host" in send(1)
+    site.admin.destroy(blockers[0])
+    site.admin.wait_for(blockers[0], "DELETED")
+    assert "No valid host" in send(1)
+    assert len(send(2).server_ids) == 1
 
 
 def test_a_key_that_found_no_room_works_once_there_is_some(fleet):

@@ -7,8 +7,10 @@ guest with its claim, so it needs no memory of its own.
 
 import asyncio
 import logging
+from contextlib import suppress
 
 from skerry.agent.driver import Driver, GuestFailure
+from skerry.compute.lifecycle import STEPS
 from skerry.compute.protocol import (
     ATTACH,
     EXCHANGE,
@@ -16,12 +18,14 @@ from skerry.compute.protocol import (
     HOLD_S,
     MAX_ERROR_LENGTH,
     MAX_REPORTS,
+    SETUP,
     Exchange,
     Inventory,
     Report,
     Welcome,
 )
 from skerry.models.hosts import Guest
+from skerry.models.servers import GuestSetup
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import SkerryError
 
@@ -34,6 +38,9 @@ ANSWER_MARGIN_S = 1.5
 FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 MAX_REMOVAL_BACKOFF_S = 30.0
+MAX_SETUPS_AT_ONCE = 16
+# Each is a transaction, so more at once would hold up the site's launches.
+MAX_ATTACHES_AT_ONCE = 8
 
 
 class Agent:
@@ -45,6 +52,7 @@ class Agent:
         self._unsent: dict[tuple[str, str], Report] = {}
         self._is_waiting_for_news = False
         self._has_late_reports = asyncio.Event()
+        self._fetches = asyncio.Semaphore(MAX_SETUPS_AT_ONCE)
         self._runtime.spawn(self._run(), "agent")
 
     async def _run(self) -> None:
@@ -67,10 +75,10 @@ class Agent:
         self._runtime.counts["agent_sessions"] += 1
         driver.allow_overcommit(welcome.ratios)
         due: list[tuple[str, Guest]] = []
-        for host in driver.hosts:
-            inventory = Inventory(welcome.session, host.name, driver.guests(host.name))
-            guests = await rpc.call(welcome.leader, ATTACH, inventory, CALL_TIMEOUT_S)
-            due += [(host.name, guest) for guest in guests]
+        for first in range(0, len(driver.hosts), MAX_ATTACHES_AT_ONCE):
+            hosts = driver.hosts[first : first + MAX_ATTACHES_AT_ONCE]
+            for found in await asyncio.gather(*(self._attach(welcome, h.name) for h in hosts)):
+                due += found
         # Whatever is still awaited is due again, and its retry may contradict an old failure.
         self._unsent.clear()
         self._start(due)
@@ -84,6 +92,11 @@ class Agent:
             raise failures[0]
         finally:
             reporter.cancel()
+
+    async def _attach(self, welcome: Welcome, host: str) -> list[tuple[str, Guest]]:
+        inventory = Inventory(welcome.session, host, self._driver.guests(host))
+        due = await self._rpc.call(welcome.leader, ATTACH, inventory, CALL_TIMEOUT_S)
+        return [(host, guest) for guest in due]
 
     async def _exchange(self, welcome: Welcome, revision: int) -> int:
         # One turn of the loop lets instant work end, so that its reports ride on this request.
@@ -139,8 +152,10 @@ class Agent:
         if wanted.power == "absent":
             await self._remove(host, wanted)
         elif found != wanted:
+            is_fresh = found is None or wanted.task == STEPS["rebuild"].task
+            setup = await self._fetch_setup(key) if is_fresh and wanted.has_setup else None
             try:
-                await self._driver.apply(host, wanted)
+                await self._driver.apply(host, wanted, setup)
             except GuestFailure as failure:
                 error = str(failure)[:MAX_ERROR_LENGTH]
                 log.warning("%s of %s on %s failed: %s", wanted.task, key[1], host, error)
@@ -151,6 +166,16 @@ class Agent:
         )
         if self._is_waiting_for_news:
             self._has_late_reports.set()
+
+    async def _fetch_setup(self, guest: tuple[str, str]) -> GuestSetup | None:
+        rpc = self._rpc
+        while True:
+            with suppress(SkerryError):
+                async with self._fetches:
+                    return await rpc.call_group(
+                        rpc.site, SETUP, guest, CALL_TIMEOUT_S, HEDGE_AFTER_S
+                    )
+            await asyncio.sleep(MAX_BACKOFF_S)
 
     async def _remove(self, host: str, wanted: Guest) -> None:
         """A removal has no other way to end: its room stays claimed until it works."""

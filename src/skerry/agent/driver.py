@@ -4,6 +4,7 @@ from typing import Protocol
 
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, Ratios
+from skerry.models.servers import GuestSetup
 
 
 class GuestFailure(Exception):
@@ -21,9 +22,10 @@ class Driver(Protocol):
 
     def allow_overcommit(self, ratios: Ratios) -> None: ...
 
-    async def apply(self, host: str, wanted: Guest) -> None:
+    async def apply(self, host: str, wanted: Guest, setup: GuestSetup | None = None) -> None:
         """Create, change or remove the guest, or raise GuestFailure.
 
-        It must refuse a guest that does not fit, whatever the records say. It is cancelled when a
-        newer instruction comes, and must by then have taken effect wholly or not at all.
+        `setup` comes with a guest that is to be created or rebuilt, if it has one. A guest that
+        does not fit must be refused, whatever the records say. The call is cancelled when a newer
+        instruction comes, and must by then have taken effect wholly or not at all.
         """

@@ -11,7 +11,7 @@ from skerry.agent.driver import GuestFailure
 from skerry.agent.record import Event, RecordFile, read_events
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, Ratios
-from skerry.models.servers import Shape
+from skerry.models.servers import GuestSetup, Shape
 
 MAX_OVERCOMMIT_ATTEMPTS_KEPT = 1000
 # The record is rewritten when it has this many lines more than it had after the last rewrite.
@@ -38,6 +38,8 @@ class FakeHypervisor:
         self.hosts = hosts
         self.faults = faults or Faults()
         self.overcommit_attempts: list[Event] = []
+        # What each guest was created with, by host and server. It is never written to the record.
+        self.setups: dict[tuple[str, str], GuestSetup] = {}
         self._physical = {host.name: host.shape for host in hosts}
         self._ratios = Ratios()
         self._guests: dict[str, dict[str, Guest]] = {host.name: {} for host in hosts}
@@ -65,7 +67,7 @@ class FakeHypervisor:
     def allow_overcommit(self, ratios: Ratios) -> None:
         self._ratios = ratios
 
-    async def apply(self, host: str, wanted: Guest) -> None:
+    async def apply(self, host: str, wanted: Guest, setup: GuestSetup | None = None) -> None:
         faults = self.faults
         if wanted.power == "absent":
             verb, delay_ms, fails_on = "remove", faults.remove_ms, faults.remove_fails_on
@@ -80,6 +82,10 @@ class FakeHypervisor:
         if wanted.power != "absent":
             self._check_room(host, wanted)
         self._place(host, wanted)
+        if setup is not None:
+            self.setups[host, wanted.server_id] = setup
+        elif wanted.power == "absent" or not wanted.has_setup:
+            self.setups.pop((host, wanted.server_id), None)
         if self._file is not None:
             self._write(Event.of("applied", _now_ms(), host, wanted))
 

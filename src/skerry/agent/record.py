@@ -30,6 +30,7 @@ class Event(msgspec.Struct, frozen=True, gc=False):
     image_id: str
     address: str | None
     task: str
+    has_setup: bool = False
 
     @classmethod
     def of(

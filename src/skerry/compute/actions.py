@@ -25,7 +25,7 @@ from skerry.compute.progress import Progress
 from skerry.compute.settings import reconciled_settings
 from skerry.directory import Caller, Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.servers import PastAction, Server, ServerFlavor, UserData
+from skerry.models.servers import GuestSetup, PastAction, Server, ServerFlavor
 from skerry.net.rpc import any_node
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
 
@@ -40,10 +40,11 @@ class Act(msgspec.Struct, frozen=True, array_like=True):
     request_id: str
     server_id: str
     action: Action
-    # What the entry site found in the directory: a resize's flavor, a rebuild's image's needs.
+    # What the entry site found in the directory: for a resize, then for a rebuild.
     flavor: ServerFlavor | None = None
     min_ram_mb: int = 0
     min_disk_gb: int = 0
+    public_key: str | None = None
 
 
 SHOW: Procedure[About, Server] = Procedure("compute.show", About, Server)
@@ -93,8 +94,8 @@ class Actions:
         return visible_server(reader, self._tokens.check(about.token), about.server_id)
 
     def _user_data(self, reader: Reader, about: About) -> str | None:
-        stored = reader.get(UserData, self._show(reader, about).id)
-        return stored.base64 if stored else None
+        stored = reader.get(GuestSetup, self._show(reader, about).id)
+        return stored.user_data if stored else None
 
     def _history(self, reader: Reader, about: About) -> list[PastAction]:
         return list(reversed(history.actions_of(reader, self._show(reader, about))))
@@ -149,7 +150,7 @@ class Actions:
                 return progress.evacuate(tx, server, action.host)
             case Rebuild():
                 check_image_fits(server.flavor, act.min_ram_mb, act.min_disk_gb)
-                server = _rebuilt(tx, server, action)
+                server = _rebuilt(tx, server, action, act.public_key)
         return progress.begin(tx, server, step)
 
 
@@ -202,16 +203,18 @@ def _reset(server: Server, reset: ResetState) -> Server:
     return replace(server, status=STATUS_AT_REST[server.power], fault=None)
 
 
-def _rebuilt(tx: Transaction, server: Server, rebuild: Rebuild) -> Server:
+def _rebuilt(tx: Transaction, server: Server, rebuild: Rebuild, public_key: str | None) -> Server:
     server = replace(edits.edited(server, rebuild.edit), image_id=rebuild.image_id)
+    setup = tx.get(GuestSetup, server.id) or GuestSetup(server_id=server.id)
+    setup = replace(setup, admin_password=rebuild.admin_password)
     if rebuild.key_name is not UNSET:
         server = replace(server, key_name=rebuild.key_name)
-    if rebuild.user_data is UNSET:
-        return server
-    stored = UserData(server_id=server.id, base64=rebuild.user_data or "")
-    if rebuild.user_data is None:
-        tx.delete(stored)
+        setup = replace(setup, public_key=public_key)
+    if rebuild.user_data is not UNSET:
+        check_user_data(rebuild.user_data or "")
+        setup = replace(setup, user_data=rebuild.user_data)
+    if setup.is_empty:
+        tx.delete(setup)
     else:
-        check_user_data(rebuild.user_data)
-        tx.put(stored)
-    return replace(server, has_user_data=rebuild.user_data is not None)
+        tx.put(setup)
+    return replace(server, has_user_data=setup.user_data is not None, has_setup=not setup.is_empty)

@@ -13,7 +13,7 @@ from skerry.compute.settings import reconciled_settings
 from skerry.directory import Caller, Tokens
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.hosts import Address, Host
-from skerry.models.servers import GroupRule, LaunchKey, Server, ServerFlavor, UserData, new_id
+from skerry.models.servers import GroupRule, GuestSetup, LaunchKey, Server, ServerFlavor, new_id
 from skerry.net.rpc import any_node
 from skerry.quota import SiteQuota
 from skerry.runtime.errors import Conflict, NoCapacity
@@ -29,6 +29,7 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     fingerprint: bytes = b""
     # For a keyed launch that names no site: which of its entry site's attempts this is.
     attempt: int | None = None
+    public_key: str | None = None
 
 
 # The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
@@ -109,9 +110,15 @@ class Launches:
         name: str,
     ) -> Server:
         order, now_ms = launch.order, tx.now_ms
+        setup = GuestSetup(
+            server_id=new_id(self._site_number, now_ms, tx.random),
+            user_data=order.user_data,
+            public_key=launch.public_key,
+            admin_password=order.admin_password,
+        )
         server = tx.add(
             Server(
-                id=new_id(self._site_number, now_ms, tx.random),
+                id=setup.server_id,
                 project_id=caller.project_id,
                 user_id=caller.user_id,
                 name=name,
@@ -139,13 +146,14 @@ class Launches:
                 disk_config=order.disk_config,
                 config_drive=order.config_drive,
                 has_user_data=order.user_data is not None,
+                has_setup=not setup.is_empty,
             )
         )
         hold_for(tx, host, server, server.flavor, guest_of(server, "running"))
         if address is not None:
             tx.add(Address(address=address, server_id=server.id))
-        if order.user_data is not None:
-            tx.put(UserData(server_id=server.id, base64=order.user_data))
+        if server.has_setup:
+            tx.put(setup)
         return server
 
 

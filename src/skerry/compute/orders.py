@@ -23,6 +23,7 @@ class LaunchOrder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     group_id: str | None = None
     key_name: str | None = None
     user_data: str | None = None
+    admin_password: str | None = None
     description: str | None = None
     metadata: dict[str, str] = {}
     tags: tuple[str, ...] = ()
@@ -67,6 +68,7 @@ class Rebuild(msgspec.Struct, frozen=True, tag=True):
     edit: Edit = Edit()
     key_name: str | UnsetType | None = UNSET
     user_data: str | UnsetType | None = UNSET
+    admin_password: str | None = None
 
 
 class Resize(msgspec.Struct, frozen=True, tag=True):

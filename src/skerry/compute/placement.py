@@ -10,6 +10,8 @@ from skerry.models.servers import GroupRule, ServerFlavor, Shape
 from skerry.runtime.errors import Invalid, NoCapacity
 
 AGGREGATE_SCOPE = "aggregate_instance_extra_specs:"
+# Once every host is this full, spreading further would leave no gap for a large flavor.
+PACK_ABOVE = 0.75
 
 
 class Need(NamedTuple):
@@ -31,7 +33,7 @@ def suits(host: Host, flavor: ServerFlavor) -> bool:
 
 
 class Scheduler:
-    """Spreads guests over the emptier hosts.
+    """Spreads guests over the emptier hosts, and packs the fuller ones once the site is tight.
 
     One scan yields a round of hosts for the launches that follow, so a launch reads about three
     host rows however many there are. The round is a hint: each host in it is read again before use.
@@ -55,11 +57,13 @@ class Scheduler:
         shape = need.flavor.shape
         hosts = self._eligible(reader, need)
         free = {host.name: host.free for host in hosts if host.free.covers(shape)}
+        packs = need.group is None and self._is_tight(hosts)
         if need.group is None and need.named_host is None:
-            self._round = sorted(free, key=lambda name: _roominess(free[name]))[len(free) // 2 :]
+            ranked = sorted(free, key=lambda name: _roominess(free[name]), reverse=packs)
+            self._round = ranked[len(ranked) // 2 :]
         members = _members(reader, need)
         planned: list[str] = []
-        while len(planned) < max_count and (name := _best(free, members, need.group)):
+        while len(planned) < max_count and (name := _best(free, members, need.group, packs)):
             planned.append(name)
             members[name] += 1
             free[name] -= shape
@@ -68,6 +72,9 @@ class Scheduler:
         if len(planned) < min_count:
             raise self._no_room(need, len(hosts), len(planned), min_count)
         return planned
+
+    def _is_tight(self, hosts: list[Host]) -> bool:
+        return all(host.used.vcpus > PACK_ABOVE * host.capacity.vcpus for host in hosts)
 
     def _eligible(self, reader: Reader, need: Need) -> list[Host]:
         if need.named_host is None:
@@ -114,7 +121,11 @@ def _members(reader: Reader, need: Need) -> Counter[str]:
     return Counter({name: n for name, n in counts.items() if not host_named(reader, name).fenced})
 
 
-def _best(free: dict[str, Shape], members: Counter[str], group: GroupRule | None) -> str | None:
+def _best(
+    free: dict[str, Shape], members: Counter[str], group: GroupRule | None, packs: bool
+) -> str | None:
+    if packs:
+        return min(free, key=lambda name: _roominess(free[name]), default=None)
     names, pull = list(free), 0
     if group is not None:
         pull = -1 if "anti" in group.policy else 1

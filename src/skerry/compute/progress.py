@@ -21,12 +21,12 @@ from skerry.mapper import Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
 from skerry.models.servers import (
     Fault,
+    GuestSetup,
     Move,
     Power,
     Server,
     ServerFlavor,
     UnconfirmedResize,
-    UserData,
 )
 from skerry.quota import SiteQuota
 from skerry.runtime.errors import NoCapacity
@@ -49,6 +49,7 @@ def guest_of(server: Server, power: Power, flavor: ServerFlavor | None = None) -
         server.image_id,
         server.address,
         server.task or "",
+        server.has_setup,
     )
 
 
@@ -87,8 +88,8 @@ class Progress:
         self._quota.release(tx, server.project_id, server.charge)
         addresses.release(tx, server.address, server.id)
         history.forget(tx, server)
-        if server.has_user_data:
-            tx.delete(UserData(server_id=server.id, base64=""))
+        if server.has_setup:
+            tx.delete(GuestSetup(server_id=server.id))
         tx.delete(server)
         return replace(server, revision=tx.revision)
 
@@ -193,6 +194,8 @@ class Progress:
             return self._removed(tx, server, claim)
         if move is None:
             claims.reserve(tx, claim, claim.guest.shape)
+            if server.has_setup:
+                _erase_password(tx, server)
             launched_at = server.launched_at or tx.now_ms
             return _at_rest(replace(server, power=claim.guest.power, launched_at=launched_at))
         if server.task == STEPS["revert"].task:
@@ -300,6 +303,12 @@ class Progress:
 
 def in_error(tx: Transaction, server: Server, message: str) -> Server:
     return replace(_at_rest(_with_fault(tx, server, message)), status="ERROR")
+
+
+def _erase_password(tx: Transaction, server: Server) -> None:
+    setup = tx.get(GuestSetup, server.id)
+    if setup is not None and setup.admin_password is not None:
+        tx.put(replace(setup, admin_password=None))
 
 
 def _with_fault(tx: Transaction, server: Server, message: str) -> Server:

@@ -10,7 +10,7 @@ import msgspec
 
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, Ratios
-from skerry.models.servers import Power
+from skerry.models.servers import GuestSetup, Power
 from skerry.net.rpc import Method
 
 MAX_REPORTS = 256
@@ -60,4 +60,8 @@ class News(msgspec.Struct, frozen=True, array_like=True):
 
 HELLO = Method[list[HostSpec], Welcome]("agent.hello", list[HostSpec], Welcome)
 ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
+# Takes a host and a server's id, at any replica. User data is too bulky to ride on the feed.
+SETUP = Method[tuple[str, str], GuestSetup | None](
+    "agent.setup", tuple[str, str], GuestSetup | None
+)
 EXCHANGE = Method[Exchange, News]("agent.exchange", Exchange, News)

@@ -113,7 +113,7 @@ class Compute:
             image = await self._image(caller, action.image_id)
             act = replace(act, min_ram_mb=image.min_ram_mb, min_disk_gb=image.min_disk_gb)
             if isinstance(action.key_name, str):
-                await self._check_key_pair(caller, action.key_name)
+                act = replace(act, public_key=await self._public_key(caller, action.key_name))
         server = await self._homes.write(home, actions.ACT, act, self._siting.time_left(deadline))
         if server.status == "DELETED":
             self._listing.note_gone(server.id, server.project_id)
@@ -138,8 +138,7 @@ class Compute:
         flavor = await self._flavor(caller, order.flavor_id)
         image = await self._image(caller, order.image_id)
         actions.check_image_fits(flavor, image.min_ram_mb, image.min_disk_gb)
-        if order.key_name is not None:
-            await self._check_key_pair(caller, order.key_name)
+        key = None if order.key_name is None else await self._public_key(caller, order.key_name)
         rule = None
         if order.group_id is not None:
             group = await _named_in_request(
@@ -150,7 +149,7 @@ class Compute:
         if order.idempotency_key is not None:
             canonical = msgspec.msgpack.encode(order, order="sorted")
             fingerprint = hashlib.blake2b(canonical, digest_size=16).digest()
-        return Launch(caller.token, request_id, order, flavor, rule, fingerprint)
+        return Launch(caller.token, request_id, order, flavor, rule, fingerprint, public_key=key)
 
     async def _site_of_group(self, launch: Launch, group_id: str) -> str:
         wanted, shape = launch.order.site, launch.flavor.shape
@@ -178,8 +177,9 @@ class Compute:
             raise Invalid(f"Image {image_id} is not active. Nothing was done.")
         return image
 
-    async def _check_key_pair(self, caller: Caller, name: str) -> None:
-        await _named_in_request(self._directory.key_pairs.get(caller, caller.user_id, name))
+    async def _public_key(self, caller: Caller, name: str) -> str:
+        look_up = self._directory.key_pairs.get(caller, caller.user_id, name)
+        return (await _named_in_request(look_up)).public_key
 
 
 async def _named_in_request(look_up: Awaitable[T]) -> T:

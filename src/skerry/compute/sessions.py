@@ -17,6 +17,7 @@ from skerry.compute.protocol import (
     EXCHANGE,
     HELLO,
     HOLD_S,
+    SETUP,
     Exchange,
     Inventory,
     News,
@@ -27,6 +28,7 @@ from skerry.compute.reconcile import Reconciler
 from skerry.compute.settings import settings_of
 from skerry.mapper import Homes, RecordChange, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
+from skerry.models.servers import GuestSetup
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
@@ -61,6 +63,7 @@ class Sessions:
         homes.rpc.serve(HELLO, self._hello, self._is_own_agent)
         homes.rpc.serve(ATTACH, self._attach, self._is_own_agent)
         homes.rpc.serve(EXCHANGE, self._exchange, self._is_own_agent)
+        homes.rpc.serve(SETUP, self._setup, self._is_own_agent)
         homes.rpc.serve(RECHECK, self._recheck, lambda p: any_node(p) or p.role == "operator")
         homes.watch(Claim, self._wake)
         homes.while_leading(self._watch_liveness)
@@ -71,8 +74,7 @@ class Sessions:
     async def _hello(self, peer: Identity, specs: list[HostSpec]) -> Welcome:
         homes = self._homes
         names = frozenset(spec.name for spec in specs)
-        if not names or not (peer.name.startswith(f"{homes.site}/") or names == {peer.name}):
-            raise Forbidden(f"The certificate of {peer.name} is not for those hosts.")
+        _require_hosts(peer, names)
         self._require_leader()
         site = homes.topology.group(homes.site)
         await homes.write_now(lambda tx: hosts.register(tx, site, specs))
@@ -104,6 +106,14 @@ class Sessions:
         if exchange.after is not None:
             instructions = await self._await_instructions(peer, session, exchange.after)
         return News(homes.local.revision, instructions, settings_of(homes.local, homes.site).ratios)
+
+    async def _setup(self, peer: Identity, guest: tuple[str, str]) -> GuestSetup | None:
+        host, server_id = guest
+        _require_hosts(peer, frozenset([host]))
+        reader = await self._homes.sync()
+        claim = reader.get(Claim, host, server_id)
+        is_theirs = claim is not None and not (claim.unknown or claim.tombstone)
+        return reader.get(GuestSetup, server_id) if is_theirs else None
 
     def _take_reports(self, reports: list[Report], tx: Transaction) -> None:
         for report in reports:
@@ -203,6 +213,12 @@ class Sessions:
                         await self._homes.write_now(partial(_mark_down, down))
         finally:
             self._end(list(self._sessions.values()))
+
+
+def _require_hosts(peer: Identity, names: frozenset[str]) -> None:
+    """An agent's certificate names one host, or is "SITE/..." and covers all of a site's."""
+    if not names or not (peer.name.startswith(f"{peer.site}/") or names == {peer.name}):
+        raise Forbidden(f"The certificate of {peer.name} is not for those hosts.")
 
 
 def _mark_down(names: list[str], tx: Transaction) -> None:

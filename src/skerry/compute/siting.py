@@ -24,6 +24,8 @@ NEAR_SITES = 6
 FAR_SITES = 12
 SUMMARY_LIFE_S = 2.0
 SUMMARY_TIMEOUT_S = 1.5
+# After this, any answer with room will do, so that a cut neighbour delays nobody for long.
+SUMMARY_PATIENCE_S = 0.25
 # An attempt with less time than this would only end as unknown.
 MIN_ATTEMPT_S = 1.0
 
@@ -51,6 +53,10 @@ def _advance(tx: Transaction, ask: Advance) -> LaunchRoute | None:
     return tx.put(
         LaunchRoute(project_id=ask.project_id, key=ask.key, site=ask.next_site, attempt=attempt)
     )
+
+
+def _fits(summary: SiteSummary, shape: Shape) -> bool:
+    return any(free.covers(shape) for free in summary.roomiest)
 
 
 class Siting:
@@ -86,7 +92,9 @@ class Siting:
                 route = await self._follow(Advance(project_id, key, attempt, chosen), deadline)
                 chosen, attempt = (route.site, route.attempt) if route else (None, attempt)
             if chosen is None:
-                raise NoCapacity(f"{outcome} No other site nearby had room; name one to try it.")
+                raise NoCapacity(
+                    f"{outcome} No other site nearby offered room; name one to try it."
+                )
             site = chosen
 
     async def site_with_room(self, shape: Shape, skip: list[str]) -> str | None:
@@ -96,16 +104,17 @@ class Siting:
         near, far = ranked[: NEAR_SITES + 1], ranked[NEAR_SITES + 1 :]
         for names in (near, random.sample(far, min(len(far), FAR_SITES))):
             asked = [self._summary(name) for name in names if name not in skip]
-            found = [await asyncio.shield(summary) for summary in asked]
-            fit = [s for s in found if s and any(free.covers(shape) for free in s.roomiest)]
-            if fit:
-                room = [max(1, (s.capacity - s.used).vcpus) for s in fit]
-                return random.choices(fit, room)[0].site
+            for patience_s in (SUMMARY_PATIENCE_S, None) if asked else ():
+                await asyncio.wait(asked, timeout=patience_s)
+                found = [task.result() for task in asked if task.done()]
+                if fit := [summary for summary in found if summary and _fits(summary, shape)]:
+                    room = [max(1, (s.capacity - s.used).vcpus) for s in fit]
+                    return random.choices(fit, room)[0].site
         return None
 
     async def has_room_here(self, shape: Shape) -> bool:
         summary = await self._ask(self._homes.site)
-        return summary is not None and any(free.covers(shape) for free in summary.roomiest)
+        return summary is not None and _fits(summary, shape)
 
     async def _follow(self, ask: Advance, deadline: float) -> LaunchRoute | None:
         try:

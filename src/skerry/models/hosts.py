@@ -81,6 +81,7 @@ class Guest(msgspec.Struct, frozen=True, array_like=True, gc=False):
     address: str | None
     # The task that this generation carries out; it tells a reboot or a rebuild from no change.
     task: str
+    has_setup: bool = False
 
     @property
     def size(self) -> Size:

@@ -174,6 +174,8 @@ class Server(Record, kw_only=True, frozen=True):
     disk_config: str = "MANUAL"
     config_drive: bool = False
     has_user_data: bool = False
+    # Whether it has a GuestSetup record.
+    has_setup: bool = False
 
     @property
     def locked(self) -> bool:
@@ -204,10 +206,20 @@ class Server(Record, kw_only=True, frozen=True):
         return self.move.old_flavor.size.at_least(self.move.new_flavor.size)
 
 
-@model("user_data", home="site", key=("server_id",))
-class UserData(Record, kw_only=True, frozen=True):
+@model("guest_setup", home="site", key=("server_id",))
+class GuestSetup(Record, kw_only=True, frozen=True):
+    """What a hypervisor puts into a guest that it creates or rebuilds."""
+
     server_id: str
-    base64: str
+    # In base64, as the client sent it.
+    user_data: str | None = None
+    public_key: str | None = None
+    # Erased once a guest has been given it.
+    admin_password: str | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        return (self.user_data, self.public_key, self.admin_password) == (None, None, None)
 
 
 class PastAction(msgspec.Struct, frozen=True):
