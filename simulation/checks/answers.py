@@ -128,12 +128,11 @@ class Reads:
         for server in self._records.living.values():
             if server.id in rows or server.project_id != project_id:
                 continue
-            if site not in (None, server.site):
+            if site not in (None, server.site) or server.site in freshness["unavailable_sites"]:
                 continue
             if server.id in own_launches:
                 raise Violation("a client sees what it just did", f"{server.id} is not listed")
-            is_covered = server.site not in freshness["unavailable_sites"]
-            if is_covered and None not in self._records.servers[server.id].since(as_of):
+            if None not in self._records.servers[server.id].since(as_of):
                 raise Violation("ages are true", f"{server.id} is missing at {freshness}")
 
     def over_quota(self, project_id: str, wanted: Size, began: float, reply: Reply) -> None:

@@ -1,0 +1,89 @@
+"""Bugs in quota, scheduling, the life of a server, and listings."""
+
+from msgspec.structs import replace
+
+from simulation.planted import Bugs
+from skerry.compute import claims
+from skerry.quota import edges
+from skerry.runtime.errors import NotFound, OverQuota, Unavailable
+
+BUGS = Bugs("fleet")
+plant = BUGS.plant
+
+RECLAIM_AFTER_S = 0.5
+
+
+@plant("quota.loans.Loans.remind", "no quota is exceeded")
+def reclaim_rights_on_a_timer(remind, loans):
+    remind(loans)
+    poll, now = loans.poll, loans._step.now
+    if poll and now - vars(poll).setdefault("first_seen_at", now) > RECLAIM_AFTER_S:
+        for holder, loan in loans.every().items():
+            if poll.awaits(holder):
+                loans._keep(loan, replace(loan, edge=edges.returning(loan.edge, loan.edge.balance)))
+
+
+@plant("quota.ledger.settled", "no quota is exceeded")
+def enforce_a_lowered_limit_before_the_recall(settled, ledger, restored_at):
+    return settled(replace(ledger, enforced=ledger.limit), restored_at)
+
+
+@plant("quota.holder.ledger_unreachable", "403 means that the quota is used up")
+def answer_403_when_the_ledger_is_silent(unreachable, *arguments):
+    return OverQuota(unreachable(*arguments).message)
+
+
+@plant("quota.site.SiteQuota.release", "403 means that the quota is used up", "the books balance")
+def keep_the_quota_that_a_resize_frees(release, quota, tx, project_id, size):
+    if size.instances:
+        release(quota, tx, project_id, size)
+
+
+@plant("compute.claims.release", "the books balance", "no host is exceeded")
+def release_a_claim_twice(release, tx, claim):
+    release(tx, claim)
+    host = claims.host_named(tx, claim.host)
+    tx.put(replace(host, used=host.used - claim.reserved))
+
+
+@plant("compute.progress.Progress.delete", "every guest has its claim")
+def free_a_claim_before_its_guest_is_gone(delete, progress, tx, server):
+    server = delete(progress, tx, server)
+    for claim in claims.claims_of(tx, server):
+        claims.release(tx, claim)
+    return replace(server, status="DELETED", task=None)
+
+
+@plant("compute.placement.Scheduler.choose", "no host is exceeded")
+def place_a_server_as_if_it_had_one_core(choose, scheduler, tx, need):
+    return choose(scheduler, tx, need._replace(flavor=replace(need.flavor, vcpus=1)))
+
+
+@plant("compute.launch.Launches._launch_once", "one key has one effect")
+def ignore_the_idempotency_key(launch_once, launches, tx, launch):
+    order = replace(launch.order, idempotency_key=None)
+    return launch_once(launches, tx, replace(launch, order=order))
+
+
+@plant("compute.service.Compute.show", "a 404 is never a guess")
+async def answer_404_when_the_home_is_silent(show, *arguments):
+    try:
+        return await show(*arguments)
+    except Unavailable as error:
+        raise NotFound(error.message) from None
+
+
+@plant("listing.merge.Dating.__init__", "ages are true")
+def understate_an_age(date, dating, ages, asked_at, now):
+    halved = {site: age_ms // 2 for site, age_ms in ages.by_site.items()}
+    date(dating, replace(ages, by_site=halved, others=ages.others // 2), asked_at, now)
+
+
+@plant("listing.merge.Dating.freshness", "ages are true", "a listing names its unavailable sites")
+def leave_an_unavailable_site_unnamed(freshness, *arguments):
+    return replace(freshness(*arguments), unavailable_sites=())
+
+
+@plant("listing.site.SiteListing.note_write", "a client sees what it just did")
+def forget_the_writes_that_an_endpoint_forwarded(_note, _listing, _server):
+    pass

@@ -1,0 +1,91 @@
+"""Bugs in replication, recovery and the routing of transactions."""
+
+from msgspec.structs import replace
+
+from simulation.planted import Bugs
+from skerry.runtime.errors import OutcomeUnknown, Unavailable
+
+BUGS = Bugs("store")
+plant = BUGS.plant
+
+LOSS = ("nothing committed is lost", "committed entries never change", "one leader a term")
+
+
+@plant("store.raft.Raft.flush", *LOSS)
+def acknowledge_before_the_sync(flush, raft, now):
+    if raft.log.durable < raft.log.last and not raft.recovery:
+        raft.log.durable, raft._owes_ack = raft.log.last, True
+    flush(raft, now)
+
+
+@plant("store.leadership.Leadership.flush", *LOSS)
+def commit_on_the_leaders_own_sync(flush, leadership, now):
+    log = leadership._log
+    if log.commit >= leadership.first_index:
+        log.commit = max(log.commit, log.durable)
+    flush(leadership, now)
+
+
+@plant("store.replica.Replica.sync", "reads are linearizable")
+async def read_without_confirming_leadership(sync, replica, timeout_s):
+    if not replica.is_leader:
+        await sync(replica, timeout_s)
+
+
+@plant("store.raft.Raft._answer_reads", "reads are linearizable")
+def read_before_applying_the_read_index(answer, raft, ticket, _index):
+    answer(raft, ticket, 0)
+
+
+@plant("store.raft.Raft._vote", *LOSS)
+def vote_for_a_shorter_log(vote, raft, candidate, request, now):
+    vote(raft, candidate, replace(request, last=raft.log.position), now)
+
+
+@plant("store.raft.Raft._recover", *LOSS)
+def vote_on_an_empty_disk(recover, raft, now):
+    if raft.log.last:
+        recover(raft, now)
+    raft.state.damaged &= bool(raft.log.last)
+
+
+@plant("store.raft.Raft._recover", *LOSS)
+def trust_a_disk_after_a_reboot(recover, raft, now):
+    if raft.state.damaged or raft.state.term <= 1:
+        recover(raft, now)
+
+
+@plant("store.recovery.Recovery.seal_if_copied", *LOSS)
+def recover_without_copying_the_log(seal, recovery):
+    recovery.target = (0, 0)
+    seal(recovery)
+
+
+@plant("store.tables.Tables.discard_in_flight", "transactions are serial")
+def keep_speculative_writes_after_stepping_down(_discard, _tables):
+    pass
+
+
+@plant("store.outcomes.Outcomes.find", "one request has one effect")
+def run_a_repeated_request_again(_find, _outcomes, _request_id):
+    return None
+
+
+@plant("store.outcomes.Outcomes.check_stamp", "one request has one effect")
+def run_a_request_older_than_the_remembered_ids(_check, *_):
+    pass
+
+
+@plant("store.routing.RoutingStore.write", "nothing refused appears")
+async def refuse_a_write_that_may_still_land(write, *arguments):
+    try:
+        return await write(*arguments)
+    except OutcomeUnknown as error:
+        raise Unavailable(error.message) from None
+
+
+@plant("store.machine.Machine.load", "replicas are equal")
+def merge_a_snapshot_into_the_old_state(load, machine, snapshot, now):
+    for key, value in machine.tables.values.items():
+        snapshot.values.setdefault(key, value)
+    load(machine, snapshot, now)
