@@ -14,7 +14,8 @@ from simulation.fleet.layout import Layout
 from simulation.world import World
 from simulation.world.loop import Loop
 from skerry.lab.geography import round_trip_ms
-from skerry.listing import ListQuery, RegionListing, SiteListing, order
+from skerry.listing import ListQuery, RegionListing, SiteListing, collection, order
+from skerry.listing.routes import index_line
 from skerry.mapper import Homes, replace
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
@@ -25,8 +26,6 @@ SERVERS, TENANTS, LAUNCHES_PER_S, PAGES_PER_S = 400_000, 5000, 2000, 2000
 MEAN_LIFE_S = 3.0
 # What the index on demand has been asked for before the measurement begins.
 DEMAND_HISTORY_S = 600
-# At the full rate a parallel query needs more CPU than the simulator has.
-FAN_OUT_SHARE = 0.02
 
 
 class Trial:
@@ -76,8 +75,8 @@ class Trial:
         await rpc.listen(self.topology.member(rpc.name).lan)
         return SimpleNamespace(rpc=rpc, listing=listing)
 
-    def fill(self) -> None:
-        count = int(SERVERS * self.scale)
+    def fill(self, share: float) -> None:
+        count = int(SERVERS * self.scale * share)
         for number in range(count):
             site, server = self.load.server(-86_400 * (1 - number / count))
             self._write(site, self.load.booted(server))
@@ -148,21 +147,20 @@ class Trial:
         cores = {role: (self.cpu_s[role] - cpu_s[role]) / for_s for role in ("site", "region")}
         return cores, (self.wan.bytes - sent) * 8e-6 / for_s, (self.wan.frames - frames) / for_s
 
-    def report(self, label: str, for_s: float) -> float:
+    def report(self, label: str, for_s: float) -> None:
         cores, mbit_s, frames = self.measure(for_s)
         print(
             f"{label}: cores at sites {cores['site']:.2f}, at indexes {cores['region']:.2f}; "
             f"WAN {mbit_s:.1f} Mbit/s in {frames:.0f} frames/s"
         )
-        return sum(cores.values())
 
     def idle(self) -> None:
         before = self.wan.bytes_by_process.copy()
-        self.idle_cores = self.report("idle", 10)
+        self.report("idle", 10)
         used = [self.wan.bytes_by_process[p.name] - before[p.name] for p in self.endpoints.values()]
         print(f"idle site's WAN, both ways with headers and acks: {max(used) * 8e-4:.1f} kbit/s")
 
-    def peak(self, for_s: float) -> None:
+    def peak(self, for_s: float, launches: float, pages: float) -> None:
         outcomes = []
 
         def list_once():
@@ -170,8 +168,8 @@ class Trial:
             query = ListQuery(project_id=self.load.projects[tenant], limit=limit)
             self.begin_page(self.load.site_of(tenant), query, outcomes)
 
-        pages_per_s = PAGES_PER_S * self.scale * (FAN_OUT_SHARE if self.design == "fan-out" else 1)
-        self.poisson(LAUNCHES_PER_S * self.scale, 13 + for_s, self._launch)
+        pages_per_s = PAGES_PER_S * self.scale * pages
+        self.poisson(LAUNCHES_PER_S * self.scale * launches, 13 + for_s, self._launch)
         self.world.run_for(5)
         self.report("churn alone", 4)
         self.poisson(pages_per_s, 4 + for_s, list_once)
@@ -183,7 +181,13 @@ class Trial:
         held = [len(index.program.listing.index) for index in self.indexes] or [0]
         cold = sum(index.runtime.counts["cold_pages"] for index in self.indexes)
         print(f"  rows an index: {sum(held) // len(held)}; pages that had to fetch: {cold}")
-        self.world.run_for(25)
+
+    def _is_answered(self, site: int, query: ListQuery) -> bool:
+        outcomes = []
+        self.begin_page(site, query, outcomes)
+        self.world.run_for(10)
+        print(f"  (asked again at {self.world.now:.0f} s)")
+        return outcomes[0][2]
 
     def probe(self) -> None:
         """Each kind of page from one site, the first apart, on a fleet with no churn."""
@@ -202,15 +206,19 @@ class Trial:
             "  by name ": replace(big, project_id=None, name=oldest.name),
         }
         count, site = (20 if self.design == "fan-out" else 80), len(self.endpoints) // 2
+        self.world.run_for(25)
+        idle_cores = sum(self.measure(10)[0].values())
         for label, query in kinds.items():
             first, outcomes, began = [], [], sum(self.cpu_s.values())
             self.begin_page(site, query, first)
             self.world.run_for(10)
-            first_ms = (sum(self.cpu_s.values()) - began - 10 * self.idle_cores) * 1000
+            first_ms = (sum(self.cpu_s.values()) - began - 10 * idle_cores) * 1000
+            while first and not first[0][2] and not self._is_answered(site, query):
+                pass
             for n in range(count):
                 self.world.after(n * 8 / count, self.begin_page, site, query, outcomes)
             cores, _, _ = self.measure(10)
-            cpu_ms = (sum(cores.values()) - self.idle_cores) * 10_000 / len(outcomes)
+            cpu_ms = (sum(cores.values()) - idle_cores) * 10_000 / len(outcomes)
             state = "" if first and first[0][2] else " (no complete answer)"
             print(
                 f"{label:20} first {first[0][0] if first else 10_000:5.0f} ms{state} and "
@@ -237,14 +245,22 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--loss", type=float, default=0.01)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--base", type=float, default=1, help="share of the long-lived servers")
+    parser.add_argument("--launches", type=float, default=1, help="times the rate of launches")
+    parser.add_argument("--pages", type=float, default=1, help="share of the rate of pages")
+    parser.add_argument("--one-collector", action="store_true", help="in each region")
     parser.add_argument("--no-probes", action="store_true")
     options = parser.parse_args()
     # One collector would walk the heaps of all 330 processes at once.
     gc.disable()
+    if options.one_collector:
+        collection.index_line = lambda topology, site: [
+            (region, sorted(members)) for region, members in index_line(topology, site)
+        ]
     trial = Trial(options.design, options.sites, options.loss, options.seed)
-    trial.fill()
+    trial.fill(options.base)
     trial.idle()
-    trial.peak(options.seconds)
+    trial.peak(options.seconds, options.launches, options.pages)
     if not options.no_probes:
         trial.probe()
 

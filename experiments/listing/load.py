@@ -22,8 +22,8 @@ class Load:
         self._tenants, self._tenant_weights = range(tenants), list(accumulate(weights))
         self.projects = [chance.randbytes(16).hex() for _ in weights]
         self._users = [chance.randbytes(16).hex() for _ in weights]
-        # The first site gets about ten times the mean.
-        heat = [rank**-0.6 for rank in self._sites]
+        # The hottest site gets about ten times the mean.
+        heat = [rank**-0.6 for rank in chance.sample(self._sites, sites)]
         sizes = [servers * weight / self._tenant_weights[-1] for weight in weights]
         self._homes = [chance.choices(self._sites, heat, k=round(n**0.5) or 1) for n in sizes]
         self._made = 0

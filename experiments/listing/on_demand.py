@@ -18,10 +18,11 @@ from skerry.listing.protocol import PAGE
 from skerry.net.rpc import Method, any_node
 
 Changes = list[tuple[int, float, tuple[bytes, ...], list[bytes]]]
-FOLLOW = Method("demand.follow", list[bytes], tuple[float, bytes])
+FOLLOW = Method("demand.follow", list[bytes], tuple[float, bytes, bool])
 CHANGES = Method("demand.changes", bytes, None)
 decode = msgspec.msgpack.Decoder(Changes).decode
-TIMEOUT_S = 120.0
+TIMEOUT_S = 30.0
+PART_ROWS = 500
 
 
 class OwnRegion(Collection):
@@ -46,6 +47,7 @@ class DemandListing(RegionListing):
         self.peers = [f"{g.name}/{node}" for g in rpc.topology.regions() if g.name != rpc.group]
         self.followed: dict[bytes, asyncio.Task] = {}
         self._wanted_by: dict[bytes, list[str]] = defaultdict(list)
+        self._unsent: dict[str, list[bytes]] = defaultdict(list)
         self._clocks: dict[str, PeerClock] = {}
         self._changed: dict[bytes, tuple[bytes, bytes | None]] = {}
         self._own = set(self.collection.own)
@@ -75,26 +77,35 @@ class DemandListing(RegionListing):
 
     async def _follow_everywhere(self, projects):
         async def follow_at(peer):
-            asked_at = self._clock.monotonic()
-            reading, packed = await self._rpc.call(peer, FOLLOW, projects, TIMEOUT_S)
-            self._clocks.setdefault(peer, PeerClock(0, asked_at, reading)).refine(asked_at, reading)
-            self._take(peer, packed)
+            is_last, request = False, projects
+            while not is_last:
+                asked_at = self._clock.monotonic()
+                reading, packed, is_last = await self._rpc.call(peer, FOLLOW, request, TIMEOUT_S)
+                clock = self._clocks.setdefault(peer, PeerClock(0, asked_at, reading))
+                clock.refine(asked_at, reading)
+                self._take(peer, packed)
+                request = []
 
         await asyncio.gather(*map(follow_at, self.peers))
 
     async def _serve_follow(self, peer, projects):
+        """With no projects, the next part of what the peer asked for earlier."""
         for project in projects:
             self._wanted_by[project].append(peer.name)
-        shelves = self.index.shelves
-        changes = [
-            (row[: rows.ID_BYTES], row)
-            for project in (shelves if projects == [EVERY_PROJECT] else projects)
+        shelves, unsent = self.index.shelves, self._unsent[peer.name]
+        if projects == [EVERY_PROJECT]:
+            unsent += (key for site in self._own for key in self.index.copies[site].rows)
+        unsent += (
+            server_id
+            for project in projects
             if project in shelves
             for block in shelves[project].blocks_from(None, False)
-            for row in block.rows.values()
-            if rows.site_of(row) in self._own
-        ]
-        return self._clock.monotonic(), self._pack(changes)
+            for server_id in block.rows
+            if rows.site_of(server_id) in self._own
+        )
+        part = [(server_id, self.index.get(server_id)) for server_id in unsent[-PART_ROWS:]]
+        del unsent[-PART_ROWS:]
+        return self._clock.monotonic(), self._pack(part), not unsent
 
     def _note(self, server_id, old, new):
         if rows.site_of(server_id) in self._own:

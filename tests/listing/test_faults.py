@@ -71,11 +71,33 @@ def test_cut_site_with_an_index_node_also_lists_what_it_last_knew(fleet):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "power_off"])
-def test_losing_the_collector_makes_no_site_unavailable(fleet, fault):
+def test_losing_a_collector_makes_no_site_unavailable(fleet, fault):
     getattr(fleet["region-01/node-1"], fault)()
     for _ in range(16):
         fleet.world.run_for(0.5)
         assert listed(fleet, "site-002") == listed(fleet, "site-006") == all_active_but(fleet)
+
+
+def test_site_stays_fresh_when_the_replica_that_feeds_the_index_dies(make_fleet):
+    fleet = make_fleet()
+    fleet.tenant.at("site-003").boot(name="far")
+    fleet.world.run_for(2)
+    fleet["site-003/node-1"].power_off()
+    for _ in range(16):
+        fleet.world.run_for(0.5)
+        assert listed(fleet, "site-001") == ({"far": "ACTIVE"}, [])
+
+
+def test_site_without_a_quorum_lists_its_own_servers_from_the_index(make_fleet):
+    fleet = make_fleet()
+    fleet.tenant.at("site-003").boot(name="own")
+    fleet.world.run_for(2)
+    for node in fleet.nodes("site-003")[1:]:
+        node.kill()
+    fleet.world.run_for(8)
+    assert listed(fleet, "site-003") == ({"own": "UNKNOWN"}, ["site-003"])
+    fleet.cut("site-003")
+    fleet.tenant.at("site-003").list().expect(503)
 
 
 def test_sites_turn_to_another_region_and_come_back(fleet):
@@ -91,7 +113,7 @@ def test_sites_turn_to_another_region_and_come_back(fleet):
     assert listed(fleet, "site-002") == expected
     served = [n.runtime.counts["listing_pages_served"] for n in index_nodes(fleet, "region-01")]
     assert sum(served) == 1
-    assert list(fleet["site-003/node-1"].program.listing._publisher._leases) == ["region-01/node-1"]
+    assert list(fleet["site-003/node-1"].program.listing._publisher._leases) == ["region-01/node-2"]
 
 
 def test_rebuilding_index_never_drops_a_cut_sites_servers(fleet, monkeypatch):
@@ -179,7 +201,7 @@ def test_site_can_feed_only_its_own_rows(fleet, make_server):
         node.call(feed.publish, [forged])
         fleet.world.run_for(0.4)
         assert listed(fleet, "site-001") == all_active_but(fleet)
-    assert fleet["region-01/node-1"].runtime.counts["listing_pushes_dropped"] == 3
+    assert fleet["region-01/node-2"].runtime.counts["listing_pushes_dropped"] == 3
 
 
 @pytest.mark.parametrize(

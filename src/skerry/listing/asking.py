@@ -3,7 +3,7 @@
 from typing import NamedTuple, TypeVar
 
 from skerry.listing.protocol import Answer
-from skerry.listing.routes import index_members, index_regions
+from skerry.listing.routes import index_line
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Group
 from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unauthenticated, Unavailable
@@ -78,13 +78,7 @@ class Indexes:
     def _read_lines(self) -> list[tuple[str, list[str]]]:
         if self._lines is None:
             topology = self._rpc.topology
-            site = topology.group(self._rpc.site)
-            self._lines = []
-            for region in index_regions(topology, site.region):
-                members = index_members(region)
-                # Neighbours start at different nodes, to share the reading between them.
-                first = site.number % len(members)
-                self._lines.append((region.name, members[first:] + members[:first]))
+            self._lines = index_line(topology, topology.group(self._rpc.site))
         return self._lines
 
 

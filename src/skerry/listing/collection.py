@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from skerry.listing.index import Index
 from skerry.listing.protocol import PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
-from skerry.listing.routes import index_members, index_regions
+from skerry.listing.routes import index_line, index_members
 from skerry.listing.upstream import RENEW_S, Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
@@ -71,13 +71,9 @@ class Collection:
             for peer in index_members(region)
             if peer != name
         }
-        lines = {
-            region: [m for group in index_regions(topology, region) for m in index_members(group)]
-            for region in {site.region for site in topology.sites()}
-        }
         duties = {}
         for site in topology.sites():
-            line = lines[site.region]
+            line = [member for _, members in index_line(topology, site) for member in members]
             if name in line and site.members:
                 duty = duties[site.name] = self._duties.get(site.name) or _Duty(site, [])
                 duty.site, duty.earlier_collectors = site, line[: line.index(name)]

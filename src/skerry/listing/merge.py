@@ -32,7 +32,7 @@ class Batch(NamedTuple):
 def overlay(
     indexed: list[Server],
     notes: list[Note],
-    ages: Ages,
+    revisions: dict[int, int],
     query: ListQuery,
     filters: Filters,
     after: bytes | None,
@@ -44,7 +44,7 @@ def overlay(
         if server is None:
             if (held := servers.get(note.server_id)) and held.project_id == note.project_id:
                 del servers[note.server_id]
-        elif server.revision > ages.revisions.get(note.site, -1):
+        elif server.revision > revisions.get(note.site, -1):
             servers.pop(server.id, None)
             position = order.position_of(server, query.sort)
             if filters.admit(server) and order.is_past(position, after, query.descending):
@@ -93,9 +93,12 @@ class Dating:
     """An index's ages, with all the time added that has passed here since it was asked."""
 
     def __init__(self, ages: Ages, asked_at: float, now: float) -> None:
-        self._ages, self._now = ages, now
-        self._elapsed_ms = at_most_ms(now - asked_at)
-        self._held = int.from_bytes(ages.held)
+        self.revisions = ages.revisions
+        self._ages, self._asked_at, self._held = ages, asked_at, int.from_bytes(ages.held)
+        self.move_to(now)
+
+    def move_to(self, now: float) -> None:
+        self._now, self._elapsed_ms = now, at_most_ms(now - self._asked_at)
 
     def site_age_ms(self, site: int) -> float:
         if not self._held >> site & 1:
@@ -108,6 +111,7 @@ class Dating:
         return note_age_ms > BOUND_MS and self.site_age_ms(note.site) < note_age_ms
 
     def listed(self, servers: list[Server], notes: list[Note], exact_site: int) -> list[Listed]:
+        # An id's fourth group is its site, and slicing it out is cheaper than parsing each id.
         age_by_group: dict[str, float] = {f"{0x8000 + exact_site:04x}": 0}
         listed = []
         for server in servers:

@@ -19,7 +19,7 @@ from skerry.runtime.errors import Unavailable
 LEASE_S = 12.0
 # Both before compression. A change past the first is announced by its watermark, and pulled.
 MAX_PUSH_BYTES = 512 << 10
-PART_BYTES = 256 << 10
+PART_BYTES = 64 << 10
 MAX_TRANSFERS = 128
 TRANSFER_IDLE_S = 30.0
 

@@ -1,13 +1,26 @@
-"""Which index nodes a site turns to: its region's, and then the nearest other region's."""
+"""Which index nodes a site turns to, for its changes and for its listings alike."""
 
 from skerry.net.topology import Group, Topology
+
+REGIONS_IN_LINE = 2
 
 
 def index_members(region: Group) -> list[str]:
     return [member.name for member in region.members if member.keeps_index]
 
 
-def index_regions(topology: Topology, region: str) -> list[Group]:
-    """The same for all sites of a region, and at every node that knows the same fleet map."""
-    keepers = [group for group in topology.regions() if index_members(group)]
-    return topology.nearest(region, keepers)[:2] if topology.find(region) else keepers[:2]
+def index_line(topology: Topology, site: Group) -> list[tuple[str, list[str]]]:
+    """Its region and the nearest other, each with its index nodes in order of preference.
+
+    Neighbours start at different nodes. That shares the reading, and it sends a region's changes
+    over two connections, where one is too slow under loss.
+    """
+    regions = [region for region in topology.regions() if index_members(region)]
+    if topology.find(site.region):
+        regions = topology.nearest(site.region, regions)
+    line = []
+    for region in regions[:REGIONS_IN_LINE]:
+        members = index_members(region)
+        first = site.number % len(members)
+        line.append((region.name, members[first:] + members[:first]))
+    return line

@@ -1,16 +1,17 @@
 """Listings at a site's node: it feeds the index, and answers its own clients with one request."""
 
 import asyncio
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from skerry.directory import Caller, Tokens
 from skerry.listing import merge, order, rows
 from skerry.listing.access import check_query, require_reader
-from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Indexes
+from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Asked, Indexes
 from skerry.listing.clocks import at_most_ms
 from skerry.listing.filters import Filters
-from skerry.listing.forwarded import Forwarded
+from skerry.listing.forwarded import Forwarded, Note
 from skerry.listing.merge import NO_AGES, Batch, Dating
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import (
@@ -33,7 +34,7 @@ from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import any_node
 from skerry.net.topology import Group, Identity
-from skerry.runtime.errors import Elsewhere, Invalid, Unavailable
+from skerry.runtime.errors import Elsewhere, Invalid, Overloaded, Unavailable
 
 PUSH_EVERY_S = 0.3
 # Long enough to ride out an election.
@@ -84,16 +85,16 @@ class SiteListing:
         """A server whose home is out of reach. None does not mean that it does not exist."""
         if site_number_of(server_id) is None:
             return None
-        asked = await self._indexes.ask(LOOK_UP, LookUp(caller.token, server_id), FOR_A_PAGE)
-        now = self._clock.monotonic()
-        ages, asked_at = (asked.answer.ages, asked.asked_at) if asked else (NO_AGES, now)
         query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
         notes = [
             n for n in self._forwarded.of_project(query.project_id) if n.server_id == server_id
         ]
-        indexed = self._expand(asked.answer.servers) if asked else []
-        servers = merge.overlay(indexed, notes, ages, query, Filters(query), None)
-        return next(iter(Dating(ages, asked_at, now).listed(servers, notes, NO_SITE)), None)
+        asked = await self._indexes.ask(LOOK_UP, LookUp(caller.token, server_id), FOR_A_PAGE)
+        indexed, dating, notes = self._read_answer(asked, notes)
+        servers = merge.overlay(
+            indexed.servers, notes, dating.revisions, query, Filters(query), None
+        )
+        return next(iter(dating.listed(servers, notes, NO_SITE)), None)
 
     async def summaries(self, caller: Caller) -> list[SiteSummary]:
         """Each site's age and size at the nearest index. A cut site knows only its own."""
@@ -215,14 +216,9 @@ class SiteListing:
         asked = await self._indexes.ask(PAGE, request, patience) if sites else None
         if asked is None and exact_site == NO_SITE:
             return None
-        ages, asked_at = (asked.answer.ages, asked.asked_at) if asked else (NO_AGES, 0.0)
-        indexed = Batch([], True)
-        if asked:
-            indexed = Batch(self._expand(asked.answer.servers), asked.answer.is_all)
-        sources, servers = (
-            [indexed],
-            merge.overlay(indexed.servers, notes, ages, query, filters, after),
-        )
+        indexed, dating, notes = self._read_answer(asked, notes)
+        servers = merge.overlay(indexed.servers, notes, dating.revisions, query, filters, after)
+        sources = [indexed]
         if exact_site != NO_SITE:
             found = await self._search_here(query, filters, after)
             if found is None:
@@ -230,12 +226,24 @@ class SiteListing:
             sources.append(merge.unpack_within(found, indexed, query))
             servers += sources[-1].servers
         servers, next_marker = merge.cut_page(servers, sources, query)
-        dating = Dating(ages, asked_at, self._clock.monotonic())
+        dating.move_to(self._clock.monotonic())
+        listed = dating.listed(servers, notes, exact_site)
+        return Page(listed, dating.freshness(sites, self._topology), next_marker)
+
+    def _read_answer(
+        self, asked: Asked | None, notes: list[Note]
+    ) -> tuple[Batch, Dating, list[Note]]:
+        """The index's rows, their ages, and those of the notes that it has not overtaken."""
+        now = self._clock.monotonic()
+        if asked is None:
+            return Batch([], True), Dating(NO_AGES, now, now), notes
+        dating, standing = Dating(asked.answer.ages, asked.asked_at, now), []
         for note in notes:
             if dating.has_passed(note):
                 self._forwarded.drop(note)
-        listed = dating.listed(servers, notes, exact_site)
-        return Page(listed, dating.freshness(sites, self._topology), next_marker)
+            else:
+                standing.append(note)
+        return Batch(self._expand(asked.answer.servers), asked.answer.is_all), dating, standing
 
     def _expand(self, servers: bytes) -> list[Server]:
         return rows.split_bodies(self._codec.expand(servers))
@@ -271,6 +279,8 @@ class SiteListing:
         """Any replica can feed the index, as its watermark is a linearizable read's."""
         while True:
             await self._publisher.has_subscribers.wait()
-            is_fresh = await self._refresh()
+            is_fresh = False
+            with suppress(Overloaded):
+                is_fresh = await self._refresh()
             self._publisher.publish([self._mirror.copy] if is_fresh else [])
             await asyncio.sleep(PUSH_EVERY_S)
