@@ -99,7 +99,7 @@ class Credentials:
         role: Role,
         secret: str | None = None,
         description: str | None = None,
-        expires_at: int | None = None,
+        expires_at_us: int | None = None,
         unrestricted: bool = False,
     ) -> tuple[ApplicationCredential, str]:
         """The new credential and its secret, which is never shown again."""
@@ -115,7 +115,7 @@ class Credentials:
             role=role,
             secret=await self._passwords.hash(secret, cost),
             description=description,
-            expires_at=expires_at,
+            expires_at_us=expires_at_us,
             unrestricted=unrestricted,
         )
         return await self._editor.create(caller.token, credential), secret

@@ -181,8 +181,8 @@ class SignIn:
             raise wrong_credentials()
         user = await self._enabled_user(credential.user_id)
         ends_s = claims.expires_at_s
-        if credential.expires_at is not None:
-            ends_s = min(ends_s, credential.expires_at // 1000)
+        if credential.expires_at_us is not None:
+            ends_s = min(ends_s, credential.expires_at_us // 1_000_000)
         if ends_s <= claims.issued_at_s:
             raise Unauthenticated("The application credential has expired.")
         return replace(

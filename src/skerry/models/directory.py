@@ -100,7 +100,7 @@ class ApplicationCredential(DirectoryRecord, kw_only=True, frozen=True):
     role: Role
     secret: SecretHash
     description: LongText | None = None
-    expires_at: int | None = None
+    expires_at_us: int | None = None
     unrestricted: bool = False
 
 

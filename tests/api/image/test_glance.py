@@ -50,7 +50,7 @@ def test_properties_tags_and_protection_follow_glance(cloud):
     client.put(f"{image}/tags/edge").expect(204)
     assert names(client, "tag=edge") == ["edited"]
     client.delete(image).expect(403)
-    patch(client, image, "replace", "protected", False).expect(200)
+    client.request("PATCH", image, [{"replace": "/protected", "value": False}]).expect(200)
     client.delete(image).expect(204)
     client.get(image).expect(404)
 

@@ -67,7 +67,7 @@ class CredentialRoutes:
             role=_chosen_role(request.caller, fields.roles or []),
             secret=fields.secret,
             description=fields.description,
-            expires_at=None if fields.expires_at is None else self._expiry_ms(fields.expires_at),
+            expires_at_us=self._expiry_us(fields.expires_at),
             unrestricted=bool(fields.unrestricted),
         )
         view = _view(request, credential) | {"secret": secret}
@@ -82,7 +82,9 @@ class CredentialRoutes:
         await self._credentials.delete(request.caller, request.params["user"], request.params["id"])
         return Response(204)
 
-    def _expiry_ms(self, text: str) -> int:
+    def _expiry_us(self, text: str | None) -> int | None:
+        if text is None:
+            return None
         try:
             moment = datetime.fromisoformat(text)
         except ValueError:
@@ -90,7 +92,7 @@ class CredentialRoutes:
         seconds = (moment if moment.tzinfo else moment.replace(tzinfo=UTC)).timestamp()
         if seconds <= self._clock.wall() or moment.year > LAST_YEAR:
             raise Invalid(f"expires_at must be in the future, and by the year {LAST_YEAR}.")
-        return round(seconds * 1000)
+        return round(seconds * 1_000_000)
 
 
 def _chosen_role(caller: Caller, roles: list[_Role]) -> Role:
@@ -101,7 +103,7 @@ def _chosen_role(caller: Caller, roles: list[_Role]) -> Role:
 
 
 def _view(request: Request, credential: ApplicationCredential) -> Json:
-    expires_at = credential.expires_at
+    ends_us = credential.expires_at_us
     path = f"users/{credential.user_id}/application_credentials/{credential.id}"
     return {
         "id": credential.id,
@@ -109,7 +111,7 @@ def _view(request: Request, credential: ApplicationCredential) -> Json:
         "description": credential.description,
         "user_id": credential.user_id,
         "project_id": credential.project_id,
-        "expires_at": None if expires_at is None else views.timestamp(expires_at / 1000)[:-1],
+        "expires_at": None if ends_us is None else views.timestamp(ends_us / 1e6)[:-1],
         "unrestricted": credential.unrestricted,
         "roles": [{"id": role, "name": role} for role in implied_roles(credential.role)],
         "access_rules": [],

@@ -47,6 +47,18 @@ class Operation(msgspec.Struct):
     value: Any = None
 
 
+def read_patch(steps: list[Json]) -> list[Operation]:
+    """Glance also takes an early draft's spelling: {"replace": "/name", "value": ...}."""
+    for step in steps:
+        for verb in ("add", "replace", "remove"):
+            if verb in step and "op" not in step:
+                step.update(op=verb, path=step[verb])
+    try:
+        return msgspec.convert(steps, list[Operation])
+    except msgspec.ValidationError as error:
+        raise Invalid(f"Invalid patch: {error}") from None
+
+
 def view(image: Image) -> Json:
     path = f"/v2/images/{image.id}"
     return {
@@ -99,7 +111,7 @@ def _writable(image: Image) -> Json:
 
 
 def _check_writable(name: str) -> None:
-    if name in _READ_ONLY:
+    if name in _READ_ONLY or name.startswith("os_glance"):
         raise Forbidden(f"The attribute {name} is read-only.")
 
 

@@ -67,7 +67,7 @@ class ImageRoutes:
         return json_response(document.view(image))
 
     async def _patch(self, request: Request) -> Response:
-        operations = request.json(list[document.Operation])
+        operations = document.read_patch(request.json(list[dict[str, Any]]))
         image = await self._update(request, lambda old: document.patched(old, operations))
         return json_response(document.view(image))
 
