@@ -1,0 +1,50 @@
+# Tokens that a stolen site cannot turn into an admin's
+
+Any site must issue tokens that work everywhere, even while cut off, and edge cabinets get broken
+into. The check also sits on every request, and inside transactions, where it cannot wait.
+
+## Good unless there is evidence against it
+
+The first plan looked up the token's user, project and grant, and asked their homes after a miss.
+But a launch forwarded a moment after its user was made would then get 503 from the transaction at
+the other site. So a token carries the sequences that its signer saw, and a node refuses it only on
+later evidence: a record whose `tokens_from` is higher, or one that is absent from a copy settled past
+that point. No clock is compared except for expiry, so a password change voids the right tokens
+however wrong a site's clock is.
+
+| check | cost |
+|---|---|
+| first sight: parse, verify the signature, read the copy | 144 µs |
+| read the copy again | 11 µs |
+| cached | 0.5 µs |
+
+Any directory change marks every cached verdict for re-reading, and keeps the verified signature.
+At 11 µs, tracking which tokens a change affects is not worth its code.
+
+## Ways up from a site's key
+
+"A region signs admin tokens" is not enough, as a site can sign a member's token in an admin's name.
+Each of these would have led from there to the whole fleet, and each has a test:
+
+| way up | what stops it |
+|---|---|
+| Send the region the stored hash, or say that the password was right | The region takes only the secret, and hashes it itself. |
+| Exchange the forged token for one in the admin project, perhaps through an honest site | An `elevated` claim is set only by a secret, is never gained in an exchange, and counts only from a region or at the signer's own site. |
+| Change the admin's password with it | The user's home checks the original password. |
+| Make an application credential with the admin role, or put a new secret on an existing one | The home allows only the token's own roles, and no edits. |
+
+A cut site may host a member of its region, which it can still reach. That member confirms a quorum
+before it signs, so the site's admin tokens stay local there too.
+
+Elsewhere, a local admin token could have counted as a member's. We answer 401 instead, because stock
+clients then log in again and get a region's token, where a 403 would stop the script.
+
+Two ways remain, and the manual states them: guessing a weak password from its hash, and watching an
+admin log in. Keeping admins' hashes from sites would close the first, but then nobody could
+administer a cut site.
+
+## Passwords
+
+A hash takes 56 ms, and the stock client logs in for every command. A node therefore remembers right
+answers as keyed digests in memory, and equal attempts share one hash. One limit for the node would let
+guesses at one account shut out all others, so each account also has its own.
