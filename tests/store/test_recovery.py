@@ -152,3 +152,22 @@ def test_five_replicas_recover_one_while_another_is_dead(world):
     lose_memory(group, emptied, "rebooted, emptied", None)
     group.settle()
     assert group.do("get", via=emptied) == b"1"
+
+
+def test_a_disk_from_an_abandoned_history_does_not_pass_for_the_one_that_replaced_it(group):
+    """Found by the model of the mark: two lives once gave different writes the same count."""
+    node = group.roles()[1]
+    before, mark = node.drive.image(), node.boot_memory.content
+    group.do("add")
+    node.kill()
+    abandoned = node.drive.image()
+    # As if it had died between that sync and its mark, and the disk had then gone back.
+    node.drive.restore(before)
+    node.boot_memory.content = mark
+    node.start()
+    group.world.run_until(lambda: node.runtime.counts["store_syncs"])
+    node.kill()
+    node.drive.restore(abandoned)
+    node.start()
+    group.world.run_until(lambda: node.program)
+    assert group.replica(node).is_recovering

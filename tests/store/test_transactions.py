@@ -143,7 +143,7 @@ def test_a_group_with_no_majority_refuses_at_once_and_nothing_lands_later(group)
         node.kill()
     group.world.run_for(7)
     write = group.begin(group.operator, "add")
-    with pytest.raises(Unavailable, match="majority"):
+    with pytest.raises(Unavailable):
         write.result()
     assert write.ended_at - write.began_at < 0.1
     for node in followers:

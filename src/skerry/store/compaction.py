@@ -61,6 +61,7 @@ class Compaction:
         if self._is_busy or not files.log_bytes:
             return
         if source:
+            self.is_installing = True
             self._start(lambda: self._install(source))
         elif self.fault or (
             files.log_bytes > self._slack * max(MIN_LOG_FILE_BYTES, files.snapshot_bytes)
@@ -105,7 +106,6 @@ class Compaction:
         await self._switch()
 
     async def _install(self, source: str) -> None:
-        self.is_installing = True
         snapshot, pieces = await download(self._runtime, self._rpc, source)
         await self._files.prepare(pieces)
         head, now = snapshot.head, self._runtime.clock.monotonic()

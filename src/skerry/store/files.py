@@ -6,13 +6,14 @@ log, and older generations are deleted only after that.
 
 The mark is the epoch and the count of synced writes. It is set after each sync and before anything
 that depends on the sync is sent, so a disk with that epoch and at least that count has kept every
-promise. Any other disk may have been rolled back, however valid its checksums are.
+promise. Any other disk may have been rolled back, however valid its checksums are. The mark also
+holds the count of the write that is under way, so that no two writes of one boot share a count.
 """
 
 import logging
 import re
 import struct
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -32,7 +33,7 @@ MIN_ZEROS_AHEAD_BYTES = 4 << 10
 MAX_ZEROS_AHEAD_BYTES = 512 << 10
 
 _NAME = re.compile(r"(log|snapshot)-(\d{1,18})")
-_MARK = struct.Struct(">QQ")
+_MARK = struct.Struct(">QQQ")
 _LABEL = msgspec.msgpack.Decoder(str)
 _RECORD = msgspec.msgpack.Decoder(tuple[Count, Write])
 logger = logging.getLogger(__name__)
@@ -84,8 +85,10 @@ class ReplicaFiles:
                 loaded = found
                 break
         state, mark = loaded.state, self._boot_memory.read()
-        epoch, count = _MARK.unpack(mark) if mark and len(mark) == _MARK.size else (0, 0)
+        epoch, count, begun = _MARK.unpack(mark) if mark and len(mark) == _MARK.size else (0, 0, 0)
         state.damaged |= self._count < count
+        self._count = max(self._count, begun)
+        self._boot_memory.write(_MARK.pack(epoch, count, self._count + 1))
         if state.damaged or state.epoch != epoch:
             state.epoch = 0
         return loaded
@@ -110,22 +113,31 @@ class ReplicaFiles:
         if write.base is None and self._current is None:
             await self.prepare(None)
             self._current = self._prepared
+        await self.begin_append(write)
+        self.finish_append(write)
+
+    def begin_append(self, write: Write) -> Awaitable[None]:
         file = self._prepared if write.base else self._current
         assert file is not None
         if self._unfinished is None:
             self._unfinished = file.writer.frame((self._count + 1, write))
         data, frame_end = self._unfinished, file.used + len(self._unfinished)
         if frame_end > file.size:
-            ahead = min(max(file.size, MIN_ZEROS_AHEAD_BYTES), MAX_ZEROS_AHEAD_BYTES)
-            data += bytes(ahead)
+            data += bytes(min(max(file.size, MIN_ZEROS_AHEAD_BYTES), MAX_ZEROS_AHEAD_BYTES))
+            file.size = file.used + len(data)
         elif not file.has_clean_tail:
             data += bytes(file.size - frame_end)
-        await self._disk.write_synced(file.name, file.used, data)
-        file.size = max(file.size, file.used + len(data))
-        file.used, file.has_clean_tail = frame_end, True
+        file.has_clean_tail = False
+        return self._disk.write_synced(file.name, file.used, data)
+
+    def finish_append(self, write: Write) -> None:
+        file = self._prepared if write.base else self._current
+        assert file is not None and self._unfinished is not None
+        file.used += len(self._unfinished)
+        file.has_clean_tail = True
         self._current, self._unfinished = file, None
         self._count += 1
-        self._boot_memory.write(_MARK.pack(write.state.epoch, self._count))
+        self._boot_memory.write(_MARK.pack(write.state.epoch, self._count, self._count + 1))
 
     @property
     def has_switched(self) -> bool:

@@ -4,21 +4,22 @@ Only a bare quorum of followers, the eager ones, is asked for each commit and ea
 get their entries with the heartbeat, and are asked as soon as the eager ones are slow. The commit
 index rides on whatever is sent next.
 
-Every batch of messages has a round number, which acknowledgements echo. A quorum that echoes a
-round sent after a read arrived proves that no later leader existed when it arrived.
+Probes are numbered. A quorum that echoes one sent after a read arrived proves that no later leader
+existed when it arrived.
 """
 
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from skerry.store.messages import Ack, Append, Config, Entry, TakeOver
+from skerry.store.messages import Ack, Append, Config, Entry, Probe, ReadIndex, TakeOver
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 
 MAX_UNACKNOWLEDGED_BYTES = 8 << 20
 MAX_LAZY_ENTRIES = 256
-BEATS_BETWEEN_ACKS = 4
+BEATS_BETWEEN_ACKS = 3
 
 
 @dataclass(slots=True)
@@ -27,16 +28,15 @@ class Follower:
     sent: int
     # These two count toward quorums, so only a recovered replica's word raises them.
     match: int = 0
-    round: int = 0
+    echoed: int = 0
+    is_voter: bool = False
     silent_beats: int = 0
     is_eager: bool = True
     is_healthy: bool = False
     is_due: bool = True
     is_catching_up: bool = False
     asked_index: int = 0
-    asked_round: int = 0
     rewound_in_round: int = 0
-    read_ticket: int = 0
     sent_at: float = -math.inf
     unacknowledged: deque[tuple[int, int]] = field(default_factory=deque)
     unacknowledged_bytes: int = 0
@@ -47,30 +47,31 @@ class Follower:
 
 
 class Leadership:
-    def __init__(self, stable: Stable, timing: Timing, now: float) -> None:
+    """`answer_reads` is given this replica's own read tickets, each with its read index."""
+
+    def __init__(
+        self, stable: Stable, timing: Timing, answer_reads: Callable[[int, int], None], now: float
+    ) -> None:
         self._stable, self._log, self._timing = stable, stable.log, timing
+        self._answer_reads = answer_reads
         self.term = stable.state.term
         self.followers: dict[str, Follower] = {}
         self.successor: Follower | None = None
-        # The newest of this replica's own read tickets that is confirmed.
-        self.read_ticket = 0
+        self.needs_flush = True
+        self.beat_at = now + timing.heartbeat_s
+        self.hedge_at = self._hand_over_until = math.inf
         self._voters: list[Follower] = []
         self._others_needed = 0
-        self._round = self._wanted_round = self._confirmed_round = 0
-        self._reads: deque[tuple[int, Follower | None, int]] = deque()
-        self._beat_at = now + timing.heartbeat_s
-        self._hedge_at = self._hand_over_until = math.inf
+        self._round = self._probed = 0
+        self._reads: deque[tuple[int, float, Follower | None, int]] = deque()
         self._asks_everybody = True
         self._told_successor = False
         self._adopt(self._log.config)
         self.first_index = self.propose(b"")
 
-    @property
-    def deadline(self) -> float:
-        return min(self._beat_at, self._hedge_at)
-
     def propose(self, data: bytes) -> int:
         self._log.append(Entry(self.term, data))
+        self.needs_flush = True
         return self._log.last
 
     def reconfigure(self, config: Config) -> int:
@@ -79,16 +80,23 @@ class Leadership:
         self._adopt(config)
         return self._log.last
 
-    def confirm(self, reader: Follower | None, ticket: int) -> None:
+    def confirm(self, reader: Follower | None, ticket: int, now: float) -> None:
         # A recovered voter that asks in this term vouches for it, which may be quorum enough.
-        if reader and self._others_needed <= 1 and self._is_voter(reader) and self._is_ready:
-            reader.read_ticket = max(reader.read_ticket, ticket)
-        else:
-            self._wanted_round = self._round + 1
-            self._reads.append((self._wanted_round, reader, ticket))
+        is_ready = self._log.commit >= self.first_index
+        if reader and reader.is_voter and self._others_needed <= 1 and is_ready:
+            return self._answer(reader, ticket, now)
+        # Reads have no timer of their own: the next read or heartbeat notices a slow follower.
+        if self._reads and now - self._reads[0][1] > self._timing.hedge_s:
+            self._ask_everybody()
+        self._probed += 1
+        self._reads.append((self._probed, now, reader, ticket))
+        self._probe()
+        if not self._others_needed:
+            self._count_echoes(now)
 
     def hand_over(self, successor: Follower, now: float) -> None:
         self.successor, self._told_successor = successor, False
+        self.needs_flush = True
         self._hand_over_until = now + 2 * self._timing.election_s[1]
 
     def successors(self) -> list[Follower]:
@@ -98,67 +106,90 @@ class Leadership:
     def forget(self, name: str) -> None:
         """`name` is recovering, so it may no longer have what it acknowledged."""
         if follower := self.followers.get(name):
-            follower.match = follower.round = 0
+            follower.match = follower.echoed = 0
             follower.is_healthy = False
 
-    def hear(self, follower: Follower, ack: Ack) -> None:
+    def hear_ack(self, follower: Follower, ack: Ack, now: float) -> None:
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
         if not ack.recovering:
             follower.silent_beats = 0
-            follower.round = max(follower.round, ack.round)
-        if ack.accepted:
-            follower.sent = max(follower.sent, ack.index)
-            if not ack.recovering:
-                follower.match = max(follower.match, ack.index)
-            while follower.unacknowledged and follower.unacknowledged[0][0] <= ack.index:
-                follower.unacknowledged_bytes -= follower.unacknowledged.popleft()[1]
-        elif ack.round > follower.rewound_in_round and follower.sent >= self._log.base.index:
-            follower.sent = follower.asked_index = min(ack.index, follower.sent)
-            follower.rewound_in_round = self._round
-            follower.unacknowledged.clear()
-            follower.unacknowledged_bytes = 0
-            follower.is_due = True
+        if not ack.accepted:
+            return self._rewind(follower, ack)
+        index, unacknowledged = ack.index, follower.unacknowledged
+        if index > self._log.last:
+            return
+        while unacknowledged and unacknowledged[0][0] <= index:
+            follower.unacknowledged_bytes -= unacknowledged.popleft()[1]
+        if index > follower.sent:
+            follower.sent = index
+        if follower.is_catching_up or self.successor:
+            self.needs_flush = True
+        if index > follower.match and not ack.recovering:
+            follower.match = index
+            self.count_syncs(now)
+
+    def hear_echo(self, follower: Follower, number: int, now: float) -> None:
+        follower.silent_beats = 0
+        if number > follower.echoed:
+            follower.echoed = number
+            self._count_echoes(now)
+
+    def count_syncs(self, now: float) -> None:
+        log = self._log
+        synced = [log.durable]
+        for follower in self._voters:
+            synced.append(follower.match)
+        synced.sort()
+        index = synced[-1 - self._others_needed]
+        if index > log.commit and index >= self.first_index:
+            log.commit, self.hedge_at = index, math.inf
+            if self._asks_everybody:
+                self._keep_eager(lambda follower: follower.match)
+            if self._reads:
+                self._count_echoes(now)
+            if index < log.last or self.successor:
+                self.needs_flush = True
 
     def tick(self, now: float) -> bool:
         """Returns whether a quorum still follows."""
-        if now >= self._hedge_at:
+        has_slow_read = self._reads and now - self._reads[0][1] > self._timing.hedge_s
+        if has_slow_read or now >= self.hedge_at:
             self._ask_everybody()
+            if self._reads:
+                self._probe()
+        if now < self.beat_at:
+            return True
         if now >= self._hand_over_until:
             self.successor, self._hand_over_until = None, math.inf
-        if now < self._beat_at:
-            return True
+        self.beat_at, self.needs_flush = now + self._timing.heartbeat_s, True
+        heard = 0
         # Silence is counted in beats, not seconds, so a stall of this process deposes nobody.
-        self._beat_at = now + self._timing.heartbeat_s
         for follower in self.followers.values():
             follower.silent_beats += 1
+            heard += follower.is_voter and follower.silent_beats <= self._timing.silent_beats
             if now - follower.sent_at > self._timing.heartbeat_s / 4:
                 follower.is_due = True
-        heard = sum(f.silent_beats <= self._timing.silent_beats for f in self._voters)
         return heard >= self._others_needed
 
     def flush(self, now: float) -> None:
-        log = self._log
+        log, successor = self._log, self.successor
+        self.needs_flush = False
         self._round += 1
-        if self._count_quorums():
-            self._hedge_at = math.inf
-            if self._asks_everybody and self._timing.hedge_s:
-                self._keep_the_quickest_eager()
-        is_waiting = log.commit < log.last or self._confirmed_round < self._wanted_round
-        if is_waiting and not self._asks_everybody and self._hedge_at == math.inf:
-            self._hedge_at = now + self._timing.hedge_s
+        if log.commit < log.last and not self._asks_everybody and self.hedge_at == math.inf:
+            self.hedge_at = now + self._timing.hedge_s
         for follower in self.followers.values():
-            self._feed(follower, now)
-        successor = self.successor
+            is_needed = (
+                follower.is_eager or follower is successor
+            ) and follower.asked_index < log.last
+            if is_needed or follower.is_due:
+                self._send(follower, is_needed, 0, now)
+            while (
+                follower.is_catching_up or log.last - follower.sent >= MAX_LAZY_ENTRIES
+            ) and self._can_take_entries(follower):
+                self._send(follower, True, 0, now)
         if successor and not self._told_successor and log.last == log.commit == successor.match:
             self._told_successor = True
             self._stable.send(successor.name, TakeOver(self.term, self._stable.state.incarnations))
-
-    @property
-    def _is_ready(self) -> bool:
-        return self._log.commit >= self.first_index
-
-    def _is_voter(self, follower: Follower) -> bool:
-        return follower.name in self._log.config.voters
 
     def _adopt(self, config: Config) -> None:
         self.followers = {
@@ -166,53 +197,66 @@ class Leadership:
             for name in config.voters + config.learners
             if name != self._stable.name
         }
-        self._voters = [f for f in self.followers.values() if self._is_voter(f)]
+        for follower in self.followers.values():
+            follower.is_voter = follower.name in config.voters
+        self._voters = [follower for follower in self.followers.values() if follower.is_voter]
         self._others_needed = config.quorum - 1
         self._ask_everybody()
 
     def _ask_everybody(self) -> None:
-        self._asks_everybody, self._hedge_at = True, math.inf
+        self._asks_everybody = self.needs_flush = True
+        self.hedge_at = math.inf
         for follower in self.followers.values():
-            follower.is_eager = self._is_voter(follower)
+            follower.is_eager = follower.is_voter
 
-    def _keep_the_quickest_eager(self) -> None:
-        self._asks_everybody = False
-        ranked = sorted(self._voters, key=lambda f: (f.match, f.round), reverse=True)
-        for follower in ranked[self._others_needed :]:
-            follower.is_eager = False
+    def _keep_eager(self, progress: Callable[[Follower], int]) -> None:
+        """Those that have just made a quorum stay eager, and the rest turn lazy."""
+        if self._timing.hedge_s:
+            self._asks_everybody, self.needs_flush = False, True
+            for follower in sorted(self._voters, key=progress, reverse=True)[self._others_needed :]:
+                follower.is_eager = False
 
-    def _count_quorums(self) -> bool:
-        """Raise the commit index and release confirmed reads. Returns whether either moved."""
-        log, moved = self._log, False
-        if log.commit < log.last:
-            synced = sorted([log.durable, *[f.match for f in self._voters]])
-            index = synced[-1 - self._others_needed]
-            if index > log.commit and index >= self.first_index:
-                log.commit, moved = index, True
-        if self._reads:
-            rounds = sorted([self._round, *[f.round for f in self._voters]])
-            confirmed = rounds[-1 - self._others_needed]
-            while self._reads and self._reads[0][0] <= confirmed and self._is_ready:
-                self._confirmed_round, reader, ticket = self._reads.popleft()
-                moved = True
-                if reader is None:
-                    self.read_ticket = ticket
-                else:
-                    reader.read_ticket = max(reader.read_ticket, ticket)
-        return moved
+    def _probe(self) -> None:
+        stable = self._stable
+        probe = Probe(self.term, stable.state.incarnations, self._probed)
+        for follower in self._voters:
+            if follower.is_eager:
+                stable.outbox.append((follower.name, probe))
 
-    def _feed(self, follower: Follower, now: float) -> None:
-        log = self._log
-        is_needed = (follower.is_eager or follower is self.successor) and (
-            follower.asked_index < log.last or follower.asked_round < self._wanted_round
-        )
-        has_backlog = follower.is_catching_up or log.last - follower.sent >= MAX_LAZY_ENTRIES
-        if is_needed or follower.is_due or follower.read_ticket:
-            self._send(follower, is_needed, now)
-            has_backlog = follower.is_catching_up
-        while has_backlog and self._can_take_entries(follower):
-            self._send(follower, True, now)
-            has_backlog = follower.is_catching_up
+    def _count_echoes(self, now: float) -> None:
+        echoed = [self._probed]
+        for follower in self._voters:
+            echoed.append(follower.echoed)
+        echoed.sort()
+        confirmed, reads = echoed[-1 - self._others_needed], self._reads
+        if not reads or reads[0][0] > confirmed or self._log.commit < self.first_index:
+            return
+        # While a write waits, a follower that only echoes quickly must not crowd out the rest.
+        if self._asks_everybody and self._log.commit == self._log.last:
+            self._keep_eager(lambda follower: follower.echoed)
+        while reads and reads[0][0] <= confirmed:
+            _, _, reader, ticket = reads.popleft()
+            if reader is None:
+                self._answer_reads(ticket, self._log.commit)
+            else:
+                self._answer(reader, ticket, now)
+
+    def _answer(self, reader: Follower, ticket: int, now: float) -> None:
+        stable, commit = self._stable, self._log.commit
+        if reader.sent < commit:
+            self._round += 1
+            self._send(reader, False, ticket, now)
+        else:
+            answer = ReadIndex(self.term, stable.state.incarnations, ticket, commit)
+            stable.outbox.append((reader.name, answer))
+
+    def _rewind(self, follower: Follower, rejection: Ack) -> None:
+        if rejection.round > follower.rewound_in_round and follower.sent >= self._log.base.index:
+            follower.sent = follower.asked_index = min(rejection.index, follower.sent)
+            follower.rewound_in_round = self._round
+            follower.unacknowledged.clear()
+            follower.unacknowledged_bytes = 0
+            follower.is_due = self.needs_flush = True
 
     def _can_take_entries(self, follower: Follower) -> bool:
         return (
@@ -220,7 +264,7 @@ class Leadership:
             and follower.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES
         )
 
-    def _send(self, follower: Follower, is_needed: bool, now: float) -> None:
+    def _send(self, follower: Follower, is_needed: bool, read_ticket: int, now: float) -> None:
         log = self._log
         after = max(follower.sent, log.base.index)
         entries: list[Entry] = []
@@ -237,7 +281,7 @@ class Leadership:
             or follower.silent_beats >= BEATS_BETWEEN_ACKS
         )
         if wants_ack:
-            follower.asked_index, follower.asked_round = log.last, self._round
+            follower.asked_index = log.last
         append = Append(
             self.term,
             self._stable.state.incarnations,
@@ -248,7 +292,7 @@ class Leadership:
             self._round,
             wants_ack,
             after == log.base.index,
-            follower.read_ticket,
+            read_ticket,
         )
-        self._stable.send(follower.name, append)
-        follower.is_due, follower.read_ticket, follower.sent_at = False, 0, now
+        self._stable.outbox.append((follower.name, append))
+        follower.is_due, follower.sent_at = False, now

@@ -78,12 +78,13 @@ class Append(_Message, frozen=True, tag=1):
 
 
 class Ack(_Message, frozen=True, tag=2):
-    round: Count
     # If accepted, the last index that is both the leader's and synced; if not, where to resume.
     index: Count
     accepted: bool
     recovering: bool
     disk_trouble: bool
+    # The round of the rejected message, so that one gap rewinds the leader once.
+    round: Count = 0
 
 
 class ReadRequest(_Message, frozen=True, tag=3):
@@ -131,6 +132,20 @@ class Copy(_Message, frozen=True, tag=10):
     last: Position
 
 
-Message = (
-    Append | Ack | ReadRequest | VoteRequest | Vote | TakeOver | Survey | SurveyReply | Fetch | Copy
-)
+class Probe(_Message, frozen=True, tag=11):
+    number: Count
+
+
+class Echo(_Message, frozen=True, tag=12):
+    number: Count
+
+
+class ReadIndex(_Message, frozen=True, tag=13):
+    """Answers a follower's reads when it has already been sent every committed entry."""
+
+    ticket: Count
+    index: Count
+
+
+_Steady = Append | Ack | Probe | Echo | ReadRequest | ReadIndex
+Message = _Steady | VoteRequest | Vote | TakeOver | Survey | SurveyReply | Fetch | Copy

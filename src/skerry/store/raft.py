@@ -1,12 +1,13 @@
 """Raft as a state machine with no I/O. It takes messages, the time and finished writes.
 
-After any input the caller runs `flush`, sends `stable.outbox`, writes `stable.take_write()` if
-`needs_write`, applies up to `log.commit`, and calls `tick` at `deadline`.
+After any input the caller runs `flush`, sends `stable.outbox`, makes the write that `stable` needs,
+and applies up to `log.commit`. It calls `tick` at `deadline`, and at a leader's `hedge_at`.
 
 A replica that is recovering neither votes, campaigns nor reads, and its acknowledgements do not
 count. Whatever it said in an earlier incarnation stops counting wherever the new one is known.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterable
 from random import Random
@@ -18,8 +19,11 @@ from skerry.store.messages import (
     Append,
     Base,
     Copy,
+    Echo,
     Fetch,
     Message,
+    Probe,
+    ReadIndex,
     ReadRequest,
     Survey,
     SurveyReply,
@@ -34,6 +38,7 @@ from skerry.store.timing import Timing
 MAX_READ_INDEXES = 1024
 # Past this, a follower answers the leader without waiting for its sync.
 ACK_WAIT_S = 0.1
+READ_RETRY_S = 0.2
 
 
 class Raft:
@@ -54,6 +59,8 @@ class Raft:
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
         self.disk_is_failing = False
+        # Set by anything but steady replication and reads; the caller then looks, and clears it.
+        self.has_news = True
         # Set when this log cannot be extended without a snapshot; the caller fetches and clears it.
         self.snapshot_source: str | None = None
         # (ticket, index): reads up to that ticket are linearizable once that index is applied.
@@ -63,7 +70,7 @@ class Raft:
         self._read_sent_at = now
         self._timer = ElectionTimer(timing, random, now)
         self._followed: tuple[int, str] | None = None
-        self._agreed = self._ack_through = self._round = 0
+        self._agreed = 0
         self._owes_ack = False
         if not self.state.epoch:
             self._recover(now)
@@ -71,14 +78,10 @@ class Raft:
     @property
     def deadline(self) -> float:
         if self.leadership:
-            return self.leadership.deadline
+            return self.leadership.beat_at
         if self.recovery:
             return min(self.recovery.deadline, self._timer.deadline)
         return self._timer.deadline
-
-    @property
-    def needs_write(self) -> bool:
-        return self.stable.needs_write(self.log.last if self.leadership else self._ack_through)
 
     def has_disk_trouble(self, now: float) -> bool:
         return self.disk_is_failing or self.stable.stalled_s(now) > self.timing.slow_disk_s
@@ -88,6 +91,7 @@ class Raft:
         return self._read_asked
 
     def tick(self, now: float) -> None:
+        self.has_news = True
         if self.leadership:
             if not self.leadership.tick(now):
                 self._stand_down(now)
@@ -105,25 +109,29 @@ class Raft:
         if self._read_sent < self._read_asked and self.leader and not self.recovery:
             self._read_sent, self._read_sent_at = self._read_asked, now
             if leadership:
-                leadership.confirm(None, self._read_sent)
+                leadership.confirm(None, self._read_sent, now)
             else:
                 state = self.state
                 request = ReadRequest(state.term, state.incarnations, self._read_sent)
-                self.stable.send(self.leader, request)
+                self.stable.outbox.append((self.leader, request))
         if leadership:
-            leadership.flush(now)
-            self._answer_reads(leadership.read_ticket, self.log.commit)
+            if leadership.needs_flush:
+                leadership.flush(now)
         elif self._owes_ack:
-            self._acknowledge(min(self._agreed, self.log.durable), self._round, True, now)
+            self._owes_ack = False
+            self._acknowledge(min(self._agreed, self.log.durable), now)
 
-    def written(self) -> None:
-        write, durable = self.stable.writing, self.log.durable
-        self.stable.written()
-        if durable < self._ack_through and durable < self.log.durable:
+    def written(self, now: float) -> None:
+        stable = self.stable
+        write, durable = stable.writing, self.log.durable
+        stable.written()
+        if self.leadership:
+            return self.leadership.count_syncs(now)
+        if durable < stable.sync_through and durable < self.log.durable:
             self._owes_ack = True
         is_sealed = self.recovery and self.recovery.phase is Phase.SEAL
         if is_sealed and write and write.state.epoch == self.state.epoch:
-            self.recovery, self._owes_ack = None, True
+            self.recovery, self._owes_ack, self.has_news = None, True, True
 
     def install(self, base: Base, source_term: int, now: float) -> bool:
         """Adopt a snapshot that is already on disk, unless the log has caught up meanwhile."""
@@ -135,36 +143,59 @@ class Raft:
         log.truncate(log.commit)
         log.restart_at(base)
         self.stable.rebase(base)
-        self._agreed = self._ack_through = base.index
+        self._agreed = self.stable.sync_through = base.index
         if self.recovery:
             self.recovery.seal_if_copied()
         return True
 
     def receive(self, sender: str, message: Message, now: float) -> None:
-        if message.incarnations != self.state.incarnations:
-            for name in self.stable.learn_incarnations(message.incarnations):
-                self._forget(name, now)
-            is_outdated = message.incarnations.get(sender, 0) < self.state.incarnations.get(
-                sender, 0
-            )
-            if is_outdated and not isinstance(message, Survey):
-                return
-        if message.term > self.state.term:
+        state = self.state
+        if message.incarnations != state.incarnations and not self._is_fresh(sender, message, now):
+            return
+        if message.term > state.term:
             self._enter_term(message.term, now)
-        is_current = message.term == self.state.term
+        if message.term < state.term:
+            self._receive_unusual(sender, message, now)
+        elif leadership := self.leadership:
+            follower = leadership.followers.get(sender)
+            if follower and type(message) is ReadRequest:
+                leadership.confirm(follower, message.ticket, now)
+            elif follower and type(message) is Echo:
+                leadership.hear_echo(follower, message.number, now)
+            elif follower and type(message) is Ack:
+                leadership.hear_ack(follower, message, now)
+            else:
+                self._receive_unusual(sender, message, now)
+        elif type(message) is Append:
+            self._follow(sender, message, now)
+        elif type(message) is ReadIndex:
+            if message.index > self.log.commit:
+                self.log.commit = max(self.log.commit, min(message.index, self._agreed))
+            self._answer_reads(message.ticket, message.index)
+        elif type(message) is Probe and not self.recovery:
+            self.stable.outbox.append(
+                (sender, Echo(state.term, state.incarnations, message.number))
+            )
+        else:
+            self._receive_unusual(sender, message, now)
+
+    def _is_fresh(self, sender: str, message: Message, now: float) -> bool:
+        """Learn what the sender knows, and tell whether it speaks in its latest incarnation."""
+        self.has_news = True
+        for name in self.stable.learn_incarnations(message.incarnations):
+            self._forget(name, now)
+        latest = self.state.incarnations.get(sender, 0)
+        return message.incarnations.get(sender, 0) == latest or isinstance(message, Survey)
+
+    def _receive_unusual(self, sender: str, message: Message, now: float) -> None:
+        state, self.has_news = self.state, True
+        is_current = message.term == state.term
         match message:
-            case Append() if is_current:
-                self._follow(sender, message, now)
-            case Ack() | ReadRequest():
-                if is_current and self.leadership:
-                    self._lead(self.leadership, sender, message)
-            case VoteRequest() if is_current:
+            case Append() | Probe() | VoteRequest() if not is_current:
+                # Only its term matters: it tells the sender that its own is over.
+                self.stable.send(sender, Ack(state.term, state.incarnations, 0, False, True, True))
+            case VoteRequest():
                 self._vote(sender, message, now)
-            case Append() | VoteRequest():
-                state = self.state
-                self.stable.send(
-                    sender, Ack(state.term, state.incarnations, 0, 0, False, True, True)
-                )
             case Vote() if is_current:
                 self._count_vote(sender, message, now)
             case TakeOver() if is_current and not self.leadership:
@@ -176,23 +207,23 @@ class Raft:
             case Fetch():
                 self._answer_fetch(sender, message)
             case Copy() if self.recovery and self.leader is None:
-                self._agreed = self._ack_through = 0
+                self._agreed = self.stable.sync_through = 0
                 if self.recovery.copy(message, now):
                     self.snapshot_source = sender
 
     def _set_leader(self, leader: str | None) -> None:
-        self.leader, self._read_sent = leader, self._read_answered
+        self.leader, self._read_sent, self.has_news = leader, self._read_answered, True
 
     def _stand_down(self, now: float) -> None:
         if self.leadership or self.campaign:
             self._timer.restart(now)
         self.leadership = self.campaign = None
+        self._agreed = self.stable.sync_through = 0
         self._set_leader(None)
 
     def _enter_term(self, term: int, now: float) -> None:
         self.state.term, self.state.voted_for = term, None
         self.stable.is_dirty = True
-        self._agreed = self._ack_through = self._round = 0
         self._stand_down(now)
 
     def _recover(self, now: float) -> None:
@@ -211,51 +242,51 @@ class Raft:
             self.campaign.votes.discard(name)
 
     def _follow(self, leader: str, append: Append, now: float) -> None:
-        if self.leadership or (self.recovery and not self.recovery.accepts_entries):
+        if self.recovery and not self.recovery.accepts_entries:
             return
         log = self.log
         self._timer.hear_leader(now, self._followed == (append.term, leader))
         if self.leader != leader or self.campaign:
             self._followed, self.campaign = (append.term, leader), None
             self._set_leader(leader)
-        self._answer_reads(append.read_ticket, append.commit)
-        if self._read_answered < self._read_sent and now - self._read_sent_at > ACK_WAIT_S * 2:
+        if append.read_ticket:
+            self._answer_reads(append.read_ticket, append.commit)
+        if self._read_answered < self._read_sent and now - self._read_sent_at > READ_RETRY_S:
             self._read_sent = self._read_answered
         if not log.has(append.after, append.after_term):
             if append.is_oldest:
-                self.snapshot_source = leader
+                self.snapshot_source, self.has_news = leader, True
             resume_at = log.last if append.after > log.last else log.commit
-            self._acknowledge(resume_at, append.round, False, now)
+            self._acknowledge(resume_at, now, rejected_round=append.round)
             return
         self._agreed = max(self._agreed, log.merge(append.after, append.entries, append.commit))
         if self.recovery:
             self.recovery.seal_if_copied()
         if append.wants_ack:
-            self._round = max(self._round, append.round)
-            is_new = self._agreed > max(self._ack_through, log.durable)
-            self._ack_through = self._agreed
-            if not is_new or self.stable.stalled_s(now) > ACK_WAIT_S:
+            stable = self.stable
+            is_new = self._agreed > stable.sync_through and self._agreed > log.durable
+            stable.sync_through = self._agreed
+            if not is_new or stable.stalled_s(now) > ACK_WAIT_S:
                 self._owes_ack = True
 
-    def _acknowledge(self, index: int, round_: int, accepted: bool, now: float) -> None:
-        self._owes_ack &= not accepted
+    def _acknowledge(self, index: int, now: float, rejected_round: int = 0) -> None:
         if self.leader:
             state = self.state
-            recovering, trouble = self.recovery is not None, self.has_disk_trouble(now)
-            ack = Ack(state.term, state.incarnations, round_, index, accepted, recovering, trouble)
-            self.stable.send(self.leader, ack)
+            ack = Ack(
+                state.term,
+                state.incarnations,
+                index,
+                not rejected_round,
+                self.recovery is not None,
+                self.has_disk_trouble(now),
+                rejected_round,
+            )
+            self.stable.outbox.append((self.leader, ack))
 
     def _answer_reads(self, ticket: int, index: int) -> None:
         if self._read_answered < ticket <= self._read_asked:
             self._read_answered = ticket
             self.read_indexes.append((ticket, index))
-
-    def _lead(self, leadership: Leadership, sender: str, message: Ack | ReadRequest) -> None:
-        if follower := leadership.followers.get(sender):
-            if isinstance(message, ReadRequest):
-                leadership.confirm(follower, message.ticket)
-            elif message.index <= self.log.last or not message.accepted:
-                leadership.hear(follower, message)
 
     def _escape_bad_disk(self, leadership: Leadership, now: float) -> None:
         for follower in leadership.successors():
@@ -313,7 +344,8 @@ class Raft:
             self._campaign(now, is_pre_vote=False)
         else:
             self.campaign, self._owes_ack = None, False
-            self.leadership = Leadership(self.stable, self.timing, now)
+            self.leadership = Leadership(self.stable, self.timing, self._answer_reads, now)
+            self.stable.sync_through = math.inf
             self._set_leader(self.name)
 
     def _answer_survey(self, sender: str, survey: Survey) -> None:

@@ -1,7 +1,8 @@
 """Drives the protocol with a real clock, network and disk, and applies what it commits.
 
-Every input only changes the protocol's state and asks for one `_advance`, so whatever arrives in
-one turn of the event loop shares its messages and its sync.
+Every input ends in `_advance`, which is kept short: a site is woken for nearly every message, and
+runs with cold caches. Transactions only ask for one, so those of one turn of the event loop share
+their messages and their sync. Whatever is rare, or can wait a moment, is left to `_review`.
 """
 
 import asyncio
@@ -20,19 +21,20 @@ from skerry.store.feeds import Notify
 from skerry.store.files import Loaded, ReplicaFiles
 from skerry.store.interface import Change, Status, View, Writes
 from skerry.store.machine import Machine, decode_effect
-from skerry.store.messages import Message, Write
+from skerry.store.messages import Message
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.transactions import Request, Transactions
-from skerry.store.waiting import Deadlines, fail
+from skerry.store.waiting import Alarm, Deadlines, fail
+from skerry.store.writer import LogWriter
 
 T = TypeVar("T")
 
 RAFT: Method[Message, None] = Method("raft", Message, None)
 MAX_WAITING_READS = 16_384
 LOCAL_PATIENCE_S = 8.0
-DISK_RETRY_S = 0.25
+REVIEW_EVERY_S = 0.2
 HAND_OVER_POLL_S = 0.01
 logger = logging.getLogger(__name__)
 
@@ -56,14 +58,15 @@ class Replica:
         self._readers: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._known: tuple[str | None, bool, bool] = (None, False, False)
         self._leaderless_since = now
-        self._log_fault: str | None = None
-        self._disk_idle: asyncio.Future[None] | None = None
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_due = math.inf
+        # It cannot keep up with its group just now, so requests should go to the others.
+        self.is_unfit = self.is_recovering
+        self._writer = LogWriter(runtime, files, self._synced)
+        self._alarm, self._hedge_alarm = Alarm(self._tick), Alarm(self._tick)
+        self._review_at = now
         self._is_woken = self._is_stopped = False
         self._apply(now)
         rpc.receive(RAFT, self._receive, rpc.own_group)
-        runtime.spawn(self._keep_writing(), "write the log")
+        runtime.spawn(asyncio.Event().wait(), "run the replica").add_done_callback(self._stop)
         runtime.gauges["store_keys"] = lambda: len(self.machine.tables.values)
         runtime.gauges["store_log_bytes"] = lambda: files.log_bytes
         runtime.gauges["store_request_ids"] = lambda: len(self.machine.outcomes)
@@ -89,8 +92,8 @@ class Replica:
     @property
     def transactions(self) -> Transactions | None:
         """Where to run a transaction, if this replica leads and is not handing over."""
-        transactions = self._transactions
-        if transactions and self.is_leader and not transactions.leadership.successor:
+        transactions, leadership = self._transactions, self.raft.leadership
+        if transactions and transactions.leadership is leadership and not leadership.successor:
             return transactions
         return None
 
@@ -103,12 +106,15 @@ class Replica:
         group, recovery = self._rpc.group, self.raft.recovery
         if recovery:
             return Unavailable(f"{self._rpc.name} is recovering: {recovery.explain()}.")
-        return Unavailable(f"A majority of {group}'s replicas did not answer. Nothing was done.")
+        return Unavailable(
+            f"{group} has no working majority of its replicas. Nothing was done. Try again; if this"
+            " lasts, `skerry doctor` says why."
+        )
 
     def status(self) -> Status:
         raft, config = self.raft, self.raft.log.config
         stalled_s = raft.stable.stalled_s(self._now())
-        trouble = self._log_fault or self.compaction.fault
+        trouble = self._writer.fault or self.compaction.fault
         if trouble is None and stalled_s > raft.timing.slow_disk_s:
             trouble = f"a sync has been waiting for {stalled_s:.0f} s"
         roles = {
@@ -134,7 +140,8 @@ class Replica:
         )
 
     async def sync(self, timeout_s: float) -> None:
-        if self.is_stranded:
+        now = self._now()
+        if now - self._leaderless_since > self.raft.timing.leaderless_s:
             raise self.unavailable()
         if len(self._readers) >= MAX_WAITING_READS:
             self._readers = deque(reader for reader in self._readers if not reader[1].done())
@@ -143,11 +150,18 @@ class Replica:
         future: asyncio.Future[None] = self._loop.create_future()
         self._readers.append((self.raft.ask_read(), future))
         self._runtime.counts["store_reads"] += 1
-        self.wake()
+        self.deadlines.add(future, now + timeout_s)
         try:
-            await self.deadlines.wait(future, self._now() + timeout_s)
+            # A lone read goes at once; under load, those of one turn share a message.
+            if len(self._readers) == 1:
+                self._advance(now)
+            else:
+                self.wake()
+            await future
         except TimeoutError:
             raise self.unavailable() from None
+        finally:
+            self.deadlines.drop(future)
 
     def write_now(self, transaction: Callable[[Writes], T]) -> asyncio.Future[T]:
         try:
@@ -188,70 +202,93 @@ class Replica:
     def wake(self) -> None:
         if not self._is_woken:
             self._is_woken = True
-            self._loop.call_soon(self._advance)
+            self._loop.call_soon(self._woken)
 
     def _acquaintances(self) -> list[str]:
         group = self._rpc.topology.find(self._rpc.group)
         return [member.name for member in group.members] if group else []
 
+    def _stop(self, _: object) -> None:
+        self._is_stopped = True
+
+    def _woken(self) -> None:
+        self._is_woken = False
+        self._advance(self._now())
+
     def _receive(self, peer: Identity, message: Message) -> None:
-        self.raft.receive(peer.name, message, self._now())
-        self.wake()
+        now = self._now()
+        self.raft.receive(peer.name, message, now)
+        self._advance(now)
+
+    def _synced(self) -> None:
+        now = self._now()
+        self._runtime.counts["store_syncs"] += 1
+        self.raft.written(now)
+        self._advance(now)
 
     def _tick(self) -> None:
-        self._timer_due = math.inf
-        self._advance(is_tick=True)
+        self.raft.disk_is_failing = bool(self._writer.fault or self.compaction.fault)
+        self._advance(self._now(), is_tick=True)
 
-    def _advance(self, is_tick: bool = False) -> None:
-        self._is_woken &= is_tick
+    def _advance(self, now: float, is_tick: bool = False) -> None:
         if self._is_stopped:
             return
-        raft, now = self.raft, self._now()
+        raft, stable = self.raft, self.raft.stable
         try:
             if is_tick:
-                raft.disk_is_failing = bool(self._log_fault or self.compaction.fault)
                 raft.tick(now)
             raft.flush(now)
-            if raft.stable.outbox:
-                self._send(now)
-            if self._disk_idle and raft.needs_write and not self._disk_idle.done():
-                self._disk_idle.set_result(None)
-            has_applied = self._apply(now)
-            if self._known != (raft.leader, raft.recovery is None, self.is_leader) or (
-                raft.leadership and not self.is_leader
-            ):
-                self._change_role(now)
+            if stable.outbox:
+                outbox, stable.outbox = stable.outbox, []
+                for member, message in outbox:
+                    if member == stable.name:
+                        self._loop.call_soon(self._receive, self._rpc.identity, message)
+                    else:
+                        self._rpc.send(member, RAFT, message)
+            if stable.needs_write():
+                self._writer.start(stable.take_write(now))
+            has_applied = raft.log.commit > self.machine.tables.revision
+            if has_applied:
+                self._apply(now)
+            leadership = raft.leadership
+            if raft.has_news or now >= self._review_at or (leadership and not self._transactions):
+                self._review(now)
             if has_applied:
                 self.machine.feeds.notify()
-            if self._readers:
+            if raft.read_indexes:
                 self._release_readers()
-            self.compaction.check(now)
-            self._arm_timer(now)
+            if leadership and leadership.hedge_at != self._hedge_alarm.due:
+                self._hedge_alarm.set(leadership.hedge_at, now)
         except Exception as error:
             self._runtime.crash(error)
 
-    def _send(self, now: float) -> None:
-        stable = self.raft.stable
-        outbox, stable.outbox = stable.outbox, []
-        self._runtime.counts["store_messages"] += len(outbox)
-        for member, message in outbox:
-            if member == stable.name:
-                self.raft.receive(member, message, now)
-                self.wake()
-            else:
-                self._rpc.send(member, RAFT, message)
-
-    def _apply(self, now: float) -> bool:
+    def _apply(self, now: float) -> None:
         log, machine, transactions = self.raft.log, self.machine, self._transactions
-        indexes = range(machine.tables.revision + 1, log.commit + 1)
-        for index in indexes:
+        for index in range(machine.tables.revision + 1, log.commit + 1):
             entry, effect = log.entry(index), None
             if transactions and entry.term == transactions.leadership.term:
                 effect = transactions.committed(index)
             elif entry.data:
                 effect = decode_effect(entry.data)
             machine.apply(index, effect, now)
-        return bool(indexes)
+
+    def _review(self, now: float) -> None:
+        raft, timing = self.raft, self.raft.timing
+        raft.has_news, self._review_at = False, now + REVIEW_EVERY_S
+        self._change_role(now)
+        self.compaction.check(now)
+        self.is_unfit = not raft.leadership and (
+            raft.recovery is not None
+            or self.compaction.is_installing
+            or raft.stable.stalled_s(now) > timing.slow_disk_s
+        )
+        if now - self._leaderless_since > timing.leaderless_s:
+            while self._readers:
+                fail(self._readers.pop()[1], self.unavailable())
+        # Moving a timer costs far less than waking for one that is no longer needed.
+        due, set_for = raft.deadline, self._alarm.due
+        if due < set_for or (due > set_for and set_for < now + 1.5 * timing.heartbeat_s):
+            self._alarm.set(due, now)
 
     def _change_role(self, now: float) -> None:
         raft, leadership = self.raft, self.raft.leadership
@@ -288,44 +325,3 @@ class Replica:
             while readers and readers[0][0] <= ticket:
                 if not (future := readers.popleft()[1]).done():
                     future.set_result(None)
-        if readers and self.is_stranded:
-            while readers:
-                fail(readers.pop()[1], self.unavailable())
-
-    def _arm_timer(self, now: float) -> None:
-        """Moving a timer costs far less than waking for one that is no longer needed."""
-        due = self.raft.deadline
-        would_fire = self._timer_due < now + 1.5 * self.raft.timing.heartbeat_s
-        if due < self._timer_due or (would_fire and due > self._timer_due):
-            if self._timer:
-                self._timer.cancel()
-            self._timer_due = due
-            # The event loop's timers count whole milliseconds, and one that is early is wasted.
-            self._timer = self._loop.call_later(max(due - now, 0.0) + 0.001, self._tick)
-
-    async def _keep_writing(self) -> None:
-        raft = self.raft
-        try:
-            while True:
-                while not raft.needs_write:
-                    self._disk_idle = self._loop.create_future()
-                    await self._disk_idle
-                await self._write(raft.stable.take_write(self._now()))
-                raft.written()
-                self._runtime.counts["store_syncs"] += 1
-                self._advance()
-        finally:
-            self._is_stopped = True
-
-    async def _write(self, write: Write) -> None:
-        while True:
-            try:
-                await self._files.append(write)
-                self._log_fault = None
-                return
-            except OSError as error:
-                fault = f"cannot write the log: {error}"
-                if fault != self._log_fault:
-                    logger.error("%s; trying again until it works", fault)
-                self._log_fault = fault
-            await asyncio.sleep(DISK_RETRY_S)

@@ -100,7 +100,7 @@ class RoutingStore:
             request_id = runtime.secret_bytes(REQUEST_ID_BYTES)
             request = WriteRequest(name, argument, left_s * (1 - HOP_MARGIN), request_id, stamp_ms)
             try:
-                if replica and group == rpc.group and not self._is_unfit(replica):
+                if replica and group == rpc.group and not replica.is_unfit:
                     outcome = await self._write_here(replica, rpc.identity, request, deadline)
                 else:
                     outcome = await rpc.call_group(group, WRITE, request, left_s, HEDGE_AFTER_S)
@@ -114,7 +114,7 @@ class RoutingStore:
 
     async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         rpc, replica = self._rpc, self.replica
-        if replica and group == rpc.group and not self._is_unfit(replica):
+        if replica and group == rpc.group and not replica.is_unfit:
             run = self._find(self._reads, name, rpc.identity)
             await replica.sync(timeout_s)
             return run(replica.view, rpc.identity, argument)
@@ -123,16 +123,6 @@ class RoutingStore:
             return (await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)).unwrap()
         except OutcomeUnknown as error:
             raise Unavailable(f"Cannot read from {group}: {error}") from None
-
-    def _is_unfit(self, replica: Replica) -> bool:
-        raft = replica.raft
-        if raft.leadership:
-            return False
-        return (
-            raft.recovery is not None
-            or replica.compaction.is_installing
-            or raft.stable.stalled_s(self._now()) > raft.timing.slow_disk_s
-        )
 
     def _find(self, table: dict[str, _Procedure[Handler]], name: str, caller: Identity) -> Handler:
         procedure = table.get(name)
@@ -146,7 +136,7 @@ class RoutingStore:
         """This process's replica, unless the caller would do better to ask another."""
         replica, rpc = self.replica, self._rpc
         assert replica is not None
-        if self._is_unfit(replica):
+        if replica.is_unfit:
             if replica.is_stranded:
                 raise replica.unavailable()
             raise Elsewhere(f"{rpc.name} is catching up with its group.", replica.leader)
@@ -228,10 +218,13 @@ class RoutingStore:
         )
         if isinstance(outcome, Outcome):
             return outcome
+        replica.deadlines.add(outcome, deadline)
         try:
-            return await replica.deadlines.wait(outcome, deadline)
+            return await outcome
         except TimeoutError:
             raise OutcomeUnknown("The write did not commit in time, but it still may.") from None
+        finally:
+            replica.deadlines.drop(outcome)
 
     async def _forward(
         self, leader: str, caller: Identity, request: WriteRequest, timeout_s: float

@@ -20,6 +20,8 @@ class Stable:
         self.outbox: list[tuple[str, Message]] = []
         # What was loaded may so far be only in the page cache, so a replica starts by syncing.
         self.is_dirty = True
+        # Entries past this can wait for a sync, as nobody has asked for their acknowledgement.
+        self.sync_through: float = 0
         self.writing: Write | None = None
         self.writing_since = 0.0
         self._new_base: Base | None = None
@@ -53,9 +55,10 @@ class Stable:
     def stalled_s(self, now: float) -> float:
         return now - self.writing_since if self.writing else 0.0
 
-    def needs_write(self, through: int) -> bool:
-        """Entries past `through` can wait, as nobody has asked for them to be acknowledged."""
-        return self.writing is None and (self.is_dirty or self.log.handed < through)
+    def needs_write(self) -> bool:
+        log = self.log
+        is_wanted = log.handed < self.sync_through and log.handed < log.last
+        return self.writing is None and (self.is_dirty or is_wanted)
 
     def take_write(self, now: float) -> Write:
         log, base = self.log, self._new_base

@@ -17,10 +17,10 @@ class Timing(NamedTuple):
 
 
 SITE = Timing(
-    heartbeat_s=0.2,
-    election_s=(0.55, 0.75),
+    heartbeat_s=0.25,
+    election_s=(0.6, 0.8),
     hedge_s=0.005,
-    silent_beats=12,
+    silent_beats=10,
     slow_disk_s=1.0,
     leaderless_s=3.0,
 )

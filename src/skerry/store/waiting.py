@@ -1,12 +1,14 @@
-"""Deadlines for many short waits on one timer, since nearly all of them end long before."""
+"""Timers for many short waits, nearly all of which end long before their deadline."""
 
 import asyncio
 import math
-from typing import Any, TypeVar
+from collections.abc import Callable
+from typing import Any
 
 from skerry.runtime import Clock
 
-T = TypeVar("T")
+# The event loop's timers count whole milliseconds, and one that fires early is wasted.
+TIMER_STEP_S = 0.001
 RESOLUTION_S = 0.01
 
 
@@ -16,34 +18,45 @@ def fail(future: asyncio.Future[Any], error: BaseException) -> None:
         future.exception()  # Whoever started it may not care how it ends.
 
 
-class Deadlines:
-    def __init__(self, clock: Clock) -> None:
-        self._clock = clock
-        self._waiting: dict[asyncio.Future[Any], float] = {}
+class Alarm:
+    def __init__(self, ring: Callable[[], None]) -> None:
+        self.due = math.inf
+        self._ring, self._loop = ring, asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
-        self._due = math.inf
 
-    async def wait(self, future: asyncio.Future[T], deadline: float) -> T:
-        """Raises TimeoutError. The future must be this caller's alone."""
-        self._waiting[future] = deadline
-        if deadline < self._due:
-            self._arm(deadline)
-        try:
-            return await future
-        finally:
-            del self._waiting[future]
-
-    def _arm(self, due: float) -> None:
+    def set(self, due: float, now: float) -> None:
         if self._timer:
             self._timer.cancel()
-        self._due = due
-        delay_s = max(due - self._clock.monotonic(), RESOLUTION_S)
-        self._timer = asyncio.get_running_loop().call_later(delay_s, self._expire)
+        self.due, self._timer = due, None
+        if due != math.inf:
+            delay_s = due - now if due > now else 0.0
+            self._timer = self._loop.call_later(delay_s + TIMER_STEP_S, self._fire)
+
+    def _fire(self) -> None:
+        self.due, self._timer = math.inf, None
+        self._ring()
+
+
+class Deadlines:
+    def __init__(self, clock: Clock) -> None:
+        self._now = clock.monotonic
+        self._waiting: dict[asyncio.Future[Any], float] = {}
+        self._alarm = Alarm(self._expire)
+
+    def add(self, future: asyncio.Future[Any], deadline: float) -> None:
+        """Fail it with TimeoutError at the deadline, unless it is dropped before."""
+        self._waiting[future] = deadline
+        if deadline < self._alarm.due:
+            self._alarm.set(deadline, self._now())
+
+    def drop(self, future: asyncio.Future[Any]) -> None:
+        del self._waiting[future]
 
     def _expire(self) -> None:
-        now, self._due = self._clock.monotonic(), math.inf
+        now, due = self._now(), math.inf
         for future, deadline in self._waiting.items():
             if deadline <= now:
                 fail(future, TimeoutError())
-        if later := [deadline for deadline in self._waiting.values() if deadline > now]:
-            self._arm(min(later))
+            elif deadline < due:
+                due = deadline
+        self._alarm.set(max(due, now + RESOLUTION_S), now)
