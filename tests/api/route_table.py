@@ -1,24 +1,20 @@
-"""Every compute and network route: a request that works, and who may send it."""
+"""Every OpenStack route: a request that works, and who may send it."""
 
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
-from simulation.fleet import Fleet
-from simulation.fleet.client import COMPUTE, IMAGE_ID, Client
+from simulation.fleet.client import COMPUTE
+from simulation.fleet.fleet import PASSWORD
 from skerry.api.compute.absent import COLLECTIONS
-from skerry.api.network.resources import ROOT as NETWORK
-
-SITE = "site-001"
-HOST = "site-001-host-01"
-PUBLIC_KEY = "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIDtqJ7zOtqQtYqOo0CpvDXNlMhV3HeJDpjrASKGLWdop"
+from tests.api.things import IDENTITY, NETWORK, PUBLIC_KEY, SITE
 
 
 @dataclass(frozen=True)
 class Case:
     """`{name}` in the path or body stands for that attribute of `Things`.
 
-    `stranger` is what a member of another project gets, where that differs from `status`.
+    `role` is the least that gets `status`. `stranger` is what a member of another project gets,
+    and `admin` what an admin gets, where that differs.
     """
 
     role: str
@@ -27,101 +23,13 @@ class Case:
     path: str
     body: Any = None
     stranger: int | None = None
+    admin: int | None = None
     microversion: str = "2.79"
+    headers: dict[str, str] | None = None
 
     def __str__(self) -> str:
         action = next(iter(self.body)) if self.path.endswith("/action") else ""
         return f"{self.method} {self.path} {action}".strip()
-
-
-class Things:
-    """What a case needs, made fresh on first use. `owner` owns whatever can be owned."""
-
-    def __init__(self, fleet: Fleet, owner: Client, label: str) -> None:
-        self._admin, self._owner = fleet.admin, owner
-        self.label, self.project, self.user = label, owner.project_id, owner.user_id
-        self.image, self.host = IMAGE_ID, HOST
-
-    def fill(self, template: Any) -> Any:
-        if isinstance(template, dict):
-            return {key: self.fill(value) for key, value in template.items()}
-        if isinstance(template, list):
-            return [self.fill(value) for value in template]
-        return template.format_map(self) if isinstance(template, str) else template
-
-    def __getitem__(self, name: str) -> Any:
-        return getattr(self, name)
-
-    def _server_after(self, action: str, status: str, argument: Any = None) -> str:
-        self._owner.act(self.server, action, argument).expect(202)
-        self._owner.wait_for(self.server, status)
-        return self.server
-
-    @cached_property
-    def server(self) -> str:
-        labels = {"metadata": {"key": "value"}, "tags": ["tag"]}
-        return self._owner.boot(site=SITE, networks="auto", **labels)
-
-    @cached_property
-    def stopped(self) -> str:
-        return self._server_after("os-stop", "SHUTOFF")
-
-    @cached_property
-    def paused(self) -> str:
-        return self._server_after("pause", "PAUSED")
-
-    @cached_property
-    def suspended(self) -> str:
-        return self._server_after("suspend", "SUSPENDED")
-
-    @cached_property
-    def resized(self) -> str:
-        return self._server_after("resize", "VERIFY_RESIZE", {"flavorRef": "c2"})
-
-    @cached_property
-    def request(self) -> str:
-        history = self._owner.get(f"{COMPUTE}/servers/{self.server}/os-instance-actions")
-        return history.json["instanceActions"][0]["request_id"]
-
-    @cached_property
-    def flavor(self) -> str:
-        """Private, with the owner's project on its list, and one extra spec."""
-        size = {"vcpus": 1, "ram": 1, "disk": 1, "os-flavor-access:is_public": False}
-        flavor = {"id": f"f-{self.label}", "name": f"f-{self.label}", **size}
-        self._admin.post(f"{COMPUTE}/flavors", {"flavor": flavor}).expect(200)
-        url = f"{COMPUTE}/flavors/{flavor['id']}"
-        self._admin.post(f"{url}/action", {"addTenantAccess": {"tenant": self.project}}).expect(200)
-        self._admin.post(f"{url}/os-extra_specs", {"extra_specs": {"key": "value"}}).expect(200)
-        return flavor["id"]
-
-    @cached_property
-    def key_pair(self) -> str:
-        key_pair = {"name": f"k-{self.label}", "public_key": PUBLIC_KEY}
-        self._owner.post(f"{COMPUTE}/os-keypairs", {"keypair": key_pair}).expect(201)
-        return key_pair["name"]
-
-    @cached_property
-    def group(self) -> str:
-        body = {"server_group": {"name": "group", "policy": "anti-affinity"}}
-        return self._owner.post(f"{COMPUTE}/os-server-groups", body).json["server_group"]["id"]
-
-    @cached_property
-    def aggregate(self) -> int:
-        body = {"aggregate": {"name": f"a-{self.label}"}}
-        return self._admin.post(f"{COMPUTE}/os-aggregates", body).json["aggregate"]["id"]
-
-    def _first(self, collection: str) -> str:
-        reply = self._owner.get(f"{NETWORK}/{collection}").expect(200)
-        return reply.json[collection.replace("-", "_")][0]["id"]
-
-    @cached_property
-    def port(self) -> str:
-        return self._owner.get(f"{NETWORK}/ports?device_id={self.server}").json["ports"][0]["id"]
-
-    network = cached_property(lambda self: self._first("networks"))
-    subnet = cached_property(lambda self: self._first("subnets"))
-    security_group = cached_property(lambda self: self._first("security-groups"))
-    rule = cached_property(lambda self: self._first("security-group-rules"))
 
 
 def _compute(role: str, status: int, method: str, path: str, *body: Any, **more: Any) -> Case:
@@ -138,6 +46,24 @@ def _action(role: str, status: int, server: str, name: str, argument: Any = None
     return _compute(role, status, "POST", path, {name: argument}, stranger=stranger)
 
 
+def _identity(role: str, status: int, method: str, path: str, *body: Any, **more: Any) -> Case:
+    return Case(role, status, method, IDENTITY + path, *body, **more)
+
+
+def _image(role: str, status: int, method: str, path: str, body: Any = None) -> Case:
+    stranger = None if status == 400 else 404
+    return Case(role, status, method, "/image/v2/images/{own_image}" + path, body, stranger)
+
+
+_USER = {"name": "demo", "domain": {"id": "default"}, "password": PASSWORD}
+_LOGIN = {
+    "identity": {"methods": ["password"], "password": {"user": _USER}},
+    "scope": {"project": {"id": "{project}"}},
+}
+_SUBJECT = {"X-Subject-Token": "{spare_token}"}
+_GRANTS = "/projects/{spare_project}/users/{spare_user}/roles"
+_CREDENTIALS = "/users/{user}/application_credentials"
+_NEW_CREDENTIAL = {"name": "n-{label}", "expires_at": "2999-01-01", "roles": [{"name": "reader"}]}
 _NEW_SERVER = {
     "name": "web",
     "flavorRef": "c1",
@@ -276,8 +202,9 @@ CASES = [
     Case("reader", 200, "GET", NETWORK + "/networks/{network}"),
     Case("reader", 200, "GET", NETWORK + "/subnets/{subnet}"),
     Case("reader", 200, "GET", NETWORK + "/ports/{port}", stranger=404),
-    Case("reader", 200, "GET", NETWORK + "/security-groups/{security_group}", stranger=404),
-    Case("reader", 200, "GET", NETWORK + "/security-group-rules/{rule}", stranger=404),
+    Case("reader", 200, "GET", NETWORK + "/security-groups/{security_group}",
+         stranger=404, admin=404),
+    Case("reader", 200, "GET", NETWORK + "/security-group-rules/{rule}", stranger=404, admin=404),
     *(
         Case("reader", 404, "GET", f"{NETWORK}/{empty}/any")
         for empty in ("floatingips", "routers", "extensions", "availability_zones")
@@ -292,5 +219,77 @@ CASES = [
             (200, "GET", ""), (501, "POST", ""), (501, "PUT", "/any"), (501, "DELETE", "/any"),
         )
     ),
+    Case("anyone", 300, "GET", "/identity"),
+    Case("anyone", 200, "GET", IDENTITY),
+    _identity("anyone", 201, "POST", "/auth/tokens", {"auth": _LOGIN}),
+    _identity("member", 200, "GET", "/auth/tokens", stranger=403, headers=_SUBJECT),
+    _identity("member", 204, "DELETE", "/auth/tokens", stranger=403, headers=_SUBJECT),
+    _identity("reader", 200, "GET", "/auth/catalog"),
+    _identity("reader", 200, "GET", "/auth/projects"),
+    _identity("reader", 200, "GET", "/auth/domains"),
+    _identity("admin", 200, "GET", "/projects"),
+    _identity("admin", 201, "POST", "/projects", {"project": {"name": "n-{label}", "tags": ["a"]}}),
+    _identity("reader", 200, "GET", "/projects/{project}", stranger=403),
+    _identity("admin", 200, "PATCH", "/projects/{spare_project}", {"project": {"enabled": True}}),
+    _identity("admin", 204, "DELETE", "/projects/{spare_project}"),
+    _identity("reader", 200, "GET", "/projects/{project}/tags", stranger=403),
+    _identity("admin", 200, "PUT", "/projects/{project}/tags", {"tags": ["a"]}),
+    _identity("admin", 200, "GET", "/users"),
+    _identity("admin", 201, "POST", "/users", {"user": {"name": "n-{label}", "password": "pw"}}),
+    _identity("member", 200, "GET", "/users/{user}", stranger=403),
+    _identity("admin", 200, "PATCH", "/users/{spare_user}", {"user": {"email": "a@b.example"}}),
+    _identity("admin", 204, "DELETE", "/users/{spare_user}"),
+    _identity("anyone", 204, "POST", "/users/{spare_user}/password",
+              {"user": {"original_password": PASSWORD, "password": "new"}}),
+    _identity("member", 200, "GET", "/users/{user}/projects", stranger=403),
+    _identity("reader", 400, "GET", "/users/{user}/groups"),
+    _identity("admin", 200, "GET", _GRANTS),
+    _identity("admin", 204, "GET", _GRANTS + "/reader"),
+    _identity("admin", 204, "PUT", _GRANTS + "/admin"),
+    _identity("admin", 204, "DELETE", _GRANTS + "/reader"),
+    _identity("admin", 200, "GET", "/role_assignments"),
+    _identity("admin", 400, "PUT", "/domains/default/users/{user}/roles/admin"),
+    _identity("admin", 400, "PUT", "/system/users/{user}/roles/admin"),
+    _identity("member", 200, "GET", _CREDENTIALS, stranger=403),
+    _identity("member", 201, "POST", _CREDENTIALS, {"application_credential": _NEW_CREDENTIAL},
+              stranger=403, admin=403),
+    _identity("member", 200, "GET", _CREDENTIALS + "/{credential}", stranger=403),
+    _identity("member", 204, "DELETE", _CREDENTIALS + "/{credential}", stranger=403),
+    *(
+        _identity(role, status, method, f"/{fixed}{item}")
+        for fixed in ("domains", "roles", "regions", "services", "endpoints")
+        for role, status, method, item in (
+            ("reader", 200, "GET", ""), ("reader", 404, "GET", "/any"),
+            ("admin", 400 if fixed == "roles" else 403, "POST", ""),
+            ("admin", 403, "PATCH", "/any"), ("admin", 403, "DELETE", "/any"),
+        )
+    ),
+    *(
+        _identity("reader", 400, method, f"/{absent}")
+        for absent in (
+            "groups", "credentials", "policies", "limits", "registered_limits", "role_inferences",
+            "OS-TRUST/trusts",
+        )
+        for method in ("GET", "POST")
+    ),
+    Case("anyone", 300, "GET", "/image"),
+    Case("anyone", 200, "GET", "/image/versions"),
+    Case("reader", 200, "GET", "/image/v2/schemas/image"),
+    Case("reader", 200, "GET", "/image/v2/images"),
+    Case("member", 201, "POST", "/image/v2/images", {"name": "a", "min_ram": 1, "tags": ["a"]}),
+    Case("admin", 201, "POST", "/image/v2/images", {"name": "a", "visibility": "public"}),
+    _image("reader", 200, "GET", ""),
+    _image("member", 200, "PATCH", "", [{"op": "replace", "path": "/name", "value": "new"}]),
+    _image("member", 204, "DELETE", ""),
+    _image("member", 204, "PUT", "/tags/new"),
+    _image("member", 204, "DELETE", "/tags/tag"),
+    _image("member", 204, "POST", "/actions/deactivate"),
+    _image("member", 204, "POST", "/actions/reactivate"),
+    _image("reader", 400, "GET", "/file"),
+    _image("member", 400, "PUT", "/file"),
+    _image("member", 400, "PUT", "/stage"),
+    _image("member", 400, "POST", "/import"),
+    _image("reader", 400, "GET", "/members"),
+    _image("member", 400, "POST", "/members"),
 ]
 # fmt: on

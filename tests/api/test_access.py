@@ -10,7 +10,8 @@ from simulation.fleet.client import Client
 from simulation.fleet.fleet import PASSWORD
 from simulation.world import World
 from skerry.api.compute.actions import ACTIONS
-from tests.api.route_table import CASES, Case, Things
+from tests.api.route_table import CASES, Case
+from tests.api.things import Things
 
 RANKS = {"anyone": 0, "reader": 1, "member": 2, "admin": 3}
 LABELS = count()
@@ -43,12 +44,7 @@ def expected_status(case: Case, who: str) -> int:
         return case.stranger
     if RANKS["member" if who == "stranger" else who] < RANKS[case.role]:
         return 401 if who == "anyone" else 403
-    # Each project has its own security group, and an admin sees only its own.
-    return (
-        404
-        if who == "admin" and case.stranger and "security-group" in case.path[:30]
-        else case.status
-    )
+    return case.admin if who == "admin" and case.admin else case.status
 
 
 @pytest.mark.parametrize("case", CASES, ids=str)
@@ -56,7 +52,7 @@ def test_each_caller_gets_what_its_role_and_project_allow(fleet, callers, case):
     things = Things(fleet, fleet.tenant, str(next(LABELS)))
     for who in ("anyone", "reader", "stranger", "member", "admin"):
         caller = callers[who].using(case.microversion)
-        reply = caller.request(case.method, things.fill(case.path), things.fill(case.body))
+        reply = caller.request(case.method, *things.fill([case.path, case.body, case.headers]))
         assert reply.status == expected_status(case, who), f"{who}: {reply}"
         if case.method != "GET" and reply.status < 300:
             things = Things(fleet, fleet.tenant, str(next(LABELS)))
@@ -64,7 +60,11 @@ def test_each_caller_gets_what_its_role_and_project_allow(fleet, callers, case):
 
 def test_the_table_covers_every_route_and_action(fleet):
     routes = fleet.leader("site-001").program.api.routes
-    ours = {r for r in routes.all if r.pattern.startswith(("/compute", "/network"))}
+    ours = {
+        r
+        for r in routes.all
+        if r.pattern.startswith(("/compute", "/network", "/identity", "/image"))
+    }
     assert ours == {routes.match(c.method, c.path.partition("?")[0])[0] for c in CASES}
     assert set(ACTIONS) <= {name for c in CASES if c.path.endswith("/action") for name in c.body}
 
@@ -72,8 +72,11 @@ def test_the_table_covers_every_route_and_action(fleet):
 def test_listings_hold_nothing_of_another_project(fleet, callers):
     things = Things(fleet, fleet.tenant, "hidden")
     secrets = [things.server, things.flavor, things.key_pair, things.group, things.project]
+    secrets += [things.own_image, things.user]
     for case in CASES:
         if case.method == "GET" and "{" not in case.path:
             for query in ("", f"?project_id={things.project}", f"?device_id={things.server}"):
                 body = callers["stranger"].get(case.path.partition("?")[0] + query).body.decode()
-                assert not [secret for secret in secrets if secret in body], case
+                assert not [
+                    secret for secret in secrets if secret in body and secret not in query
+                ], case

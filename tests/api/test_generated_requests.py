@@ -13,7 +13,8 @@ import pytest
 
 from simulation.fleet import Fleet
 from skerry.api.routing import Route
-from tests.api.route_table import CASES, Things
+from tests.api.route_table import CASES
+from tests.api.things import Things
 
 ODD_TEXT = [
     *("", " ", "0", "-1", "1.5", "1e400", "nan", "None", "true", "²", "٣", "9" * 30, "9" * 5000),

@@ -1,7 +1,7 @@
 from cryptography.hazmat.primitives import serialization
 
 from simulation.fleet.client import COMPUTE
-from tests.api.route_table import PUBLIC_KEY, Things
+from tests.api.things import PUBLIC_KEY, Things
 
 
 def test_a_quota_update_with_one_bad_value_changes_nothing(fleet):

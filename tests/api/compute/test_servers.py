@@ -35,7 +35,6 @@ def test_the_stock_clients_create_request_is_accepted(fleet):
 def test_what_skerry_cannot_do_is_refused_and_creates_nothing(fleet):
     volume = {"source_type": "image", "destination_type": "volume", "uuid": IMAGE_ID}
     for field, value, cause in [
-        ("adminPass", "secret", "adminPass"),
         ("personality", [{"path": "/etc/motd", "contents": "aGk="}], "personality"),
         ("trusted_image_certificates", ["a"], "signatures"),
         ("block_device_mapping_v2", [volume], "volumes"),
@@ -98,6 +97,14 @@ def test_user_data_is_checked_before_anything_is_charged_and_comes_back_intact(f
     longest = base64.b64encode(bytes(range(256)) * 192).decode()[:65_532]
     server_id = fleet.tenant.boot(site="site-002", user_data=longest)
     assert fleet.admin.show(server_id).server["OS-EXT-SRV-ATTR:user_data"] == longest
+
+
+def test_a_guests_password_reaches_its_hypervisor_and_no_reply(fleet):
+    created = fleet.tenant.launch(site="site-001", adminPass="hunter2")
+    shown = fleet.admin.wait_for(created.id, "ACTIVE")
+    setup = fleet.hypervisors["site-001"].setups[shown.server["OS-EXT-SRV-ATTR:host"], created.id]
+    assert setup.admin_password == "hunter2"
+    assert b"hunter2" not in created.body + shown.body + fleet.admin.list("all_tenants").body
 
 
 def test_metadata_keys_that_look_alike_stay_apart(fleet):

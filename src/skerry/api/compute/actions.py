@@ -20,7 +20,7 @@ from skerry.api.compute.fields import (
     reference,
     unsupported,
 )
-from skerry.api.compute.launches import refuse_guest_setup
+from skerry.api.compute.launches import refuse_files_and_signatures
 from skerry.api.compute.servers import ServerChanges, act, fetch, user_data_of, view_for
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
@@ -46,7 +46,7 @@ class _Rebuild(ServerChanges, kw_only=True):
     key_name: Key | UnsetType | None = UNSET
     user_data: str | UnsetType | None = UNSET
     preserve_ephemeral: Flag = False
-    admin_pass: str | None = field(default=None, name="adminPass")
+    admin_password: Text | None = field(default=None, name="adminPass")
     personality: list[Any] | None = None
     trusted_image_certificates: list[Any] | None = None
 
@@ -93,11 +93,17 @@ def _resize(call: Call, argument: Raw) -> orders.Action:
 def _rebuild(call: Call, argument: Raw) -> orders.Action:
     sent = _read(argument, _Rebuild)
     call.check_fields(sent, key_name=54, user_data=57)
-    refuse_guest_setup(sent)
+    refuse_files_and_signatures(sent.personality, sent.trusted_image_certificates)
     if flag(sent.preserve_ephemeral, "preserve_ephemeral"):
         raise Invalid("Skerry cannot keep an ephemeral disk through a rebuild.")
     edit = msgspec.structs.replace(sent.edit(call), metadata=sent.metadata)
-    return orders.Rebuild(reference(sent.image), edit, sent.key_name, sent.user_data)
+    return orders.Rebuild(
+        reference(sent.image),
+        edit,
+        key_name=sent.key_name,
+        user_data=sent.user_data,
+        admin_password=sent.admin_password or None,
+    )
 
 
 def _lock(call: Call, argument: Raw) -> orders.Action:

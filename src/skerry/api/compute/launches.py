@@ -35,20 +35,11 @@ MAX_LIST_ITEMS = 16
 _Few = Meta(max_length=MAX_LIST_ITEMS)
 
 
-class GuestSetup(Fields):
-    """What Nova can put into a guest at a create or a rebuild, and Skerry cannot."""
-
-    admin_pass: str | None = field(default=None, name="adminPass")
-    personality: list[Any] | None = None
-    trusted_image_certificates: list[Any] | None = None
-
-
-def refuse_guest_setup(sent: Any) -> None:
-    if sent.admin_pass:
-        raise Invalid("Skerry sets no guest passwords (adminPass). Use key_name or user_data.")
-    if sent.personality:
+def refuse_files_and_signatures(files: list[Any] | None, certificates: list[Any] | None) -> None:
+    """Clients send these empty when they are not wanted, so they cannot be unknown fields."""
+    if files:
         raise Invalid("Skerry injects no files (personality). Use user_data.")
-    if sent.trusted_image_certificates:
+    if certificates:
         raise Invalid("Skerry checks no image signatures (trusted_image_certificates).")
 
 
@@ -74,7 +65,7 @@ class _Hints(Fields):
     group: Key | None = None
 
 
-class _NewServer(GuestSetup, kw_only=True):
+class _NewServer(Fields, kw_only=True):
     name: Name
     flavor: Numeral = field(name="flavorRef")
     image: Text = field(default="", name="imageRef")
@@ -96,6 +87,9 @@ class _NewServer(GuestSetup, kw_only=True):
     access_ipv6: Text = field(default="", name="accessIPv6")
     disk_config: DiskConfig = field(default="MANUAL", name="OS-DCF:diskConfig")
     config_drive: Flag = False
+    admin_password: Text | None = field(default=None, name="adminPass")
+    personality: list[Any] | None = None
+    trusted_image_certificates: list[Any] | None = None
 
 
 class _Create(Fields):
@@ -128,7 +122,7 @@ async def create(call: Call) -> Response:
 
 def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
     call.check_fields(sent, description=19, tags=52, host=74, hypervisor_hostname=74)
-    refuse_guest_setup(sent)
+    refuse_files_and_signatures(sent.personality, sent.trusted_image_certificates)
     min_count = number(sent.min_count, "min_count", least=1)
     max_count = min_count if sent.max_count is None else sent.max_count
     site, host = _placement(sent)
@@ -148,6 +142,7 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
         group_id=hints.group if hints else None,
         key_name=sent.key_name,
         user_data=sent.user_data or None,
+        admin_password=sent.admin_password or None,
         description=given(sent.description, None),
         metadata=sent.metadata,
         tags=tuple(dict.fromkeys(sent.tags)) if sent.tags else (),

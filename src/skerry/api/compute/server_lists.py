@@ -124,8 +124,9 @@ def _list_query(call: Call, sent: _Filters) -> ListQuery:
     before_ms = None if before is UNSET else parse_time_ms(before, "changes-before")
     if since_ms is not None and before_ms is not None and since_ms > before_ms:
         raise Invalid("changes-since must not be later than changes-before.")
+    project_id, named = _project(call, sent), sent.project_id or sent.tenant_id
     return ListQuery(
-        project_id=_project(call, sent),
+        project_id=project_id,
         site=sent.availability_zone or None,
         name=sent.name or None,
         ip=sent.ip or None,
@@ -145,14 +146,14 @@ def _list_query(call: Call, sent: _Filters) -> ListQuery:
         changes_before_ms=before_ms,
         sort=sort,
         descending=sent.sort_dir == "desc",
-        limit=min(sent.limit, MAX_PAGE_ROWS),
+        limit=0 if named and named != project_id else min(sent.limit, MAX_PAGE_ROWS),
         marker=sent.marker,
         complete=switch(sent.complete, "complete"),
     )
 
 
 def _project(call: Call, sent: _Filters) -> str | None:
-    """As in Nova, a project filter narrows `all_tenants`, and never widens a plain listing."""
+    """As in Nova, only `all_tenants` widens a listing; another project's name alone finds none."""
     caller = call.request.caller
     if not switch(sent.all_tenants, "all_tenants"):
         return caller.project_id

@@ -1,0 +1,132 @@
+"""The servers, flavors and other records that the requests of route_table.py act on."""
+
+from functools import cached_property
+from typing import Any
+
+from simulation.fleet import Fleet
+from simulation.fleet.client import COMPUTE, IMAGE_ID, Client
+from simulation.fleet.fleet import PASSWORD
+
+IDENTITY = "/identity/v3"
+NETWORK = "/network/v2.0"
+SITE = "site-001"
+HOST = "site-001-host-01"
+PUBLIC_KEY = "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIDtqJ7zOtqQtYqOo0CpvDXNlMhV3HeJDpjrASKGLWdop"
+
+
+class Things:
+    """What a case needs, made fresh on first use. `owner` owns whatever can be owned."""
+
+    def __init__(self, fleet: Fleet, owner: Client, label: str) -> None:
+        self._admin, self._owner = fleet.admin, owner
+        self.label, self.project, self.user = label, owner.project_id, owner.user_id
+        self.image, self.host = IMAGE_ID, HOST
+
+    def fill(self, template: Any) -> Any:
+        if isinstance(template, dict):
+            return {key: self.fill(value) for key, value in template.items()}
+        if isinstance(template, list):
+            return [self.fill(value) for value in template]
+        return template.format_map(self) if isinstance(template, str) else template
+
+    def __getitem__(self, name: str) -> Any:
+        return getattr(self, name)
+
+    def _server_after(self, action: str, status: str, argument: Any = None) -> str:
+        self._owner.act(self.server, action, argument).expect(202)
+        self._owner.wait_for(self.server, status)
+        return self.server
+
+    @cached_property
+    def server(self) -> str:
+        labels = {"metadata": {"key": "value"}, "tags": ["tag"]}
+        return self._owner.boot(site=SITE, networks="auto", **labels)
+
+    @cached_property
+    def stopped(self) -> str:
+        return self._server_after("os-stop", "SHUTOFF")
+
+    @cached_property
+    def paused(self) -> str:
+        return self._server_after("pause", "PAUSED")
+
+    @cached_property
+    def suspended(self) -> str:
+        return self._server_after("suspend", "SUSPENDED")
+
+    @cached_property
+    def resized(self) -> str:
+        return self._server_after("resize", "VERIFY_RESIZE", {"flavorRef": "c2"})
+
+    @cached_property
+    def request(self) -> str:
+        history = self._owner.get(f"{COMPUTE}/servers/{self.server}/os-instance-actions")
+        return history.json["instanceActions"][0]["request_id"]
+
+    @cached_property
+    def flavor(self) -> str:
+        """Private, with the owner's project on its list, and one extra spec."""
+        size = {"vcpus": 1, "ram": 1, "disk": 1, "os-flavor-access:is_public": False}
+        flavor = {"id": f"f-{self.label}", "name": f"f-{self.label}", **size}
+        self._admin.post(f"{COMPUTE}/flavors", {"flavor": flavor}).expect(200)
+        url = f"{COMPUTE}/flavors/{flavor['id']}"
+        self._admin.post(f"{url}/action", {"addTenantAccess": {"tenant": self.project}}).expect(200)
+        self._admin.post(f"{url}/os-extra_specs", {"extra_specs": {"key": "value"}}).expect(200)
+        return flavor["id"]
+
+    @cached_property
+    def key_pair(self) -> str:
+        key_pair = {"name": f"k-{self.label}", "public_key": PUBLIC_KEY}
+        self._owner.post(f"{COMPUTE}/os-keypairs", {"keypair": key_pair}).expect(201)
+        return key_pair["name"]
+
+    @cached_property
+    def group(self) -> str:
+        body = {"server_group": {"name": "group", "policy": "anti-affinity"}}
+        return self._owner.post(f"{COMPUTE}/os-server-groups", body).json["server_group"]["id"]
+
+    @cached_property
+    def aggregate(self) -> int:
+        body = {"aggregate": {"name": f"a-{self.label}"}}
+        return self._admin.post(f"{COMPUTE}/os-aggregates", body).json["aggregate"]["id"]
+
+    @cached_property
+    def spare_project(self) -> str:
+        body = {"project": {"name": f"p-{self.label}"}}
+        return self._admin.post(f"{IDENTITY}/projects", body).json["project"]["id"]
+
+    @cached_property
+    def spare_user(self) -> str:
+        """A reader in the spare project."""
+        body = {"user": {"name": f"u-{self.label}", "password": PASSWORD}}
+        user_id = self._admin.post(f"{IDENTITY}/users", body).json["user"]["id"]
+        self._admin.put(f"{IDENTITY}/projects/{self.spare_project}/users/{user_id}/roles/reader")
+        return user_id
+
+    @cached_property
+    def spare_token(self) -> str:
+        return self._owner.login("demo", PASSWORD, "demo").token
+
+    @cached_property
+    def credential(self) -> str:
+        url = f"{IDENTITY}/users/{self.user}/application_credentials"
+        reply = self._owner.post(url, {"application_credential": {"name": f"c-{self.label}"}})
+        return reply.json["application_credential"]["id"]
+
+    @cached_property
+    def own_image(self) -> str:
+        body = {"name": "own", "visibility": "private", "tags": ["tag"]}
+        return self._owner.post("/image/v2/images", body).expect(201).json["id"]
+
+    def _first(self, collection: str) -> str:
+        reply = self._owner.get(f"{NETWORK}/{collection}").expect(200)
+        return reply.json[collection.replace("-", "_")][0]["id"]
+
+    @cached_property
+    def port(self) -> str:
+        return self._owner.get(f"{NETWORK}/ports?device_id={self.server}").json["ports"][0]["id"]
+
+    network = cached_property(lambda self: self._first("networks"))
+    subnet = cached_property(lambda self: self._first("subnets"))
+    security_group = cached_property(lambda self: self._first("security-groups"))
+    rule = cached_property(lambda self: self._first("security-group-rules"))
