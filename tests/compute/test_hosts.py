@@ -125,6 +125,31 @@ def test_a_drain_moves_what_it_can_and_names_the_rest(site):
     assert site.cores_that_fit() == 12
 
 
+def test_a_crowded_host_is_drained_whole(make_site):
+    site = make_site(host_vcpus=40)
+    site.admin.launch(1, f"{site.name}:{HOST_1}", min_count=40).expect(202)
+    site.world.run_for(1)
+    assert len(site.run(site.hosts.drain(None, site.host(HOST_1))).moving) == 40
+    site.world.run_until(lambda: site.host(HOST_1).guests == 0)
+    site.assert_books_balance()
+
+
+@pytest.mark.parametrize(
+    ("lost", "refused", "kept"),
+    [(HOST_1, "revertResize", HOST_2), (HOST_2, "confirmResize", HOST_1)],
+)
+def test_an_unconfirmed_move_keeps_the_copy_whose_host_works(site, lost, refused, kept):
+    (server_id,) = boot_on_first_host(site, 1)
+    site.admin.act(server_id, "migrate").expect(202)
+    site.tenant.wait_for(server_id, "VERIFY_RESIZE")
+    site.change(lost, fenced=True)
+    site.tenant.act(server_id, refused).expect(409)
+    site.run(site.hosts.evacuate(None, site.host(lost)))
+    site.tenant.wait_for(server_id, "ACTIVE")
+    assert list(site.guests_of(server_id)) == [kept]
+    site.assert_books_balance()
+
+
 def test_a_registered_host_takes_no_guests_until_its_agent_attaches(site):
     site.run(site.hosts.register(None, site.name, [HostSpec("rack7.example", 64, 65_536, 1000)]))
     host = site.host("rack7.example")

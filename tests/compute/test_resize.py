@@ -67,7 +67,7 @@ def test_a_resize_past_the_quota_changes_nothing(site):
 @pytest.mark.parametrize(("ending", "cores"), [("confirmResize", 8), ("revertResize", 4)])
 def test_a_guest_never_runs_on_both_hosts_of_a_resize(site, ending, cores):
     server_id = crowded_server(site)
-    site.misbehave(boot_ms=100, change_ms=100, remove_ms=100)
+    site.misbehave(boot_ms=100, change_ms=200, remove_ms=300)
 
     def watch_for_a_second():
         for _ in range(100):

@@ -62,6 +62,21 @@ def test_guests_that_a_backup_does_not_know_keep_their_room_address_and_quota(si
     assert site.cores_that_fit() == 32 - 15
 
 
+def test_an_address_that_passed_to_an_unknown_guest_is_not_freed_with_its_former_server(site):
+    site.configure(network="192.0.2.0/29")
+    former, *_ = (site.tenant.boot(networks="auto") for _ in range(5))
+    backup = back_up(site)
+    site.tenant.destroy(former)
+    site.tenant.wait_for(former, "DELETED")
+    unknown = site.tenant.boot(networks="auto")
+
+    restore(site, backup)
+    assert kinds(site) == {former: "missing_guest", unknown: "unknown_guest"}
+    site.tenant.destroy(former)
+    site.tenant.wait_for(former, "DELETED")
+    site.tenant.launch(networks="auto").expect(409)
+
+
 def test_an_unknown_guest_goes_only_when_the_operator_says_so(site):
     known, backup = site.tenant.boot(), back_up(site)
     unknown = site.tenant.boot(8, networks="auto")

@@ -35,6 +35,7 @@ CALL_TIMEOUT_S = 3.0
 # A stalled leader must not keep the agent from the one that replaced it.
 HEDGE_AFTER_S = 0.3
 ANSWER_MARGIN_S = 1.5
+REPORT_GAP_S = 0.008
 FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 MAX_REMOVAL_BACKOFF_S = 30.0
@@ -50,6 +51,7 @@ class Agent:
         self._working: dict[tuple[str, str], tuple[Guest, asyncio.Task[None]]] = {}
         # At most one for each guest: only the latest instruction's report matters.
         self._unsent: dict[tuple[str, str], Report] = {}
+        self._next_reports_at = 0.0
         self._is_waiting_for_news = False
         self._has_late_reports = asyncio.Event()
         self._fetches = asyncio.Semaphore(MAX_SETUPS_AT_ONCE)
@@ -101,6 +103,7 @@ class Agent:
     async def _exchange(self, welcome: Welcome, revision: int) -> int:
         # One turn of the loop lets instant work end, so that its reports ride on this request.
         await asyncio.sleep(0)
+        await self._pace()
         exchange = Exchange(welcome.session, self._take_reports(), revision)
         self._is_waiting_for_news = True
         if self._unsent:
@@ -122,10 +125,19 @@ class Agent:
                 await self._has_late_reports.wait()
                 self._has_late_reports.clear()
                 while self._unsent:
+                    await self._pace()
                     exchange = Exchange(welcome.session, self._take_reports(), None)
                     await self._rpc.call(welcome.leader, EXCHANGE, exchange, CALL_TIMEOUT_S)
         except SkerryError as error:
             failures.append(error)
+
+    async def _pace(self) -> None:
+        """Each batch of reports is a commit at the site. A lone report does not wait."""
+        if self._unsent:
+            clock = self._runtime.clock
+            if (wait_s := self._next_reports_at - clock.monotonic()) > 0:
+                await asyncio.sleep(wait_s)
+            self._next_reports_at = clock.monotonic() + REPORT_GAP_S
 
     def _take_reports(self) -> list[Report]:
         return [self._unsent.pop(key) for key in list(self._unsent)[:MAX_REPORTS]]

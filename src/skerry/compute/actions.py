@@ -129,11 +129,9 @@ class Actions:
     def _start(self, tx: Transaction, server: Server, verb: str, act: Act) -> Server:
         progress, action = self._progress, act.action
         step = allowed_step(server, verb)
-        if isinstance(action, ConfirmResize):
-            return progress.confirm(tx, server)
-        if isinstance(action, RevertResize):
-            return progress.revert(tx, server)
-        _check_fence(tx, server, must_be_fenced=isinstance(action, Evacuate))
+        # Of a resize's two copies, the one that is kept must be on a working host.
+        host = server.move.source if server.move and verb == "revert" else server.host
+        _check_fence(tx, server, host, must_be_fenced=isinstance(action, Evacuate))
         if isinstance(action, Resize | Migrate | Evacuate):
             reconciled_settings(tx, server.site)
         match action:
@@ -148,6 +146,10 @@ class Actions:
                 return progress.move(tx, server, None, action.host)
             case Evacuate():
                 return progress.evacuate(tx, server, action.host)
+            case ConfirmResize():
+                return progress.confirm(tx, server)
+            case RevertResize():
+                return progress.revert(tx, server)
             case Rebuild():
                 check_image_fits(server.flavor, act.min_ram_mb, act.min_disk_gb)
                 server = _rebuilt(tx, server, action, act.public_key)
@@ -170,12 +172,12 @@ def _check_rights(caller: Caller, server: Server, action: Action) -> None:
         raise Conflict(f"Instance {server.id} is locked. Nothing was done. Unlock it first.")
 
 
-def _check_fence(reader: Reader, server: Server, must_be_fenced: bool) -> None:
-    assert server.host is not None
-    is_fenced = claims.host_named(reader, server.host).fenced
+def _check_fence(reader: Reader, server: Server, host: str | None, must_be_fenced: bool) -> None:
+    assert host is not None
+    is_fenced = claims.host_named(reader, host).fenced
     if must_be_fenced and not is_fenced:
         raise Invalid(
-            f"Compute service of {server.host} is still in use. Nothing was done. Make sure that "
+            f"Compute service of {host} is still in use. Nothing was done. Make sure that "
             "the host is off and fence it, so that the guest cannot run twice."
         )
     if is_fenced and not must_be_fenced:

@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 
-from skerry.compute import addresses, cross_check, hosts, settings
+from skerry.compute import addresses, cross_check, emptying, hosts, settings
 from skerry.compute.admin_calls import (
     AdminCalls,
     AdminGate,
@@ -11,6 +11,7 @@ from skerry.compute.admin_calls import (
     known_site,
     nodes_and_operators,
 )
+from skerry.compute.emptying import Batch
 from skerry.compute.orders import (
     Emptied,
     Finding,
@@ -24,11 +25,11 @@ from skerry.compute.progress import Progress
 from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S
 from skerry.compute.summaries import SUMMARY, summarise
 from skerry.directory import Caller
-from skerry.mapper import Homes, Procedure
+from skerry.mapper import Homes, Procedure, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
-from skerry.models.servers import PastAction, site_number_of
+from skerry.models.servers import site_number_of
 from skerry.quota import SiteQuota
-from skerry.runtime.errors import NotFound, OutcomeUnknown, Unavailable
+from skerry.runtime.errors import NotFound, OutcomeUnknown, Refused, Unavailable
 
 REGISTER: Procedure[Signed[list[HostSpec]], list[Host]] = admin_procedure(
     "hosts.register", list[HostSpec], list[Host]
@@ -38,12 +39,8 @@ FIND: Procedure[Signed[str], HostDetail] = admin_procedure("hosts.find", str, Ho
 CHANGE: Procedure[Signed[tuple[str, HostChange]], Host] = admin_procedure(
     "hosts.change", tuple[str, HostChange], Host
 )
-DRAIN: Procedure[Signed[tuple[str, PastAction]], Emptied] = admin_procedure(
-    "hosts.drain", tuple[str, PastAction], Emptied
-)
-EVACUATE: Procedure[Signed[tuple[str, PastAction]], Emptied] = admin_procedure(
-    "hosts.evacuate", tuple[str, PastAction], Emptied
-)
+DRAIN: Procedure[Signed[Batch], Emptied] = admin_procedure("hosts.drain", Batch, Emptied)
+EVACUATE: Procedure[Signed[Batch], Emptied] = admin_procedure("hosts.evacuate", Batch, Emptied)
 REMOVE: Procedure[Signed[str], None] = admin_procedure("hosts.remove", str, None)
 REMOVE_UNKNOWN: Procedure[Signed[tuple[str, str]], None] = admin_procedure(
     "hosts.remove_unknown_guest", tuple[str, str], None
@@ -63,8 +60,8 @@ def serve_host_admin(homes: Homes, gate: AdminGate, progress: Progress, quota: S
     gate.read(LIST, lambda view, _: view.query(Host).all())
     gate.read(FIND, hosts.detail)
     gate.write(CHANGE, lambda tx, body: hosts.change(tx, progress, *body))
-    gate.write(DRAIN, lambda tx, body: hosts.drain(tx, progress, *body))
-    gate.write(EVACUATE, lambda tx, body: hosts.evacuate(tx, progress, *body))
+    gate.write(DRAIN, lambda tx, body: emptying.drain(tx, progress, body))
+    gate.write(EVACUATE, lambda tx, body: emptying.evacuate(tx, progress, body))
     gate.write(REMOVE, hosts.remove)
     gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, progress, *body))
     gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site.name, change))
@@ -108,10 +105,10 @@ class HostAdmin:
         return await self._calls.write(caller, host.site, CHANGE, (host.name, change))
 
     async def drain(self, caller: Caller | None, host: Host) -> Emptied:
-        return await self._calls.write(caller, host.site, DRAIN, (host.name, self._by(caller)))
+        return await self._empty(caller, host, DRAIN)
 
     async def evacuate(self, caller: Caller | None, host: Host) -> Emptied:
-        return await self._calls.write(caller, host.site, EVACUATE, (host.name, self._by(caller)))
+        return await self._empty(caller, host, EVACUATE)
 
     async def remove(self, caller: Caller | None, host: Host) -> None:
         await self._calls.write(caller, host.site, REMOVE, host.name)
@@ -157,7 +154,24 @@ class HostAdmin:
         names = (site.name for site in topology.sites() if wanted.startswith(f"{site.name}-"))
         return max(names, key=len, default=None)
 
-    def _by(self, caller: Caller | None) -> PastAction:
-        user_id, project_id = (caller.user_id, caller.project_id) if caller else ("", "")
-        now_ms = int(self._homes.runtime.clock.wall() * 1000)
-        return PastAction("", "", user_id, project_id, now_ms)
+    async def _empty(
+        self, caller: Caller | None, host: Host, procedure: Procedure[Signed[Batch], Emptied]
+    ) -> Emptied:
+        batch = Batch(host.name, *((caller.user_id, caller.project_id) if caller else ("", "")))
+        total = Emptied((), {})
+        while True:
+            skip = (*total.moving, *total.staying)
+            try:
+                part = await self._calls.write(
+                    caller, host.site, procedure, replace(batch, skip=skip)
+                )
+            except Refused as error:
+                if not skip:
+                    raise
+                raise OutcomeUnknown(
+                    f"{len(total.moving)} servers are leaving {host.name}, but then: {error} "
+                    "Repeat the request for the rest."
+                ) from None
+            total = Emptied(total.moving + part.moving, total.staying | part.staying)
+            if len(part.moving) + len(part.staying) < emptying.SERVERS_PER_TRANSACTION:
+                return total

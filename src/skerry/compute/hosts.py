@@ -1,18 +1,16 @@
-"""Transactions on a site's hosts: register, disable, fence, empty and remove."""
+"""Transactions on a site's hosts: register, disable, fence and remove."""
 
 import re
-from collections.abc import Callable
 
-from skerry.compute import claims, history
-from skerry.compute.lifecycle import STEPS, allowed_step
-from skerry.compute.orders import Emptied, HostChange, HostDetail, HostSpec
+from skerry.compute import claims
+from skerry.compute.orders import HostChange, HostDetail, HostSpec
 from skerry.compute.progress import Progress
-from skerry.compute.settings import next_serial, reconciled_settings, settings_of
+from skerry.compute.settings import next_serial, settings_of
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate, Claim, Host
-from skerry.models.servers import PastAction, Server
+from skerry.models.servers import Server
 from skerry.net.topology import Group
-from skerry.runtime.errors import Conflict, Invalid, NoCapacity, NotFound
+from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 MAX_HOSTS = 2000
 MAX_HOST_UNITS = 2**40
@@ -70,7 +68,7 @@ def detail(reader: Reader, wanted: str) -> HostDetail:
     """`wanted` is the host's name, its UUID or its number."""
     by_id = reader.query(Host).keep(lambda host: wanted in (host.id, str(host.number)))
     host = reader.get(Host, wanted) or by_id.first() or existing(reader, wanted)
-    return HostDetail(host, tuple((s.id, s.name) for s in _servers_on(reader, host.name)))
+    return HostDetail(host, tuple((s.id, s.name) for s in servers_on(reader, host.name)))
 
 
 def change(tx: Transaction, progress: Progress, name: str, wanted: HostChange) -> Host:
@@ -82,68 +80,10 @@ def change(tx: Transaction, progress: Progress, name: str, wanted: HostChange) -
         host = replace(host, fenced=wanted.fenced)
     tx.put(host)
     if wanted.fenced:
-        for server in _servers_on(tx, name):
+        for server in servers_on(tx, name):
             if server.task is not None:
                 progress.save(tx, server)
     return existing(tx, name)
-
-
-def drain(tx: Transaction, progress: Progress, name: str, by: PastAction) -> Emptied:
-    """Disable a working host, and migrate its servers. Repeat it for those that were busy."""
-    host = existing(tx, name)
-    if host.fenced or not host.up:
-        raise Conflict(f"{name} is down, so its guests cannot be stopped. Fence and evacuate it.")
-    tx.put(replace(host, disabled=True, disabled_reason=host.disabled_reason or "drained"))
-
-    def migrate(server: Server) -> Server:
-        allowed_step(server, "migrate")
-        return progress.move(tx, server, None, confirms_itself=True)
-
-    return _empty(tx, progress, host, migrate, replace(by, action=STEPS["migrate"].action))
-
-
-def evacuate(tx: Transaction, progress: Progress, name: str, by: PastAction) -> Emptied:
-    host = existing(tx, name)
-    if not host.fenced:
-        raise Conflict(
-            f"{name} is not fenced. Nothing was done. Make sure that it is off and fence it, "
-            "so that its guests cannot run twice."
-        )
-
-    def rescue(server: Server) -> Server:
-        if server.status == "VERIFY_RESIZE" and server.task is None and server.move:
-            # Of an unconfirmed resize, keep the copy that is not on this host.
-            is_source = server.move.source == name
-            return (progress.confirm if is_source else progress.revert)(tx, server)
-        allowed_step(server, "evacuate")
-        return progress.evacuate(tx, server, None)
-
-    by = replace(by, action=STEPS["evacuate"].action)
-    for server in _servers_on(tx, name):
-        if server.move and server.move.source == server.move.target and server.task is None:
-            progress.save(tx, progress.confirm(tx, server))
-    return _empty(tx, progress, host, rescue, by)
-
-
-def _empty(
-    tx: Transaction,
-    progress: Progress,
-    host: Host,
-    send_away: Callable[[Server], Server],
-    by: PastAction,
-) -> Emptied:
-    reconciled_settings(tx, host.site)
-    moving, staying = [], {}
-    # The largest first, while the other hosts still have their biggest gaps.
-    for server in sorted(_servers_on(tx, host.name), key=lambda s: -s.flavor.vcpus):
-        try:
-            leaving = send_away(server)
-        except (Conflict, NoCapacity) as refusal:
-            staying[server.id] = refusal.message
-        else:
-            history.record(tx, server, by)
-            moving.append(progress.save(tx, leaving).id)
-    return Emptied(tuple(moving), staying)
 
 
 def remove(tx: Transaction, name: str) -> None:
@@ -168,6 +108,6 @@ def remove_unknown_guest(tx: Transaction, progress: Progress, name: str, server_
         claims.instruct(tx, claim, removal)
 
 
-def _servers_on(reader: Reader, name: str) -> list[Server]:
+def servers_on(reader: Reader, name: str) -> list[Server]:
     held = reader.query(Claim).where(host=name).keep(lambda c: not (c.tombstone or c.unknown))
     return [server for _, server in held.join("server_id", Server)]

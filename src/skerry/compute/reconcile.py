@@ -8,6 +8,7 @@ to make them match, and whatever they occupy is claimed so that it is not sold a
 from skerry.compute import claims
 from skerry.compute.lifecycle import DELETING, STATUS_AT_REST
 from skerry.compute.progress import Progress, in_error, is_awaited
+from skerry.compute.settings import settings_of
 from skerry.mapper import Transaction, replace
 from skerry.models.hosts import Address, Claim, Guest
 from skerry.models.servers import Server
@@ -94,10 +95,11 @@ class Reconciler:
         claim = Claim(
             host=host, server_id=guest.server_id, reserved=guest.shape, guest=guest, unknown=True
         )
-        claims.hold(tx, claims.host_named(tx, host), claim)
+        record = claims.host_named(tx, host)
+        claims.hold(tx, record, claim)
         self._quota.charge(tx, guest.project_id, guest.size)
         if guest.address is not None:
-            _take_address(tx, guest)
+            _take_address(tx, record.site, guest)
 
 
 def _outranking(tx: Transaction, server: Server, generation: int) -> Server:
@@ -110,11 +112,16 @@ def _outranking(tx: Transaction, server: Server, generation: int) -> Server:
     return server
 
 
-def _take_address(tx: Transaction, guest: Guest) -> None:
-    """The backup may show the address on a server that has since been deleted."""
+def _take_address(tx: Transaction, site: str, guest: Guest) -> None:
+    """A backup may show the address on a server that has since been deleted.
+
+    At any other time that server really has it, and the cross-check reports the clash.
+    """
     assert guest.address is not None
     held = tx.get(Address, guest.address)
     former = tx.get(Server, held.server_id) if held else None
     if former is not None and former.id != guest.server_id:
+        if settings_of(tx, site).reconciled_restore >= tx.restored_at:
+            return
         tx.put(replace(former, address=None, updated_at=tx.now_ms))
     tx.put(Address(address=guest.address, server_id=guest.server_id))

@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.compute import history
+from skerry.compute.claims import host_named
 from skerry.compute.lifecycle import STEPS
 from skerry.compute.progress import Progress
 from skerry.compute.settings import settings_of
@@ -49,7 +50,9 @@ class Upkeep:
 
     def _confirm(self, server_id: str, revision: int, tx: Transaction) -> None:
         waiting, server = tx.get(UnconfirmedResize, server_id), tx.get(Server, server_id)
-        if server is not None and waiting is not None and waiting.revision == revision:
+        if server is None or server.host is None or waiting is None:
+            return
+        if waiting.revision == revision and not host_named(tx, server.host).fenced:
             by_nobody = PastAction(STEPS["confirm"].action, "", "", "", tx.now_ms)
             history.record(tx, server, by_nobody)
             self._progress.save(tx, self._progress.confirm(tx, server))

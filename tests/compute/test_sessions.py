@@ -1,0 +1,105 @@
+"""The site's side of the agent protocol, spoken by hand in the agent's place."""
+
+import pytest
+
+from skerry.compute.protocol import ATTACH, EXCHANGE, HELLO, SETUP, Exchange, Inventory, Report
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Identity, Topology
+from skerry.runtime.errors import Conflict, Forbidden
+from tests.compute.sites import HOST_1, HOST_2, Site
+
+
+class Puppet:
+    """An agent with a certificate for the first host only."""
+
+    def __init__(self, site, at="site-001"):
+        async def main(process):
+            return Rpc(process.runtime, process.network, Topology(site.fleet.groups.values()))
+
+        site.agent.kill()
+        self.site, self.spec = site, site.hypervisor.hosts[0]
+        self.process = site.world.add(Identity("agent", at, HOST_1), main).start()
+        site.world.run_until(lambda: self.process.program)
+
+    def call(self, method, request):
+        leader = self.site.fleet.leader(self.site.name).name
+        return self.process.run(self.process.program.call(leader, method, request, 5))
+
+    def hello(self):
+        welcome = self.call(HELLO, [self.spec])
+        self.session, self.revision = welcome.session, welcome.revision
+
+    def attach(self, guests=()):
+        return self.call(ATTACH, Inventory(self.session, HOST_1, list(guests)))
+
+    def news(self):
+        news = self.call(EXCHANGE, Exchange(self.session, [], self.revision))
+        self.revision = news.revision
+        return [guest for _, guest in news.instructions]
+
+    def report(self, guest, host=HOST_1, session=None):
+        report = Report(host, guest.server_id, guest.generation, guest.power)
+        self.call(EXCHANGE, Exchange(session or self.session, [report], None))
+
+
+@pytest.fixture
+def puppet(make_site):
+    return Puppet(make_site(hosts=1))
+
+
+def test_a_late_report_does_not_end_a_newer_step(puppet):
+    tenant = puppet.site.tenant
+    server_id = tenant.launch().id
+    puppet.hello()
+    (boot,) = puppet.attach()
+    puppet.report(boot)
+    tenant.act(server_id, "os-stop").expect(202)
+    puppet.report(boot)
+    assert tenant.show(server_id).server["OS-EXT-STS:task_state"] == "powering-off"
+
+
+def test_an_instruction_given_while_attaching_is_delivered_once(puppet):
+    puppet.hello()
+    server_id = puppet.site.tenant.launch().id
+    delivered = puppet.attach() + puppet.news() + puppet.news()
+    assert [guest.server_id for guest in delivered] == [server_id]
+
+
+def test_shrinking_a_claim_is_not_an_instruction(puppet):
+    tenant = puppet.site.tenant
+    server_id = tenant.launch(4).id
+    puppet.hello()
+    puppet.report(*puppet.attach())
+    tenant.resize(server_id, 1)
+    puppet.report(*puppet.news())
+    tenant.act(server_id, "confirmResize").expect(204)
+    assert puppet.news() == []
+
+
+def test_a_superseded_session_can_neither_report_nor_attach(puppet):
+    puppet.site.tenant.launch()
+    puppet.hello()
+    (boot,), old = puppet.attach(), puppet.session
+    with pytest.raises(Conflict):
+        puppet.attach()
+    puppet.hello()
+    with pytest.raises(Conflict):
+        puppet.report(boot, session=old)
+
+
+def test_a_hosts_certificate_speaks_for_that_host_only(site):
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_2}", user_data="aGk=")
+    guest, puppet = site.guests_of(server_id)[HOST_2], Puppet(site)
+    with pytest.raises(Forbidden):
+        puppet.call(HELLO, site.hypervisor.hosts)
+    puppet.hello()
+    with pytest.raises(Forbidden):
+        puppet.report(guest, host=HOST_2)
+    with pytest.raises(Forbidden):
+        puppet.call(SETUP, (HOST_2, server_id))
+    assert puppet.call(SETUP, (HOST_1, server_id)) is None
+
+
+def test_an_agent_of_another_site_is_refused(fleet):
+    with pytest.raises(Forbidden):
+        Puppet(Site(fleet), at="site-002").hello()
