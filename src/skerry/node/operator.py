@@ -36,26 +36,30 @@ class Operator:
 
         Whatever can be published is, before the first failure is raised. It is safe to repeat.
         """
-        memberships, changed = Memberships(self.homes), self.register.groups(unpublished=True)
-        for group in changed:
-            self.topology.put(group)
-
-        async def put(group: Group) -> None:
-            async with self._turns:
-                await memberships.put(None, group)
-            self.register.mark_published([group])
-
-        # Regions first, so that no node hears of a site in a region that it does not know.
-        for kind in ("region", "site"):
-            work = (put(group) for group in changed if group.kind == kind)
-            for outcome in await asyncio.gather(*work, return_exceptions=True):
-                if outcome is not None:
-                    raise outcome
+        published: list[Group] = []
+        # Machines may enrol while a round is under way.
+        while changed := self.register.groups(unpublished=True):
+            for group in changed:
+                self.topology.put(group)
+            # Regions first, so that no node hears of a site in a region that it does not know.
+            for kind in ("region", "site"):
+                work = (self._publish(group.name) for group in changed if group.kind == kind)
+                for outcome in await asyncio.gather(*work, return_exceptions=True):
+                    if isinstance(outcome, BaseException):
+                        raise outcome
+                    published.append(outcome)
         # Once only, or an admin who was removed on purpose would come back.
         if not (marker := self.register.path / "admin-created").exists():
             await bootstrap(self.homes, self.register.admin_password)
             marker.touch()
-        return changed
+        return published
+
+    async def _publish(self, name: str) -> Group:
+        async with self._turns:
+            memberships = Memberships(self.homes)
+            group = await memberships.change(None, name, lambda _: self.register.group(name))
+        self.register.mark_published([group])
+        return group
 
     async def statuses(self, members: Iterable[str]) -> dict[str, Status | SkerryError]:
         """Each member's own account of its replica, or why it gave none."""
