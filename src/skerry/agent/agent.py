@@ -81,7 +81,7 @@ class Agent:
             hosts = driver.hosts[first : first + MAX_ATTACHES_AT_ONCE]
             for found in await asyncio.gather(*(self._attach(welcome, h.name) for h in hosts)):
                 due += found
-        # Whatever is still awaited is due again, and its retry may contradict an old failure.
+        # Whatever is still awaited is due again. A restored site might misread an older report.
         self._unsent.clear()
         self._start(due)
         self.attached.set()
