@@ -40,7 +40,7 @@ def main(
     """Run Skerry's production code through seeded faults, and check its promises."""
     everything = [Seed(scenario, n) if scenario else Seed.of_the_mix(n) for n in seeds]
     # Sorted, so that each share gets as many of the costly seeds, and starts with them.
-    chosen = sorted(everything)[share[0] :: share[1]]
+    chosen = sorted(everything, key=lambda seed: seed.scenario != "fleet")[share[0] :: share[1]]
     verdicts = (run_seed(seed, trace) for seed in chosen) if trace else run_seeds(chosen, jobs)
     began = reported = time.monotonic()
     ran: Counter[str] = Counter()

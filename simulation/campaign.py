@@ -17,9 +17,10 @@ from simulation.checks import Violation
 from simulation.knobs import shrunk_limits
 from simulation.world import World
 
-SCENARIOS = ("store", "fleet")
+SCENARIOS = ("store", "failover", "fleet")
 # A fleet's seed costs as much as about twenty of the store's.
 FLEET_EVERY = 40
+FAILOVER_EVERY = 10
 LONGEST_SEED_S = 300
 
 
@@ -29,7 +30,9 @@ class Seed(NamedTuple):
 
     @classmethod
     def of_the_mix(cls, number: int) -> "Seed":
-        return cls("store" if number % FLEET_EVERY else "fleet", number)
+        if number % FLEET_EVERY == 0:
+            return cls("fleet", number)
+        return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)
 
     @property
     def command(self) -> str:

@@ -39,16 +39,21 @@ class Storm:
         self,
         world: World,
         targets: list[Target],
+        kinds: dict[str, Callable[["Storm"], None]],
         mean_gap_s: float,
-        extra_kinds: dict[str, Callable[["Storm"], None]] | None = None,
+        pace: float,
         favoured: tuple[str, ...] = (),
     ) -> None:
+        """`pace` stretches both the faults and the gaps between them."""
         self.world, self.targets = world, targets
         self.chance = chance = world.random_for("storm")
         self.counts: Counter[str] = Counter()
-        self._mean_gap_s = mean_gap_s * chance.choice((0.3, 1.0, 1.0, 2.0))
-        self._all_kinds = KINDS | (extra_kinds or {})
-        self._kinds = chance.sample(list(self._all_kinds), chance.choice((2, 3, 4, 6, 9, 14)))
+        self._pace = pace
+        self._mean_gap_s = mean_gap_s * pace * chance.choice((0.3, 1.0, 1.0, 2.0))
+        self._all_kinds = kinds
+        self._kinds = chance.sample(
+            list(kinds), min(chance.choice((2, 3, 4, 6, 9, 14)), len(kinds))
+        )
         self._kinds += [kind for kind in favoured if chance.random() < 0.35]
         self._undos: dict[Callable[[], None], None] = {}
         self._backups: dict[Process, list[DiskImage]] = {}
@@ -75,7 +80,7 @@ class Storm:
         """Undo a fault after a while. Durations spread over orders of magnitude."""
         self._undos[undo] = None
         duration_s = shortest_s * (longest_s / shortest_s) ** self.chance.random() ** 0.6
-        self.world.after(duration_s, self._undo, undo)
+        self.world.after(duration_s * self._pace, self._undo, undo)
 
     def victim(self) -> tuple[Target, Process]:
         target = self.chance.choice(self.targets)

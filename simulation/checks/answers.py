@@ -30,7 +30,7 @@ class Effects:
     def answered(self, token: str, reply: Reply) -> None:
         if reply.status < 300 and token not in self._landed:
             raise Violation("what is acknowledged is committed", f"{token} got {reply}")
-        if _is_refusal(reply):
+        if is_refusal(reply):
             if token in self._landed:
                 raise Violation("nothing refused appears", f"{token} got {reply}")
             self._refused.add(token)
@@ -51,7 +51,7 @@ class Effects:
         is_going = _is_going(self._records.living.get(server_id))
         if reply.status < 300 and not is_going:
             raise Violation("what is acknowledged is committed", f"{server_id} is not deleted")
-        if _is_refusal(reply):
+        if is_refusal(reply):
             self._deletes_not_refused[server_id] -= 1
             if is_going:
                 self._check_deleted_on_request(server_id)
@@ -135,6 +135,18 @@ class Reads:
             if None not in self._records.servers[server.id].since(as_of):
                 raise Violation("ages are true", f"{server.id} is missing at {freshness}")
 
+    def pages(self, project_id: str, began: float, pages: list[Reply]) -> None:
+        """Pages come newest first, and skip no server that was there all along."""
+        ids = [row["id"] for page in pages for row in page.json["servers"]]
+        if ids != sorted(set(ids), reverse=True):
+            raise Violation("a listing has each server once", str(ids))
+        unavailable = {site for p in pages for site in p.json["freshness"]["unavailable_sites"]}
+        for server in self._records.living.values():
+            if server.project_id != project_id or server.id in ids or server.site in unavailable:
+                continue
+            if None not in self._records.servers[server.id].since(began - AGE_BOUND_MS / 1000):
+                raise Violation("paging skips nothing", f"{server.id} is not in {ids}")
+
     def over_quota(self, project_id: str, wanted: Size, began: float, reply: Reply) -> None:
         """Sites answer a poll at different moments, so each counts at its peak since `began`."""
         records = self._records
@@ -173,7 +185,7 @@ class Reads:
         raise Violation(promise, f"{row['id']} shows {shown + state}; since {since:.4f}: {truth}")
 
 
-def _is_refusal(reply: Reply) -> bool:
+def is_refusal(reply: Reply) -> bool:
     return reply.status >= 400 and reply.status != UNKNOWN_OUTCOME
 
 

@@ -70,6 +70,7 @@ class Records:
         }
         self._use_before: dict[str, Size] = {}
         self._touched_site: str | None = None
+        self._written: list[str] = []
 
     def commit(self, changes: list[KeyChange]) -> None:
         for key, before, after in changes:
@@ -80,6 +81,9 @@ class Records:
             site, self._touched_site = self._touched_site, None
             self._check_hosts(site)
             self.check_guests(site)
+        while self._written:
+            if server := self.living.get(self._written.pop()):
+                self._check_neighbours(server)
         while self._use_before:
             self._check_quota(*self._use_before.popitem())
 
@@ -117,6 +121,7 @@ class Records:
         use = self.use[server.project_id][server.site]
         use.add(self._world.now, use.latest + _charge(after) - _charge(before))
         self.on_server(before, after)
+        self._written.append(server.id)
 
     def _host(self, _: Host | None, after: Host | None) -> None:
         assert after is not None, "no scenario removes a host"
@@ -153,6 +158,18 @@ class Records:
                 raise Violation("no host is exceeded", f"{host} holds {claimed}")
             if host.used != claimed:
                 raise Violation("the books balance", f"{host} has claims for {claimed}")
+
+    def _check_neighbours(self, server: Server) -> None:
+        for other in self.living.values():
+            if other is server:
+                continue
+            if server.address and (other.site, other.address) == (server.site, server.address):
+                raise Violation("no address is shared", f"{server.id} and {other.id}")
+            is_placed = all(s.host and not s.move and not s.task for s in (server, other))
+            if is_placed and server.group and server.group == other.group:
+                is_together = server.host == other.host
+                if is_together != (server.group.policy == "affinity"):
+                    raise Violation("server groups hold", f"{server} and {other}")
 
     def _check_quota(self, project_id: str, before: Size) -> None:
         """Use may stay above a limit that was lowered, but it may not rise there."""

@@ -121,13 +121,19 @@ class Client:
         return self.request("DELETE", url, None, headers)
 
     def begin_launch(
-        self, cores: int = 1, site: str | None = None, key: str | None = None, **fields: Any
+        self,
+        cores: int = 1,
+        site: str | None = None,
+        key: str | None = None,
+        group: str | None = None,
+        **fields: Any,
     ) -> Pending[Reply]:
         """`fields` are further members of the request's "server"."""
         server = {"name": "vm", "flavorRef": flavor_id(cores), "imageRef": IMAGE_ID}
         server |= {"networks": "none", **({"availability_zone": site} if site else {}), **fields}
+        body = {"server": server, **({"os:scheduler_hints": {"group": group}} if group else {})}
         headers = {"idempotency-key": key} if key else None
-        return self.begin("POST", f"{COMPUTE}/servers", {"server": server}, headers)
+        return self.begin("POST", f"{COMPUTE}/servers", body, headers)
 
     def launch(
         self, cores: int = 1, site: str | None = None, key: str | None = None, **fields: Any

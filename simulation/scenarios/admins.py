@@ -1,0 +1,86 @@
+"""What an admin does meanwhile: changing limits, fencing hosts and editing the directory."""
+
+import random
+
+from simulation.checks import Violation
+from simulation.checks.answers import Reads, is_refusal
+from simulation.checks.records import Records
+from simulation.fleet import COMPUTE, Reply
+from simulation.scenarios.load import Load
+
+MOST_INSTANCES = 16
+CONTESTED_NAMES = 4
+
+
+def random_limits(chance: random.Random) -> dict[str, int]:
+    cores = chance.choice((-1, 3, 6, 9, 12, 16, 24))
+    return {"instances": chance.randint(2, MOST_INSTANCES), "cores": cores}
+
+
+class Admins:
+    def __init__(self, load: Load, records: Records, reads: Reads, project_ids: list[str]) -> None:
+        self._load, self._chance, self._admin = load, load.chance, load.fleet.admin
+        self._records, self._reads, self._project_ids = records, reads, project_ids
+        # Flavors' ids, by their names, which several creates compete for.
+        self._made: dict[str, str] = {}
+        self._refused: set[str] = set()
+        self.habits = {
+            self._set_limits: (0, 0.3, 1.5),
+            self._fence: (0, 0, 0.7),
+            self._create_flavor: (0, 0.7),
+        }
+
+    def stale_directories(self) -> object:
+        """What is wrong with any site's list of flavors, once faults have stopped."""
+        lists = []
+        for site in self._load.fleet.sites:
+            reply = self._load.somewhere(self._admin, site).get(f"{COMPUTE}/flavors")
+            if reply.status != 200:
+                return site, reply
+            flavors = sorted((flavor["name"], flavor["id"]) for flavor in reply.json["flavors"])
+            if len(dict(flavors)) != len(flavors):
+                raise Violation("a name is unique", f"{site} lists {flavors}")
+            if refused := self._refused.intersection(flavor_id for _, flavor_id in flavors):
+                raise Violation("nothing refused appears", f"{site} lists {sorted(refused)}")
+            if missing := self._made.items() - set(flavors):
+                return site, sorted(missing)
+            lists.append(flavors)
+        return lists if any(flavors != lists[0] for flavors in lists) else None
+
+    def _set_limits(self) -> None:
+        admin, limits = self._load.somewhere(self._admin), random_limits(self._chance)
+        project_id = self._chance.choice(self._project_ids)
+
+        def judge(began: float, reply: Reply) -> None:
+            if reply.status == 200:
+                self._reads.limit_set(project_id, limits, began)
+
+        pending = admin.begin_set_limits(project_id, **limits)
+        self._load.follow(f"limit {project_id} {limits}", admin, pending, (200,), judge)
+
+    def _fence(self) -> None:
+        admin = self._load.somewhere(self._admin)
+        host = self._chance.choice(list(self._records.hosts.values()))
+        body = {"forced_down": not host.fenced}
+        pending = admin.begin("PUT", f"{COMPUTE}/os-services/{host.id}", body)
+        self._load.follow(f"fence {host.name} {body}", admin, pending, (200, 409), lambda *_: None)
+
+    def _create_flavor(self) -> None:
+        load = self._load
+        admin, flavor_id = load.somewhere(self._admin), load.unique("flavor")
+        name = f"contested-{self._chance.randrange(CONTESTED_NAMES)}"
+
+        def judge(_: float, reply: Reply) -> None:
+            if is_refusal(reply):
+                self._refused.add(flavor_id)
+            elif reply.status == 200:
+                if self._made.setdefault(name, flavor_id) != flavor_id:
+                    raise Violation("a name is unique", f"{name} was given out twice")
+                # Any other site has it or says that it cannot tell. A 404 would be a guess.
+                other = load.somewhere(admin)
+                shown = other.begin("GET", f"{COMPUTE}/flavors/{flavor_id}")
+                load.follow(f"show {flavor_id}", other, shown, (200,), lambda *_: None)
+
+        flavor = {"id": flavor_id, "name": name, "vcpus": 1, "ram": 1, "disk": 1}
+        pending = admin.begin("POST", f"{COMPUTE}/flavors", {"flavor": flavor})
+        load.follow(f"create {flavor_id} as {name}", admin, pending, (200, 409), judge)

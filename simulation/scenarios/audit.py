@@ -1,0 +1,117 @@
+"""Once faults stop, the fleet must settle, agree with itself, and have leaked nothing."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+from simulation.checks import Violation
+from simulation.checks.answers import Effects
+from simulation.checks.records import Records
+from simulation.checks.replication import TrueLog
+from simulation.fleet import COMPUTE, Client, Fleet, Reply
+from simulation.scenarios.load import NOT_SERVED
+from simulation.world import Process
+
+T = TypeVar("T")
+
+RECOVERY_S = 60.0
+
+
+class Audit:
+    def __init__(self, fleet: Fleet, records: Records) -> None:
+        self._fleet, self._world, self._records = fleet, fleet.world, records
+        self._chance = fleet.world.random_for("audit")
+
+    def eventually(self, promise: str, remaining: Callable[[], object]) -> None:
+        if left := self._still(remaining, RECOVERY_S):
+            raise Violation(f"progress: {promise}", str(left))
+
+    def check_settling(self) -> None:
+        fleet, records = self._fleet, self._records
+        self.eventually("every node serves", fleet.not_serving)
+        for host in [host for host in records.hosts.values() if host.fenced]:
+            url = f"{COMPUTE}/os-services/{host.id}"
+            self._insist(partial(fleet.admin.put, url, {"forced_down": False}), 200)
+        self.eventually("every task ends", lambda: [s for s in records.living.values() if s.task])
+        self.eventually("guests match their servers", self._stray_guests)
+        self.eventually("listings catch up", self._stale_listings)
+
+    def check_books(self, tenants: list[Client], effects: Effects) -> None:
+        """With everything deleted, each whole quota fits at one site, and not one more fits."""
+        fleet, records = self._fleet, self._records
+        for server in list(records.living.values()):
+            effects.delete_sent(server.id)
+            fleet.admin.at(server.site).begin_destroy(server.id)
+        for server_id in self._still(lambda: list(records.living), 2.0):
+            self._insist(partial(fleet.admin.destroy, server_id), 204, 404)
+        self.eventually("deletes finish", lambda: records.living or any(records.claims.values()))
+        self.eventually(
+            "hosts come back", lambda: [h for h in records.hosts.values() if not h.takes_guests]
+        )
+        self.eventually(
+            "limits take effect",
+            lambda: [p for p, x in records.ledgers.items() if x.latest.pending],
+        )
+        spare, *homes = self._chance.sample(fleet.sites, len(tenants) + 1)
+        for tenant, home in zip(tenants, homes, strict=True):
+            limit = records.ledgers[tenant.project_id].latest.limit
+            self._launch(tenant, home, min(limit.instances, limit.cores), 202)
+            self._launch(tenant, spare, 1, 403)
+
+    def check_replicas(self, true_logs: dict[str, TrueLog]) -> None:
+        unchecked = {n: log for group, log in true_logs.items() for n in self._fleet.nodes(group)}
+
+        def behind() -> list[Process]:
+            for node, true_log in list(unchecked.items()):
+                replica = node.program.store.replica
+                if replica.view.revision == len(true_log.entries):
+                    true_log.check_state(node, replica)
+                    del unchecked[node]
+            return list(unchecked)
+
+        self.eventually("replicas catch up", behind)
+
+    def _launch(self, tenant: Client, site: str, count: int, status: int) -> None:
+        key = f"audit-{tenant.project_id}-{status}"
+        fields = {"min_count": count, "max_count": count, "metadata": {"launch": key}}
+        self._insist(partial(tenant.at(site).launch, 1, site, key, **fields), status)
+
+    def _stray_guests(self) -> object:
+        held = {
+            (host.name, guest.server_id, guest.power, guest.shape)
+            for hypervisor in self._fleet.hypervisors.values()
+            for host in hypervisor.hosts
+            for guest in hypervisor.guests(host.name)
+        }
+        living = self._records.living.values()
+        wanted = {(s.host, s.id, s.power, s.flavor.shape) for s in living if s.power != "absent"}
+        # Until a move is confirmed, its source keeps the stopped guest for a revert.
+        kept = {(s.move.source, s.id, "stopped", s.move.old_flavor.shape) for s in living if s.move}
+        return sorted(map(str, (held ^ wanted) - kept))
+
+    def _stale_listings(self) -> object:
+        fleet, living = self._fleet, self._records.living.values()
+        for site in fleet.sites:
+            client = fleet.admin.at(self._chance.choice(fleet.nodes(site)))
+            reply = client.list("all_tenants=1&complete=true")
+            if reply.status != 200:
+                return site, reply
+            listed = {(row["id"], row["name"], row["status"]) for row in reply.json["servers"]}
+            if wrong := listed ^ {(server.id, server.name, server.status) for server in living}:
+                return site, sorted(wrong)
+        return None
+
+    def _insist(self, request: Callable[[], Reply], *statuses: int) -> None:
+        deadline = self._world.now + RECOVERY_S
+        while (reply := request()).status in NOT_SERVED:
+            if self._world.now > deadline:
+                raise Violation("progress: requests are served", str(reply))
+            self._world.run_for(0.5)
+        if reply.status not in statuses:
+            raise Violation("the books balance", f"expected {statuses}, got {reply}")
+
+    def _still(self, remaining: Callable[[], T], patience_s: float) -> T:
+        deadline = self._world.now + patience_s
+        while (left := remaining()) and self._world.now < deadline:
+            self._world.run_for(0.2)
+        return left
