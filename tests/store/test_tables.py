@@ -1,0 +1,47 @@
+import random
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skerry.store.tables import Tables, Transaction
+
+keys = st.sampled_from([b"a", b"b", b"c", b"d"])
+edits = st.lists(st.tuples(keys, st.sampled_from([None, b"", b"1", b"2"])), max_size=4)
+steps = st.tuples(st.sampled_from(["run", "run", "abort", "apply", "depose"]), edits)
+
+
+def assert_shows(view, expected):
+    assert list(view.scan(b"", b"z")) == sorted(expected.items())
+    inner = [pair for pair in sorted(expected.items(), reverse=True) if b"b" <= pair[0] < b"d"]
+    assert list(view.scan(b"b", b"d", reverse=True)) == inner
+    assert view.get(b"a") == expected.get(b"a")
+
+
+@given(st.lists(steps, max_size=20))
+@settings(max_examples=300, deadline=None)
+def test_views_and_transactions_agree_with_plain_dictionaries(script):
+    tables, applied, in_flight = Tables({}, 0), {}, []
+    for revision, (step, changes) in enumerate(script, start=1):
+        if step == "apply" and in_flight:
+            tx, applied = in_flight.pop(0)
+            tables.apply(tx.revision, tx.writes)
+        elif step == "depose":
+            # The next leader's entry may be applied before this one's writes are discarded.
+            tables.apply(in_flight[0][0].revision if in_flight else revision, dict(changes))
+            applied = {k: v for k, v in (applied | dict(changes)).items() if v is not None}
+            tables.discard_in_flight()
+            in_flight.clear()
+        else:
+            tx = Transaction(tables, revision, 0, random.Random(0))
+            state = dict(in_flight[-1][1] if in_flight else applied)
+            for key, value in changes:
+                if value is None:
+                    tx.delete(key)
+                    state.pop(key, None)
+                else:
+                    tx.put(key, value)
+                    state[key] = value
+            assert_shows(tx, state)
+            tx.abort() if step == "abort" else in_flight.append((tx, state))
+        assert_shows(tables, applied)
+        assert list(tables.index) == sorted(tables.values.keys() | tables.in_flight.keys())
