@@ -6,7 +6,7 @@ and costs nothing meanwhile, so it gives its turn to the next.
 """
 
 import asyncio
-from collections import Counter, deque
+from collections import deque
 
 from skerry.runtime import Clock
 from skerry.runtime.errors import Overloaded
@@ -33,7 +33,7 @@ class Admission:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._running: dict[Turn, None] = {}
-        self._running_of: Counter[str] = Counter()
+        self._running_of: dict[str, int] = {}
         self._waiting: dict[str, deque[Turn]] = {}
         self._waiting_count = 0
         self._timer: asyncio.TimerHandle | None = None
@@ -59,11 +59,14 @@ class Admission:
                 self._advance()
 
     def _has_room(self, project_id: str) -> bool:
-        return len(self._running) < MAX_TURNS and self._running_of[project_id] < MAX_TURNS_A_PROJECT
+        return (
+            len(self._running) < MAX_TURNS
+            and self._running_of.get(project_id, 0) < MAX_TURNS_A_PROJECT
+        )
 
     def _begin(self, turn: Turn) -> None:
         self._running[turn] = None
-        self._running_of[turn.project_id] += 1
+        self._running_of[turn.project_id] = self._running_of.get(turn.project_id, 0) + 1
 
     def _end(self, turn: Turn) -> None:
         del self._running[turn]

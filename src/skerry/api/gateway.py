@@ -1,7 +1,7 @@
 """The way in for every request: route, authenticate, admit, and answer within the deadline."""
 
 import asyncio
-import uuid
+from typing import Any
 
 from skerry.api.admission import Admission
 from skerry.api.errors import error_response, fault_response
@@ -19,29 +19,57 @@ from skerry.runtime.errors import (
 )
 
 DEADLINE_S = 9.5
+DEADLINE_STEP_S = 0.05
+_ENOUGH = {"READER": {"reader", "member"}, "MEMBER": {"member"}, "ADMIN": set[str]()}
 
 
 class Gateway:
     def __init__(self, runtime: Runtime, tokens: Tokens, routes: Routes) -> None:
         self.routes = routes
         self._runtime, self._tokens = runtime, tokens
+        self._deadlines: dict[asyncio.Task[Any], float] = {}
+        self._is_watching = False
         self._admission = Admission(runtime.clock)
 
     async def handle(self, request: Request) -> Response:
-        request.id = f"req-{uuid.UUID(int=self._runtime.random.getrandbits(128), version=4)}"
+        digits = self._runtime.random.randbytes(15).hex()
+        request.id = (
+            f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"
+        )
+        task = asyncio.current_task()
+        assert task is not None
+        self._deadlines[task] = self._runtime.clock.monotonic() + DEADLINE_S
+        if not self._is_watching:
+            self._cancel_late_requests()
         try:
-            async with asyncio.timeout(DEADLINE_S):
-                response = await self._serve(request)
-        except TimeoutError:
+            response = await self._serve(request)
+        except asyncio.CancelledError:
+            if task in self._deadlines or task.uncancel():
+                raise
             response = error_response(_out_of_time(request), request.path)
         except SkerryError as error:
             response = error_response(error, request.path)
         except Exception as error:
             self._runtime.report_bug(error, f"{request.method} {request.path!r} ({request.id})")
             response = fault_response(500, f"Unexpected failure in {request.id}.", request.path)
+        finally:
+            self._deadlines.pop(task, None)
         response.headers |= request.reply_headers
         response.headers["X-OpenStack-Request-Id"] = request.id
         return response
+
+    def _cancel_late_requests(self) -> None:
+        """One timer serves all requests, as their deadlines come in the order of their arrival."""
+        now = self._runtime.clock.monotonic()
+        self._is_watching = False
+        for task, deadline in list(self._deadlines.items()):
+            if deadline > now:
+                self._is_watching = True
+                wait_s = max(deadline - now, DEADLINE_STEP_S)
+                task.get_loop().call_later(wait_s, self._cancel_late_requests)
+                return
+            del self._deadlines[task]
+            task.cancel()
 
     async def _serve(self, request: Request) -> Response:
         if len(request.body) > MAX_BODY_BYTES:
@@ -65,12 +93,10 @@ class Gateway:
 
 
 def _check_role(caller: Caller, access: Access) -> None:
-    if access is Access.TOKEN or caller.is_admin or access.value in caller.roles:
-        if access is not Access.ADMIN or caller.is_admin:
-            return
-    elif access is Access.READER and "member" in caller.roles:
+    if caller.is_admin or access is Access.TOKEN:
         return
-    raise Forbidden(f"This request needs the {access.value} role.")
+    if _ENOUGH[access._name_].isdisjoint(caller.roles):
+        raise Forbidden(f"This request needs the {access.value} role.")
 
 
 def _out_of_time(request: Request) -> SkerryError:

@@ -12,6 +12,7 @@ import httptools
 from skerry.api.errors import fault_response
 from skerry.api.messages import MAX_BODY_BYTES, Request, Response
 from skerry.net.tls import HANDSHAKE_TIMEOUT_S, LISTEN_BACKLOG, split_address
+from skerry.runtime.workers import Work, Workers
 
 Handle = Callable[[Request], Awaitable[Response]]
 
@@ -44,15 +45,24 @@ class _Connections:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self.open: set[_Connection] = set()
+        self.workers = Workers(self._spawn)
+        self._tasks: set[asyncio.Task[None]] = set()
         self._sweep()
 
     def add(self, connection: "_Connection") -> None:
         self.open.add(connection)
         if len(self.open) > MAX_CONNECTIONS:
             # Idle connections make way, so that holding many cannot lock others out.
-            idle = sorted((c for c in self.open if not c.task), key=lambda c: c.waiting_since)
+            idle = sorted(
+                (c for c in self.open if not c.is_answering), key=lambda c: c.waiting_since
+            )
             for oldest in idle[: MAX_CONNECTIONS // 16]:
                 oldest.drop()
+
+    def _spawn(self, work: Work) -> None:
+        task = self.loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
 
     def _sweep(self) -> None:
         now = self.loop.time()
@@ -68,7 +78,7 @@ class _Refusal(Exception):
 
 class _Connection(asyncio.Protocol):
     def __init__(self, handle: Handle, base_url: str, connections: _Connections) -> None:
-        self.task: asyncio.Task[None] | None = None
+        self.is_answering = False
         self.waiting_since = connections.loop.time()
         self._handle, self._base_url, self._connections = handle, base_url, connections
         self._parser = httptools.HttpRequestParser(cast(Any, self))
@@ -80,7 +90,7 @@ class _Connection(asyncio.Protocol):
 
     def expire(self, now: float) -> None:
         waited_s = now - self.waiting_since
-        if self.task is None and self._bytes and self._is_reading:
+        if not self.is_answering and self._bytes and self._is_reading:
             if waited_s > REQUEST_TIMEOUT_S:
                 self._refuse(408, f"A request must arrive within {REQUEST_TIMEOUT_S:g} s.")
         elif waited_s > (IDLE_TIMEOUT_S if self._is_reading else 2 * REQUEST_TIMEOUT_S):
@@ -102,7 +112,7 @@ class _Connection(asyncio.Protocol):
     def eof_received(self) -> bool:
         # A client may close its half and still wait for the answer.
         self._is_reading, self._has_hung_up = False, True
-        return self.task is not None and not self._transport.get_extra_info("sslcontext")
+        return self.is_answering and not self._transport.get_extra_info("sslcontext")
 
     def pause_writing(self) -> None:
         self._writable = self._connections.loop.create_future()
@@ -147,7 +157,7 @@ class _Connection(asyncio.Protocol):
                 raise _Refusal(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
         if "content-length" in headers:
             _check_body_size(int(headers["content-length"]))
-        if "expect" in headers and self.task is None:
+        if "expect" in headers and not self.is_answering:
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def on_body(self, part: bytes) -> None:
@@ -178,8 +188,9 @@ class _Connection(asyncio.Protocol):
 
     def _enqueue(self, item: Request | Response, keep_alive: bool) -> None:
         self._queue.append((item, keep_alive))
-        if self.task is None:
-            self.task = self._connections.loop.create_task(self._answer_all())
+        if not self.is_answering:
+            self.is_answering = True
+            self._connections.workers.run(self._answer_all())
 
     async def _answer_all(self) -> None:
         transport = self._transport
@@ -202,7 +213,7 @@ class _Connection(asyncio.Protocol):
                 if self._writable:
                     await self._writable
         finally:
-            self.task = None
+            self.is_answering = False
 
 
 def _check_body_size(size: int) -> None:

@@ -65,9 +65,14 @@ class Call(Generic[Reply]):
         self.is_sent = False
         self.channel: Channel | None = None
         self.answer: asyncio.Future[Reply] = loop.create_future()
-        self._timer = loop.call_later(timeout_s, self.give_up, "did not answer in time")
+        # A group call waits on this, for whichever of its attempts ends first.
+        self.alert: asyncio.Future[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
 
-    def give_up(self, reason: str) -> None:
+    def arm_timeout(self) -> None:
+        self._timer = self.answer.get_loop().call_later(self.timeout_s, self.give_up)
+
+    def give_up(self, reason: str = "did not answer in time") -> None:
         kind = OutcomeUnknown if self.is_sent else Unavailable
         self.fail(kind(f"{self.target} {reason}."))
 
@@ -83,7 +88,10 @@ class Call(Generic[Reply]):
             self.answer.exception()  # An abandoned attempt's failure is no news.
 
     def forget(self) -> None:
-        self._timer.cancel()
+        if self._timer:
+            self._timer.cancel()
+        if self.alert and not self.alert.done():
+            self.alert.set_result(None)
         if self.channel:
             self.channel.calls.pop(self.id, None)
 
@@ -119,12 +127,14 @@ class Channel:
             return call.fail(Overloaded(f"The link to {call.target} is full. Try again later."))
         call.channel, call.is_sent = self, True
         self.calls[call.id] = call
-        self._expect(PROBE_AFTER_S if call.timeout_s <= LONG_WAIT_S else PROBE_LONG_WAIT_AFTER_S)
+        patience_s = PROBE_AFTER_S if call.timeout_s <= LONG_WAIT_S else PROBE_LONG_WAIT_AFTER_S
+        self._probe_at = min(self._probe_at, self._clock.monotonic() + patience_s)
         self.link.send(frame)
 
     def message(self, name: str, body: Any) -> None:
         if self.link.backlog_bytes <= MAX_BACKLOG_BYTES:
-            self._expect(PROBE_AFTER_S)
+            if self._probe_at == math.inf:
+                self._probe_at = self._clock.monotonic() + PROBE_AFTER_S
             self.link.send(encode((MESSAGE, 0, name, body)))
 
     def answer(self, call_id: int, kind: int, body: Any) -> None:
@@ -161,10 +171,6 @@ class Channel:
             self._on_close(self)
             for call in list(self.calls.values()):
                 call.give_up("lost its connection before it answered")
-
-    def _expect(self, within_s: float) -> None:
-        if self._probe_at == math.inf:
-            self._probe_at = self._clock.monotonic() + within_s
 
     def _receive(self, frame: bytes) -> None:
         self._heard = True

@@ -15,7 +15,10 @@ class FrameReader:
 
     def feed(self, data: bytes) -> list[bytes]:
         """The frames that these bytes complete. Raises TooLarge before buffering such a frame."""
-        if self._partial:
+        if not self._partial:
+            if 0 < int.from_bytes(data[:4]) == len(data) - 4 <= MAX_FRAME_BYTES:
+                return [data[4:]]
+        else:
             self._partial += data
             if len(self._partial) < self._needed:
                 return []

@@ -32,21 +32,24 @@ async def call_any(
     deadline = clock.monotonic() + timeout_s
     untried = list(members)
     running: list[Call[Reply]] = []
-    may_land = worth_another_round = False
+    may_land = worth_another_round = has_answer = False
     failure: SkerryError = Unavailable("It has no members.")
     try:
         while (left_s := deadline - clock.monotonic()) > 0 or running:
-            if untried and left_s > 0 and _may_start(running, hedge_after_s):
+            if untried and left_s > 0 and (not running or _may_start(running, hedge_after_s)):
                 running.append(attempt(untried.pop(0), left_s))
-            if running:
-                await _first_done(running, hedge_after_s or SLOW_CONNECT_S)
+            if left_s <= 0:
+                for call in running:
+                    call.give_up()
+            elif running:
+                await _first_done(running, min(hedge_after_s or SLOW_CONNECT_S, left_s + 0.001))
             for call in [call for call in running if call.answer.done()]:
                 running.remove(call)
                 try:
                     return call.target, call.answer.result()
                 except (OutcomeUnknown, Unavailable, Overloaded) as error:
-                    if call.is_sent or not isinstance(failure, Elsewhere):
-                        failure = error
+                    if call.is_sent or not has_answer:
+                        failure, has_answer = error, call.is_sent
                     may_land |= isinstance(error, OutcomeUnknown)
                     worth_another_round |= isinstance(error, Elsewhere | OutcomeUnknown)
                     if isinstance(error, Elsewhere) and error.hint in untried:
@@ -83,7 +86,19 @@ def _may_start(running: list[Call[Any]], hedge_after_s: float | None) -> bool:
 
 
 async def _first_done(calls: list[Call[Any]], timeout_s: float) -> bool:
-    answers = [call.answer for call in calls]
-    if not any(answer.done() for answer in answers):
-        await asyncio.wait(answers, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-    return any(answer.done() for answer in answers)
+    loop = asyncio.get_running_loop()
+    alert = loop.create_future()
+    for call in calls:
+        if call.answer.done():
+            return True
+        call.alert = alert
+    timer = loop.call_later(timeout_s, _ring, alert)
+    try:
+        return await alert is None
+    finally:
+        timer.cancel()
+
+
+def _ring(alert: asyncio.Future[Any]) -> None:
+    if not alert.done():
+        alert.set_result("timed out")

@@ -36,6 +36,7 @@ from skerry.runtime.errors import (
     PackedError,
     SkerryError,
 )
+from skerry.runtime.workers import Workers
 
 __all__ = ["Allow", "Method", "Rpc", "any_node", "operators", "regions"]
 
@@ -71,11 +72,15 @@ class Rpc:
         self.name, self.site = self.identity.name, self.identity.site
         # The group that this process is a member of; empty for an agent or an operator.
         self.group = group_of(self.name) if any_node(self.identity) else ""
+        self._group_prefix = self.group + "/"
         self._calls: dict[str, _Handler] = {}
         self._messages: dict[str, _Handler] = {}
         self._dialer = Dialer(runtime, network, topology, self._dispatch)
         self._last_answered: dict[tuple[str, str], str] = {}
         self._last_call_id = 0
+        self._members: dict[str, list[str]] = {}
+        topology.watch(lambda _: self._members.clear())
+        self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
         self._detours: Detours | None = None
         if self.identity.role == "site":
             self._detours = Detours(runtime.clock, self.site, topology, self._dialer)
@@ -91,7 +96,7 @@ class Rpc:
 
     def own_group(self, peer: Identity) -> bool:
         """An `allow` rule: the members of this process's group."""
-        return any_node(peer) and group_of(peer.name) == self.group
+        return peer.role == self.identity.role and peer.name.startswith(self._group_prefix)
 
     def serve(
         self,
@@ -123,10 +128,19 @@ class Rpc:
         """Send a message that may be lost."""
         self._dialer.message(member, method.name, message)
 
+    def start(
+        self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
+    ) -> Call[Reply]:
+        """Like `call`, for a caller that may give up early. It must `forget` the call."""
+        call = self._start(member, method, request, timeout_s)
+        if not call.answer.done():
+            call.arm_timeout()
+        return call
+
     async def call(
         self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
     ) -> Reply:
-        call = self._start(member, method, request, timeout_s)
+        call = self.start(member, method, request, timeout_s)
         try:
             return await call.answer
         finally:
@@ -145,14 +159,8 @@ class Rpc:
 
         With `hedge_after_s`, a member that is that slow is joined by the next.
         """
-        if members is None:
-            everyone = self.topology.group(group).members
-            # Callers differ in whom they try first, so that no member takes every call.
-            first = zlib.crc32(self.name.encode()) % max(1, len(everyone))
-            everyone = everyone[first:] + everyone[:first]
-            nearest = sorted(everyone, key=lambda m: (m.name != self.name, m.site != self.site))
-            members = [member.name for member in nearest]
-        last = self._last_answered.get((group, method.name))
+        members = self._members_of(group) if members is None else members
+        last = self._last_answered.get((group, method.name), "")
         order = sorted(members, key=lambda name: self._reluctance(name, last))
         answerer, reply = await call_any(
             self.runtime,
@@ -165,10 +173,20 @@ class Rpc:
         self._last_answered[group, method.name] = answerer
         return reply
 
+    def _members_of(self, group: str) -> list[str]:
+        if group not in self._members:
+            everyone = self.topology.group(group).members
+            # Callers differ in whom they try first, so that no member takes every call.
+            first = zlib.crc32(self.name.encode()) % max(1, len(everyone))
+            everyone = everyone[first:] + everyone[:first]
+            nearest = sorted(everyone, key=lambda m: (m.name != self.name, m.site != self.site))
+            self._members[group] = [member.name for member in nearest]
+        return self._members[group]
+
     def _own_region(self, peer: Identity) -> bool:
         return regions(peer) and group_of(peer.name) == self.topology.group(self.site).region
 
-    def _reluctance(self, member: str, last_answered: str | None) -> int:
+    def _reluctance(self, member: str, last_answered: str) -> int:
         is_ready = member == self.name or self._dialer.is_sound(member)
         if not is_ready and (member in self._dialer.open or self._dialer.is_down(member)):
             return 4
@@ -180,7 +198,7 @@ class Rpc:
         self._last_call_id += 1
         call = Call(self._last_call_id, member, method, request, timeout_s)
         if member == self.name:
-            self.runtime.spawn(self._serve_self(call), method.name)
+            self._workers.run(self._serve_self(call))
             return call
         is_cold = member not in self._dialer.open
         if is_cold and self._detours and (hub := self._detours.hub_for(member)):
@@ -213,7 +231,7 @@ class Rpc:
     def _dispatch(self, channel: Channel, envelope: Envelope) -> None:
         if envelope.kind == CALL:
             channel.serving += 1
-            self.runtime.spawn(self._serve(channel, envelope), envelope.method)
+            self._workers.run(self._serve(channel, envelope))
         elif (handler := self._messages.get(envelope.method)) and handler.allow(channel.peer):
             try:
                 message = handler.method.decode_request(envelope.body)

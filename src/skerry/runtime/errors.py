@@ -68,9 +68,8 @@ class Elsewhere(Unavailable):
         self.hint = hint
 
 
-_KINDS: dict[str, type[SkerryError]] = {
-    kind.__name__: kind for kind in (OutcomeUnknown, Refused, Elsewhere, *Refused.__subclasses__())
-}
+_KNOWN: list[type[SkerryError]] = [OutcomeUnknown, Refused, Elsewhere, *Refused.__subclasses__()]
+_KINDS = {kind.__name__: kind for kind in _KNOWN}
 
 
 class PackedError(msgspec.Struct, array_like=True, frozen=True):

@@ -8,6 +8,7 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from typing import Any, Protocol, TypeVar
 
@@ -64,11 +65,8 @@ class Runtime:
 
 
 class _SystemClock:
-    @staticmethod
-    def monotonic() -> float:
-        # Unlike CLOCK_MONOTONIC this counts a suspend, so an age stays an upper bound.
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
-
+    # Unlike CLOCK_MONOTONIC this counts a suspend, so an age stays an upper bound.
+    monotonic = staticmethod(partial(time.clock_gettime, time.CLOCK_BOOTTIME))
     wall = staticmethod(time.time)
 
 

@@ -1,0 +1,116 @@
+"""One TLS connection, driven straight from the event loop's readiness callbacks.
+
+The loop's own TLS transport copies every record through buffers of its own, which costs a mostly
+idle process three times what the encryption does (see journal/wake-ups.md).
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable
+
+from skerry.net.framing import FrameReader, framed
+from skerry.net.topology import Identity
+from skerry.runtime.errors import TooLarge
+
+RECORD_BYTES = 16_384
+MAX_RECORDS_A_TURN = 64
+# A link that spoke this recently probably has more waiting, so it is worth a read that may fail.
+BUSY_WITHIN_S = 0.0015
+_NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+log = logging.getLogger(__name__)
+
+
+async def shake_hands(connection: ssl.SSLSocket) -> None:
+    loop, descriptor = asyncio.get_running_loop(), connection.fileno()
+    while True:
+        try:
+            return connection.do_handshake()
+        except _NOT_YET as wait:
+            is_reading = isinstance(wait, ssl.SSLWantReadError)
+        ready = asyncio.Event()
+        (loop.add_reader if is_reading else loop.add_writer)(descriptor, ready.set)
+        try:
+            await ready.wait()
+        finally:
+            (loop.remove_reader if is_reading else loop.remove_writer)(descriptor)
+
+
+class TlsLink:
+    def __init__(self, connection: ssl.SSLSocket, peer: Identity) -> None:
+        self.peer = peer
+        self.backlog_bytes = 0
+        self._connection, self._descriptor = connection, connection.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._reader = FrameReader()
+        self._backlog = bytearray()
+        self._read_at = 0.0
+        self._on_close: Callable[[], None] | None = None
+        self._closed = False
+
+    def start(self, on_frame: Callable[[bytes], None], on_close: Callable[[], None]) -> None:
+        self._on_frame, self._on_close = on_frame, on_close
+        self._loop.add_reader(self._descriptor, self._read)
+
+    def send(self, frame: bytes) -> None:
+        if self._closed:
+            return
+        data = framed(frame)
+        if not self.backlog_bytes:
+            written = self._write(data)
+            if written == len(data) or self._closed:
+                return
+            data = data[written:]
+            self._loop.add_writer(self._descriptor, self._write_backlog)
+        self._backlog += data
+        self.backlog_bytes = len(self._backlog)
+
+    def close(self) -> None:
+        if not self._closed:
+            self._closed = True
+            self._loop.remove_reader(self._descriptor)
+            self._loop.remove_writer(self._descriptor)
+            self._connection.close()
+            if self._on_close:
+                self._loop.call_soon(self._on_close)
+
+    def _read(self) -> None:
+        """OpenSSL takes one record at a time from the socket, so any other keeps it readable."""
+        now = self._loop.time()
+        records_left = MAX_RECORDS_A_TURN if now - self._read_at < BUSY_WITHIN_S else 1
+        self._read_at = now
+        while records_left and not self._closed:
+            records_left -= 1
+            try:
+                data = self._connection.read(RECORD_BYTES)
+                frames = self._reader.feed(data)
+            except _NOT_YET:
+                return
+            except (OSError, TooLarge) as error:
+                log.info("closing the connection to %s: %s", self.peer.name, error)
+                return self.close()
+            if not data:
+                return self.close()
+            for frame in frames:
+                if not self._closed:
+                    self._on_frame(frame)
+
+    def _write(self, data: bytes | bytearray) -> int:
+        """OpenSSL wants a write that it could not finish to be offered again, unchanged."""
+        try:
+            return self._connection.write(data)
+        except _NOT_YET:
+            return 0
+        except OSError:
+            self.close()
+            return 0
+
+    def _write_backlog(self) -> None:
+        for _ in range(MAX_RECORDS_A_TURN):
+            written = self._write(self._backlog)
+            del self._backlog[:written]
+            self.backlog_bytes = len(self._backlog)
+            if not self._backlog:
+                self._loop.remove_writer(self._descriptor)
+            if not (written and self._backlog):
+                return
