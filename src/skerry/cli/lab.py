@@ -89,7 +89,7 @@ def shape_options(command: F) -> F:
                 "--relays",
                 type=click.IntRange(1, MAX_RELAYS),
                 metavar="N",
-                help="WAN relay processes.  [default: one to 30 sites]",
+                help="WAN relay processes.  [default: one to 60 sites]",
             ),
         )
     ):

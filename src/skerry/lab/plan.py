@@ -20,7 +20,7 @@ from skerry.node.private_files import write_private
 from skerry.runtime.errors import Invalid
 
 SMALLEST_FIVE_NODE_REGION = 7
-SITES_A_RELAY = 30
+SITES_A_RELAY = 60
 # Over several machines. Firewalls between them need to pass only these.
 MACHINE_PORTS = range(7000, 16384)
 

@@ -71,5 +71,4 @@ def _wan(lab: Lab) -> dict[str, float] | None:
         "lost_segments": report.lost_segments,
         "late_p99_ms": percentile_ms(report.late, 99),
         "late_max_ms": percentile_ms(report.late, 100),
-        "blind_p99_ms": percentile_ms(report.blind, 99),
     }

@@ -2,7 +2,8 @@
 
 Nothing is delivered before its time, and nothing crosses a cut: not data, not the end of a stream
 and not a reset. The loop is bare epoll and one heap, because a relay's own lateness would be
-measured as the fleet's. It counts that lateness and reports it.
+measured as the fleet's. Delay runs from the kernel's stamp of a message's arrival, so reading late
+costs nothing. Writing late does, and the relay counts and reports it.
 """
 
 import contextlib
@@ -35,6 +36,14 @@ BACKLOG = 1024
 # Linux gives up on unacknowledged data after 15 retransmissions, and on a SYN after 6.
 GIVE_UP_S = 924.0
 GIVE_UP_CONNECTING_S = 127.0
+SHORTEST_NAP_S = 0.0002
+# Well under the shortest one-way delay, so whatever arrives during a nap is not yet due.
+LONGEST_NAP_S = 0.004
+# Arrivals are stamped by the wall clock. Any longer, and that was set or the socket was held back.
+LONGEST_CREDIBLE_WAIT_S = 1.0
+_SO_TIMESTAMPNS = 35
+_STAMP = struct.Struct("ll")
+_STAMP_SPACE = socket.CMSG_SPACE(_STAMP.size)
 _BUCKETS_PER_S = 1000 / LATENESS_STEP_MS
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _IN, _OUT, _BROKEN = select.EPOLLIN, select.EPOLLOUT, select.EPOLLERR | select.EPOLLHUP
@@ -94,7 +103,6 @@ class Relay:
         self._opened = self._messages = self._lost_segments = 0
         self._sent_by_site: Counter[str] = Counter()
         self._late = [0] * LATENESS_BUCKETS
-        self._blind = [0] * LATENESS_BUCKETS
 
     def configure(self, wan: Wan) -> None:
         """Cuts apply at once, and loss to connections opened from now on."""
@@ -127,27 +135,22 @@ class Relay:
             bytes=sent.total(),
             lost_segments=lost,
             late={bucket: count for bucket, count in enumerate(self._late) if count},
-            blind={bucket: count for bucket, count in enumerate(self._blind) if count},
             sent_by_site=dict(sent),
         )
 
     def run(self) -> None:
         clock, timers, ends, poll = time.monotonic, self._timers, self._ends, self._poller.poll
-        now = looked = clock()
+        now = clock()
         while True:
             wait = timers[0][0] - now if timers else RTO_CEILING_S
-            if wait >= 0.001:
-                blind = now - looked
-                ready = poll(wait - 0.001)  # epoll rounds up to a whole millisecond.
-                now = looked = clock()
+            if wait > LONGEST_NAP_S:
+                ready = poll(wait - LONGEST_NAP_S / 2)  # It counts in whole milliseconds.
             else:
-                # Under load this is the usual path. Senders then never have to wake the relay.
+                # The usual path under load: one wake-up serves several reads and deliveries.
                 if wait > 0:
-                    time.sleep(wait)
+                    time.sleep(max(wait, SHORTEST_NAP_S))
                 ready = poll(0)
-                now = clock()
-                blind, looked = now - looked, now
-            self._blind[min(int(blind * _BUCKETS_PER_S), LATENESS_BUCKETS - 1)] += len(ready)
+            now = clock()
             for fd, events in ready:
                 end = ends.get(fd)
                 if end is None:
@@ -218,6 +221,7 @@ class Relay:
     def _adopt(self, end: _End, sock: socket.socket) -> None:
         sock.setblocking(False)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
         end.sock = sock
         self._ends[sock.fileno()] = end
         self._watch(end)
@@ -251,12 +255,17 @@ class Relay:
     def _read(self, end: _End, now: float) -> None:
         assert end.sock is not None
         try:
-            data = end.sock.recv(READ_BYTES)
+            data, stamps, _, _ = end.sock.recvmsg(READ_BYTES, _STAMP_SPACE)
         except BlockingIOError:
             return
         except OSError:
             self._broken(end)
             return
+        if stamps:
+            seconds, nanoseconds = _STAMP.unpack(stamps[0][2])
+            waited = time.time() - seconds - nanoseconds / 1e9
+            if 0 < waited < LONGEST_CREDIBLE_WAIT_S:
+                now = time.monotonic() - waited
         self._messages += 1
         end.sent_bytes += len(data)
         end.buffered += len(data)

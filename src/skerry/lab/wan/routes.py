@@ -36,17 +36,15 @@ class Wan(Struct, frozen=True):
 
 
 class RelayReport(Struct):
-    """Totals since the relay started. The histograms count in steps of LATENESS_STEP_MS."""
+    """Totals since the relay started."""
 
     connections: int = 0
     opened: int = 0
     messages: int = 0
     bytes: int = 0
     lost_segments: int = 0
-    # How long after its due time each delivery was written.
+    # How long after its due time each delivery was written, in steps of LATENESS_STEP_MS.
     late: dict[int, int] = {}
-    # How long the relay had not looked at its sockets when it read each message.
-    blind: dict[int, int] = {}
     sent_by_site: dict[str, int] = {}
 
 
@@ -56,7 +54,7 @@ def combine(reports: list[RelayReport], since: RelayReport | None = None) -> Rel
     for report, sign in [*((report, 1) for report in reports), (since or RelayReport(), -1)]:
         for name in ("opened", "messages", "bytes", "lost_segments"):
             setattr(total, name, getattr(total, name) + sign * getattr(report, name))
-        for name in ("late", "blind", "sent_by_site"):
+        for name in ("late", "sent_by_site"):
             counts = getattr(total, name)
             for key, count in getattr(report, name).items():
                 counts[key] = counts.get(key, 0) + sign * count

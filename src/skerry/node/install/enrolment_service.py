@@ -11,11 +11,12 @@ import ssl
 from collections.abc import AsyncIterator, Callable
 
 import msgspec
-from aiohttp import web
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Struct
 
+from skerry.api.messages import Request, Response, json_response
+from skerry.api.server import serve_http
 from skerry.net.certificates import identity_in
 from skerry.net.topology import Group
 from skerry.node.config import parse_address
@@ -27,7 +28,6 @@ from skerry.runtime.errors import Forbidden, Invalid, OutcomeUnknown, Refused, U
 TOKEN_PREFIX = "skerry1-"
 PATH = "/enrol/v1"
 TIMEOUT_S = 30.0
-MAX_APPLICATION_BYTES = 4096
 MAX_REPLY_BYTES = 64 << 20
 
 
@@ -67,30 +67,23 @@ def parse_token(text: str) -> Token:
 async def enrolment_service(
     register: Register, address: str, on_enrolled: Callable[[Grant], None]
 ) -> AsyncIterator[None]:
-    async def enrol(request: web.Request) -> web.Response:
+    async def enrol(request: Request) -> Response:
         try:
-            application = msgspec.json.decode(await request.read(), type=Application)
-            grant = redeem(register, application)
-        except msgspec.DecodeError as error:
-            return web.Response(status=400, text=f"Cannot read the application: {error}.")
+            if (request.method, request.path) != ("POST", PATH):
+                raise Invalid(f"This service takes only POST {PATH}, from `skerry enrol`.")
+            grant = redeem(register, request.json(Application))
         except Refused as error:
-            return web.Response(status=403, text=error.message)
+            status = 400 if isinstance(error, Invalid) else 403
+            return Response(status, error.message.encode(), content_type="text/plain")
         machine = grant.machine
         groups = register.groups() if machine.group else [register.group(machine.site)]
         on_enrolled(grant)
-        return web.Response(body=msgspec.json.encode(Welcome(grant, groups)))
+        return json_response(Welcome(grant, groups))
 
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.load_cert_chain(register.tls.certificate, require_private(register.tls.key))
-    app = web.Application(client_max_size=MAX_APPLICATION_BYTES)
-    app.router.add_post(PATH, enrol)
-    runner = web.AppRunner(app, access_log=None, keepalive_timeout=TIMEOUT_S)
-    await runner.setup()
-    try:
-        await web.TCPSite(runner, *parse_address(address), ssl_context=context).start()
+    with contextlib.closing(await serve_http(enrol, address, f"https://{address}", context)):
         yield
-    finally:
-        await runner.cleanup()
 
 
 def apply(token: Token, application: Application) -> Welcome:
