@@ -4,42 +4,40 @@ import json
 import random
 import sys
 from pathlib import Path
-from typing import TextIO
+from typing import Any, BinaryIO, TextIO
 
 import click
+from click import FloatRange, IntRange
 
+from skerry.lab.bench.report import Result
 from skerry.lab.bench.run import Plan, run_bench
 from skerry.lab.bench.workload import FULLNESS
+from skerry.node.process import allow_many_files
 
 
 @click.command()
 @click.option("--dir", "directory", type=Path, default="lab", help="The lab's directory.")
-@click.option(
-    "--seconds", type=click.FloatRange(1, 86400), default=60, help="Length of the timing."
-)
-@click.option("--warmup", type=click.FloatRange(0, 3600), default=20, help="Untimed seconds first.")
-@click.option(
-    "--load", type=click.FloatRange(0.01, 2000), default=1, help="Times the peak's rates."
-)
-@click.option(
-    "--fullness", type=click.FloatRange(0.05, 0.95), default=FULLNESS, help="Share of cores in use."
-)
+@click.option("--seconds", type=FloatRange(1, 86400), default=60, help="Length of the timing.")
+@click.option("--warmup", "warmup_s", type=FloatRange(0, 3600), default=20, help="Untimed, first.")
+@click.option("--load", type=FloatRange(0.01, 2000), default=1, help="Times the peak's rates.")
+@click.option("--fullness", type=FloatRange(0.05, 0.95), default=FULLNESS, help="Of the cores.")
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
-@click.option("--processes", type=click.IntRange(1, 256), help="Processes that send the load.")
+@click.option("--processes", type=IntRange(1, 256), help="Processes that send the load.")
 @click.option("--keep", is_flag=True, help="Leave the VMs running afterwards.")
-@click.option("--json", "json_file", type=click.File("w", lazy=False), help="Also write JSON here.")
+@click.option("--json", "json_file", type=click.File("w"), help="Also write the result here.")
+@click.option("--parts", type=IntRange(1, 1000), default=1, help="Machines that share the load.")
+@click.option("--part", type=IntRange(0), default=0, help="Which of them this is, from 0.")
+@click.option("--start-at", type=float, help="The Unix time at which all parts begin the load.")
+@click.option("--combine", is_flag=True, help="Run nothing; add up the parts' JSON files.")
+@click.argument("files", type=click.File("rb"), nargs=-1)
 def bench(
     directory: Path,
-    seconds: float,
-    warmup: float,
-    load: float,
-    fullness: float,
     seed: int | None,
-    reads: bool,
-    processes: int | None,
-    keep: bool,
     json_file: TextIO | None,
+    combine: bool,
+    files: tuple[BinaryIO, ...],
+    **options: Any,
 ) -> None:
     """Run the peak load, scaled to a lab, and check every answer.
 
@@ -50,10 +48,21 @@ def bench(
       skerry bench
       skerry bench --seconds 600 --json result.json
       skerry bench --load 300 --no-reads     # 2,000 launches/s at each site
+      skerry bench --seed 7 --parts 24 --part 0 --start-at 1800000000 --json part-0.json
+      skerry bench --combine part-*.json
     """
-    seed = random.randrange(1_000_000) if seed is None else seed
-    plan = Plan(seed, seconds, warmup, load, fullness, reads, processes, keep)
-    result = run_bench(directory, plan, lambda text: click.echo(text, err=True))
+    plan = Plan(random.randrange(1_000_000) if seed is None else seed, **options)
+    if combine != bool(files):
+        raise click.UsageError("--combine and files go together.")
+    if plan.part >= plan.parts or (plan.parts > 1 and None in (seed, plan.start_at)):
+        raise click.UsageError("Each --part is below --parts, with the same --seed and --start-at.")
+    if json_file:
+        json_file.flush()  # Opens it, so that a bad path fails before the run and not after.
+    if combine:
+        result = Result.combined([file.read() for file in files])
+    else:
+        allow_many_files()
+        result = run_bench(directory, plan, lambda text: click.echo(text, err=True))
     if json_file:
         json.dump(result.as_json(), json_file)
     click.echo("\n".join(result.lines()))

@@ -42,7 +42,7 @@ class Driver:
         self._books: dict[int, Books] = {}
         self._running: set[asyncio.Task[None]] = set()
         self._share = sum(tenant.share for tenant in tenants)
-        self._lanes = max(8, round(self._share * min(1000, 12 * workload.site_count)))
+        self._lanes = max(8, round(self._share * min(2000, 12 * workload.site_count)))
         self.advance: Callable[[], None] = lambda: None
         self.calls = Calls(fleet, workload, access.image_id, self._random)
 
@@ -98,7 +98,7 @@ class Driver:
         other_due, other = next(others)
         while (due := min(start + launch.at_s, other_due)) < calls.timed_until:
             if due > now():
-                await asyncio.sleep(0.001)
+                await asyncio.sleep(max(0.001, due - now() - 0.001))
                 continue
             if due >= calls.timed_from:
                 calls.figures.add("lateness of the load itself", (now() - due) * 1000)

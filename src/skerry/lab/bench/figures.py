@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from typing import Any
 
 # Durations are kept in buckets 1% wide and reported by the upper edge.
 _BUCKETS_PER_E = 100
@@ -16,6 +17,14 @@ class Figures:
     counts: Counter[str] = field(default_factory=Counter)
     wrong_examples: list[str] = field(default_factory=list)
     error_examples: dict[str, str] = field(default_factory=dict)
+
+    @classmethod
+    def from_json(cls, stored: dict[str, Any]) -> "Figures":
+        figures = cls(defaultdict(Counter), Counter(stored["counts"]), stored["wrong_examples"])
+        figures.error_examples = stored["error_examples"]
+        for series, buckets in stored["durations"].items():
+            figures.durations[series].update({int(bucket): n for bucket, n in buckets.items()})
+        return figures
 
     def add(self, series: str, duration_ms: float) -> None:
         bucket = math.ceil(math.log(max(duration_ms, _SMALLEST_MS)) * _BUCKETS_PER_E)

@@ -1,11 +1,15 @@
 """A run's result, for people and for scripts."""
 
 from dataclasses import dataclass
+from statistics import fmean
 from typing import Any
+
+import msgspec
 
 from skerry.lab.bench.calls import OWN_SITE_LAUNCH
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.usage import FLEET_ROLES
+from skerry.runtime.errors import Invalid
 
 PERCENTS = (50, 95, 99, 99.9, 100)
 # Own-site launches, split finely. Only the JSON form has them.
@@ -17,7 +21,6 @@ class Result:
     seed: int
     seconds: float
     sites: int
-    vms: int
     figures: Figures
     cores: dict[str, float]
     memory_mb: dict[str, float]
@@ -26,6 +29,26 @@ class Result:
     @property
     def wrong(self) -> int:
         return self.figures.counts["wrong"]
+
+    @classmethod
+    def combined(cls, parts: list[bytes]) -> "Result":
+        """One result from the JSON of a run's parts, each made on a machine of its own."""
+        try:
+            stored = [msgspec.json.decode(part) for part in parts]
+            figures, first = Figures(), stored[0]
+            for part in stored:
+                figures.merge(Figures.from_json(part["figures"]))
+            cores, memory_mb, steps = (
+                {
+                    name: how([p[field][name] for p in stored if name in p[field]])
+                    for name in first[field]
+                }
+                for field, how in (("cores", sum), ("memory_mb", fmean), ("step_seconds", max))
+            )
+            shape = first["seed"], first["seconds"], first["sites"]
+        except (msgspec.DecodeError, LookupError, TypeError) as error:
+            raise Invalid(f"A file is not from `skerry bench --json`: {error!r}") from None
+        return cls(*shape, figures, cores, memory_mb, steps)
 
     def as_json(self) -> dict[str, Any]:
         figures = self.figures
@@ -55,7 +78,7 @@ class Result:
         lines += [f"WRONG: {example}" for example in figures.wrong_examples]
         lines.append("seconds: " + _listed(self.step_seconds, ".0f"))
         lines.append("mean resident MB: " + _listed(self.memory_mb, ".0f"))
-        lines.append("cores on this machine: " + _listed(self.cores, ".2f"))
+        lines.append("cores: " + _listed(self.cores, ".2f"))
         fleet_cores = sum(self.cores.get(role, 0) for role in FLEET_ROLES)
         lines.append(
             f"{self.sites} sites, seed {self.seed}, {self.wrong} wrong answers, "

@@ -16,7 +16,7 @@ from skerry.lab.bench.driver import Access
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
 from skerry.lab.bench.report import Result
-from skerry.lab.bench.shares import Shares
+from skerry.lab.bench.shares import Shares, divide
 from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, RAM_MB_PER_CORE, plan_workload
 from skerry.runtime.errors import Invalid
 
@@ -37,6 +37,10 @@ class Plan:
     reads: bool = True
     processes: int | None = None
     keep: bool = False
+    # For a run from several machines: this one's number, how many, and when the load begins.
+    part: int = 0
+    parts: int = 1
+    start_at: float | None = None
 
 
 def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
@@ -46,10 +50,13 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
         raise Invalid(f"The load needs hosts of at least {max(FLAVOR_CORES)} cores.")
     capacity = [sum(host["vcpus"] for host in site["hosts"]) for site in fleet.sites]
     workload = plan_workload(capacity, plan.seed, plan.load, plan.fullness)
-    base_vms = sum(len(tenant.base) for tenant in workload.tenants)
     access = uvloop.run(_prepare(fleet))
-    count = plan.processes or math.ceil(workload.launches_per_s / LAUNCHES_PER_PROCESS_S)
-    shares = Shares(directory, workload, access, plan.seed, count)
+    rate = workload.launches_per_s / plan.parts
+    count = plan.processes or math.ceil(rate / LAUNCHES_PER_PROCESS_S)
+    ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
+    tenants = [tenant for share in ours for tenant in share]
+    base_vms = sum(len(tenant.base) for tenant in tenants)
+    shares = Shares(directory, workload, access, plan.seed, ours)
     step_seconds = {}
 
     def step(name: str, label: str, total: int) -> None:
@@ -59,29 +66,32 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
         step_seconds[name] = time.monotonic() - started
 
     try:
-        step("create_tenants", "Creating tenants", len(workload.tenants))
+        step("create_tenants", "Creating tenants", len(tenants))
         step("fill", "Launching the long-lived VMs", base_vms)
         say(f"Holding {workload.launches_per_s:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
         cores, memory_mb = _hold(shares, fleet, plan, say)
         time.sleep(SETTLE_S)
-        step("audit", "Checking each tenant's VMs", len(workload.tenants))
+        step("audit", "Checking each tenant's VMs", len(tenants))
         figures = Figures()
         for part in shares.do("figures", lambda _: None):
             figures.merge(part)
-        vms = uvloop.run(_audit_hosts(Fleet(directory), access, figures))
+        uvloop.run(_audit_hosts(Fleet(directory), access, figures, plan))
         if not plan.keep:
-            step("clean_up", "Deleting the VMs", vms)
+            step("clean_up", "Deleting the VMs", base_vms)
     finally:
         shares.close()
     sites = len(fleet.sites)
-    return Result(plan.seed, plan.seconds, sites, vms, figures, cores, memory_mb, step_seconds)
+    return Result(plan.seed, plan.seconds, sites, figures, cores, memory_mb, step_seconds)
 
 
 def _hold(
     shares: Shares, fleet: Fleet, plan: Plan, say: Callable[[str], None]
 ) -> tuple[dict[str, float], dict[str, float]]:
     pids = usage.pids_by_role(fleet.cluster, shares.pids)
-    start = time.monotonic() + 0.5
+    wait_s = 0.5 if plan.start_at is None else plan.start_at - time.time()
+    if wait_s < 0:
+        raise Invalid(f"Filling the fleet ended {-wait_s:.0f} s after --start-at. Allow more time.")
+    start = time.monotonic() + wait_s
     marks = [start + plan.warmup_s, start + plan.warmup_s + plan.seconds]
     samples: list[tuple[float, dict[tuple[str, int], float]]] = []
     tell = _now_and_then(say)
@@ -131,8 +141,8 @@ async def _prepare(fleet: Fleet) -> Access:
     return Access(label, token, made.json()["user"]["id"], password, image_id)
 
 
-async def _audit_hosts(fleet: Fleet, access: Access, figures: Figures) -> int:
-    """No host holds more than it has, and no address is shared. Returns the number of VMs."""
+async def _audit_hosts(fleet: Fleet, access: Access, figures: Figures, plan: Plan) -> None:
+    """No host holds more than it has, and no address is shared."""
 
     async def audit(number: int) -> None:
         site = fleet.sites[number]
@@ -151,5 +161,4 @@ async def _audit_hosts(fleet: Fleet, access: Access, figures: Figures) -> int:
             figures.wrong(f"two VMs at {site['name']} share an address")
         figures.counts["VMs at the end"] += len(rows)
 
-    await for_each(range(len(fleet.sites)), audit, 8)
-    return figures.counts["VMs at the end"]
+    await for_each(range(plan.part, len(fleet.sites), plan.parts), audit, 8)

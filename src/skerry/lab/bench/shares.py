@@ -18,15 +18,22 @@ from skerry.runtime.errors import PackedError, SkerryError, Unavailable
 
 class Shares:
     def __init__(
-        self, directory: Path, workload: Workload, access: Access, seed: int, count: int
+        self,
+        directory: Path,
+        workload: Workload,
+        access: Access,
+        seed: int,
+        shares: list[list[Tenant]],
     ) -> None:
         context = multiprocessing.get_context("fork")
-        self._progress = context.RawArray("q", count)
+        self._progress = context.RawArray("q", len(shares))
         self._pipes: list[Connection] = []
         self._processes = []
-        for number, tenants in enumerate(_divide(workload.tenants, count)):
+        for number, tenants in enumerate(shares):
             ours, theirs = context.Pipe()
-            driver = Driver(Fleet(directory), workload, tenants, access, f"{seed} {number}")
+            driver = Driver(
+                Fleet(directory), workload, tenants, access, f"{seed} {tenants[0].number}"
+            )
             process = context.Process(
                 target=self._serve, args=(driver, number, theirs), daemon=True
             )
@@ -74,7 +81,7 @@ class Shares:
                 pipe.send(PackedError.of(error))
 
 
-def _divide(tenants: list[Tenant], count: int) -> list[list[Tenant]]:
+def divide(tenants: list[Tenant], count: int) -> list[list[Tenant]]:
     shares: list[list[Tenant]] = [[] for _ in range(min(count, len(tenants)))]
     loads = [0.0] * len(shares)
     for tenant in tenants:
