@@ -182,13 +182,6 @@ class Trial:
         cold = sum(index.runtime.counts["cold_pages"] for index in self.indexes)
         print(f"  rows an index: {sum(held) // len(held)}; pages that had to fetch: {cold}")
 
-    def _is_answered(self, site: int, query: ListQuery) -> bool:
-        outcomes = []
-        self.begin_page(site, query, outcomes)
-        self.world.run_for(10)
-        print(f"  (asked again at {self.world.now:.0f} s)")
-        return outcomes[0][2]
-
     def probe(self) -> None:
         """Each kind of page from one site, the first apart, on a fleet with no churn."""
         big = ListQuery(project_id=self.load.projects[0], limit=100)
@@ -209,21 +202,18 @@ class Trial:
         self.world.run_for(25)
         idle_cores = sum(self.measure(10)[0].values())
         for label, query in kinds.items():
-            first, outcomes, began = [], [], sum(self.cpu_s.values())
-            self.begin_page(site, query, first)
-            self.world.run_for(10)
-            first_ms = (sum(self.cpu_s.values()) - began - 10 * idle_cores) * 1000
-            while first and not first[0][2] and not self._is_answered(site, query):
-                pass
+            began_at, first, outcomes = self.world.now, [], []
+            while not (first and first[-1][2]):
+                asked_at = self.world.now
+                self.begin_page(site, query, first)
+                self.world.run_for(10)
+            first_ms = (asked_at - began_at) * 1000 + first[-1][0]
             for n in range(count):
                 self.world.after(n * 8 / count, self.begin_page, site, query, outcomes)
-            cores, _, _ = self.measure(10)
-            cpu_ms = (sum(cores.values()) - idle_cores) * 10_000 / len(outcomes)
-            state = "" if first and first[0][2] else " (no complete answer)"
-            print(
-                f"{label:20} first {first[0][0] if first else 10_000:5.0f} ms{state} and "
-                f"{max(first_ms, 0):.0f} CPU ms; then {cpu_ms:.1f} CPU ms, {_summary(outcomes)}"
-            )
+            cpu_ms = (sum(self.measure(10)[0].values()) - idle_cores) * 10_000 / count
+            # Beside an index's streams a page's CPU is lost in the noise; page_cost.py times it.
+            cost = "" if self.indexes else f"; {cpu_ms:.0f} CPU ms each"
+            print(f"{label:20} first whole page {first_ms:.0f} ms; {_summary(outcomes)}{cost}")
 
 
 def _summary(outcomes: list) -> str:

@@ -18,6 +18,8 @@ from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
 
 PUBLISH_EVERY_S = 0.2
+# Watermarks alone go every second time. They are one packet, so they are seldom held up by a loss.
+QUIET_FOR_S = 1.5 * PUBLISH_EVERY_S
 # The age at which the second node in line follows a site itself; each later one waits a step more.
 TAKE_OVER_AGE_S = 2.0
 TAKE_OVER_STEP_S = 0.7
@@ -46,7 +48,7 @@ class Collection:
         self._publisher = Publisher(rpc, index, codec)
         self.intake = Intake(rpc, index, codec, self._publisher.run)
         self.is_ready = False
-        self._started_at = self._clock.monotonic()
+        self._started_at = self._published_at = self._clock.monotonic()
         self._peers: dict[str, Upstream] = {}
         self._duties: dict[str, _Duty] = {}
         self._map_changed = False
@@ -97,16 +99,22 @@ class Collection:
         while True:
             if self._map_changed:
                 self._read_fleet_map()
-            collected, self.intake.collected = self.intake.collected, {}
-            copies = self._index.copies
-            self._publisher.publish([copies[number] for number in collected if number in copies])
             now = self._clock.monotonic()
+            self._publish(now)
             for upstream in self._peers.values():
                 upstream.tend(now)
             for duty in self._duties.values():
                 self._tend(duty, now)
             self.is_ready = self.is_ready or self._is_rebuilt(now)
             await asyncio.sleep(PUBLISH_EVERY_S)
+
+    def _publish(self, now: float) -> None:
+        copies, last = self._index.copies, self._published_at
+        collected = [copies[number] for number in self.intake.collected if number in copies]
+        if now - last > QUIET_FOR_S or any(copy.changed_at >= last for copy in collected):
+            self._published_at = now
+            self.intake.collected.clear()
+            self._publisher.publish(collected)
 
     def _tend(self, duty: _Duty, now: float) -> None:
         number, upstream = duty.site.number, duty.upstream

@@ -22,7 +22,7 @@ MAX_FILTER_VALUES = 64
 # pattern. Costs only decide how often a search lets other work run.
 PATTERN_US_PER_BYTE_STEP = 0.01
 MAX_BLOCK_PATTERN_US = 5000
-READ_US = 0.4
+READ_US = 1
 DECODE_US = 4
 
 Test = Callable[[Server], bool]

@@ -4,7 +4,7 @@ Merging comes before paging. A source that stopped early vouches for nothing pas
 the page ends there at the latest, and the next page misses nothing.
 """
 
-import math
+from operator import attrgetter
 from typing import NamedTuple
 
 from skerry.listing import order, rows
@@ -19,6 +19,8 @@ from skerry.net.topology import Topology
 
 # A forwarded call is answered within this long, which bounds the age of what it returned.
 LONGEST_CALL_S = 10.0
+# The age of a site that the index does not hold. Only a forwarded write can be from one.
+NEVER_MS = 2**62
 NO_AGES = Ages(b"", {}, 0, {})
 
 
@@ -38,6 +40,8 @@ def overlay(
     after: bytes | None,
 ) -> list[Server]:
     """The index's rows with those replaced or removed of which this endpoint knows better."""
+    if not notes:
+        return list(indexed)
     servers = {server.id: server for server in indexed}
     for note in notes:
         server = note.server
@@ -75,7 +79,7 @@ def cut_page(
         return order.position_of(server, sort)
 
     # An id's text sorts as its bytes do, and is already at hand.
-    servers.sort(key=_id_of if order.is_by_id(sort) else position, reverse=descending)
+    servers.sort(key=attrgetter("id") if order.is_by_id(sort) else position, reverse=descending)
     del servers[query.limit :]
     ends = [source.servers[-1] for source in sources if source.servers and not source.is_all]
     end = (max if descending else min)(ends, key=position, default=None)
@@ -83,10 +87,6 @@ def cut_page(
         servers.pop()
     last = servers[-1] if len(servers) == query.limit else end
     return servers, order.marker_of(last, sort) if last else None
-
-
-def _id_of(server: Server) -> str:
-    return server.id
 
 
 class Dating:
@@ -100,9 +100,9 @@ class Dating:
     def move_to(self, now: float) -> None:
         self._now, self._elapsed_ms = now, at_most_ms(now - self._asked_at)
 
-    def site_age_ms(self, site: int) -> float:
+    def site_age_ms(self, site: int) -> int:
         if not self._held >> site & 1:
-            return math.inf
+            return NEVER_MS
         return max(self._ages.by_site.get(site, self._ages.others) + self._elapsed_ms, 0)
 
     def has_passed(self, note: Note) -> bool:
@@ -112,28 +112,29 @@ class Dating:
 
     def listed(self, servers: list[Server], notes: list[Note], exact_site: int) -> list[Listed]:
         # An id's fourth group is its site, and slicing it out is cheaper than parsing each id.
-        age_by_group: dict[str, float] = {f"{0x8000 + exact_site:04x}": 0}
-        listed = []
-        for server in servers:
-            age_ms = age_by_group.get(group := server.id[19:23])
-            if age_ms is None:
-                age_ms = age_by_group[group] = self.site_age_ms(int(group, 16) - 0x8000)
-            is_unavailable = age_ms > BOUND_MS
-            if age_ms == math.inf:
-                noted_at = min(note.noted_at for note in notes if note.server_id == server.id)
-                age_ms = at_most_ms(self._now - noted_at + LONGEST_CALL_S)
-            listed.append(Listed(server, int(age_ms), is_unavailable))
+        groups = [server.id[19:23] for server in servers]
+        by_group = {group: self.site_age_ms(int(group, 16) - 0x8000) for group in set(groups)}
+        by_group[f"{0x8000 + exact_site:04x}"] = 0
+        ages = [by_group[group] for group in groups]
+        listed = list(map(Listed, servers, ages, [age_ms > BOUND_MS for age_ms in ages]))
+        if NEVER_MS in by_group.values():
+            noted_at = {note.server_id: note.noted_at for note in notes}
+            for row in listed:
+                if row.age_ms == NEVER_MS:
+                    row.age_ms = at_most_ms(self._now - noted_at[row.server.id] + LONGEST_CALL_S)
         return listed
 
     def freshness(self, sites: int, topology: Topology) -> Freshness:
         """Of the sites whose bits are set in `sites`."""
-        named = [site for site in self._ages.by_site if sites >> site & 1]
-        others = sites & self._held & ~sum(1 << site for site in named)
-        ages = [self._ages.by_site[site] + self._elapsed_ms for site in named]
-        stale = sites & ~self._held
-        stale |= sum(1 << site for site, age in zip(named, ages, strict=True) if age > BOUND_MS)
+        elapsed_ms, stale, others = self._elapsed_ms, sites & ~self._held, sites & self._held
+        ages = []
+        for site, age_ms in self._ages.by_site.items():
+            if others & (bit := 1 << site):
+                others ^= bit
+                ages.append(age_ms + elapsed_ms)
+                stale |= bit if ages[-1] > BOUND_MS else 0
         if others:
-            ages.append(self._ages.others + self._elapsed_ms)
+            ages.append(self._ages.others + elapsed_ms)
             stale |= others if ages[-1] > BOUND_MS else 0
         age_ms = max((age for age in ages if 0 < age <= BOUND_MS), default=0)
         names = (

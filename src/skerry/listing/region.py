@@ -101,7 +101,7 @@ class RegionListing:
 
     def _answer(self, found: Found, arrived_at: float, standing: _Standing) -> Answer:
         held, watermarks, revisions = standing
-        named = {*map(rows.site_of, found.rows), *revisions}
+        named = {*rows.sites_of(found.rows), *revisions}
         oldest = min(watermarks.values(), default=arrived_at)
         stale = 0
         if oldest < arrived_at - LAGGING_S:

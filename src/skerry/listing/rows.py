@@ -56,6 +56,10 @@ def site_of(row_or_id: bytes) -> int:
     return (row_or_id[8] & 0x7F) << 8 | row_or_id[9]
 
 
+def sites_of(rows: list[Row]) -> set[int]:
+    return {(row[8] & 0x7F) << 8 | row[9] for row in rows}
+
+
 def site_bytes(site: int) -> bytes:
     """What row[SITE] is for that site's rows."""
     return (0x8000 | site & 0x7FFF).to_bytes(2)
