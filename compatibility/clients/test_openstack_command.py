@@ -20,7 +20,7 @@ def openstack(environment):
     return run
 
 
-def test_a_tenants_day(openstack, tmp_path):
+def test_a_tenants_day(openstack, tmp_path, wait_until):
     def status():
         return openstack("server show wéb -f json")["status"]
 
@@ -44,7 +44,7 @@ def test_a_tenants_day(openstack, tmp_path):
 
     for verb, reached in (("stop", "SHUTOFF"), ("start", "ACTIVE"), ("pause", "PAUSED")):
         openstack(f"server {verb} wéb")
-        assert status() == reached
+        wait_until(lambda reached=reached: status() == reached)
     openstack("server reboot --hard --wait wéb")
     openstack("server resize --flavor c2 --wait wéb")
     openstack("server resize confirm wéb")
@@ -72,7 +72,8 @@ def test_a_tenants_day(openstack, tmp_path):
         ("demo", "subnet list --network site-002", "/18"),
         ("demo", "security group list", "default"),
         ("demo", "limits show --absolute", "cores"),
-        ("demo", "quota show --compute --usage", "cores"),
+        ("demo", "quota show", "cores"),
+        ("demo", "quota show --usage", "cores"),
         ("admin", "quota set --cores 500 demo", ""),
         ("admin", "hypervisor list --long", "site-003-host"),
         ("admin", "hypervisor show site-002-host-01", "site-002-host-01"),

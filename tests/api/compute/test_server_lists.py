@@ -41,7 +41,7 @@ def test_a_filter_that_cannot_be_honoured_is_refused(fleet):
     for query in (
         *("nmae=web", "deleted=true", "status=UNKNOWN", "status=sleepy", "sort_key=progress"),
         *("sort_key=uuid&sort_key=created_at", "limit=-1", "changes-since=today", "marker=nobody"),
-        "name=" + "a" * 256,
+        *("name=" + "a" * 256, "name=" + quote("(unclosed")),
     ):
         fleet.tenant.list(query).expect(400)
 

@@ -22,6 +22,11 @@ from skerry.runtime.errors import Invalid, NotFound
 ROOT = "/network/v2.0"
 # Each subnet is read from its own site.
 MAX_SUBNETS_AT_ONCE = 16
+# How many of each a project may create. `openstack quota show` fails without an answer.
+_QUOTA = dict.fromkeys(
+    ("network", "subnet", "port", "router", "floatingip", "security_group", "security_group_rule"),
+    0,
+)
 
 
 @dataclass(frozen=True)
@@ -38,6 +43,10 @@ _Source = Callable[[Services, Request, str | None], Awaitable[_Found]]
 def add_routes(routes: Routes, services: Services) -> None:
     routes.add("GET", "/network", _list_versions, Access.PUBLIC)
     routes.add("GET", ROOT, _list_versions, Access.PUBLIC)
+    routes.add("GET", ROOT + "/quotas/{project}", _show_quota, Access.READER)
+    routes.add("GET", ROOT + "/quotas/{project}/default", _show_quota, Access.READER)
+    routes.add("GET", ROOT + "/quotas/{project}/details", _show_quota_details, Access.READER)
+    routes.add("PUT", ROOT + "/quotas/{project}", _refuse_change, Access.READER)
     sources: dict[str, _Source] = {
         "network": _networks,
         "subnet": _subnets,
@@ -59,6 +68,15 @@ def add_routes(routes: Routes, services: Services) -> None:
 async def _list_versions(request: Request) -> Response:
     link = {"rel": "self", "href": f"{request.base_url}{ROOT}/"}
     return json_response({"versions": [{"id": "v2.0", "status": "CURRENT", "links": [link]}]})
+
+
+async def _show_quota(request: Request) -> Response:
+    return json_response({"quota": _QUOTA})
+
+
+async def _show_quota_details(request: Request) -> Response:
+    rows = {name: {"limit": limit, "used": 0, "reserved": 0} for name, limit in _QUOTA.items()}
+    return json_response({"quota": rows})
 
 
 async def _refuse_change(request: Request) -> Response:
