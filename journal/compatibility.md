@@ -1,0 +1,49 @@
+# Speaking OpenStack without pretending
+
+## The problem
+
+Tenants' scripts must keep working, and nothing may be accepted and then ignored. Those pull against
+each other: stock clients send fields for features that Skerry lacks, and Nova itself ignores a good
+deal. Tempest and the three clients were the evidence for where to draw each line.
+
+## Decisions
+
+**Every request shape forbids unknown fields, and every list forbids unknown filters.** Nova ignores
+an unknown filter before 2.75, so `?nmae=web` lists everything, and a clean-up script deletes
+everything. The price of refusing was one Tempest test, on `os-services`, so that one route follows
+Nova. Requests for a single resource ignore extra parameters, which cannot change what is returned.
+
+**`adminPass` went from refused to delivered.** The first version refused it, since nothing handed it
+to a guest, and 289 Tempest tests passed. But Tempest sends a password in the set-up of its classes
+for create, reboot, rebuild, resize and lock, so none of those ran. Accepting and dropping it would
+have passed them. Asking where it should go showed a worse fault: user data and the public key were
+stored and shown, but never reached the hypervisor driver. All three now do, and 309 pass.
+
+**One true security group.** Scripts commonly name `default`, and Ansible compares a server's groups
+with the play's on every run. Refusing the name breaks them; accepting any name promises a firewall
+that does not exist. So `default` exists, its rules say that everything is allowed, and any other
+name gets 400.
+
+**A network API, although there is little in it.** I had planned to run Tempest with Neutron turned
+off. This version skips every class that asks for a default network when it is, and that is most of
+the server tests. Networks, subnets and ports are computed from sites and servers, so nothing is
+stored. A list of every subnet would need a call to each site, and the SDK asks for one when it
+creates a server, so an unfiltered list has only the local subnet.
+
+**409, not `ERROR`, when no host fits.** The launch transaction knows at once, and a record in
+`ERROR` would hold quota and need deleting. Three affinity tests wait for `ERROR` and fail.
+
+**No exclusion list.** Tempest runs whole, and the result is held to a list of known gaps in both
+directions. An exclusion list would go stale unseen, and would hide how much is missing.
+
+## Found by running the real tools
+
+- `progress` must be absent from a stopped server. Tempest checks that; its schemas do not.
+- Plain `openstack quota show` fails unless the network service has quotas too.
+- Tempest's over-quota resizes got 409 where it wants 403: the flavor was larger than the quota and
+  also than any host, and a host is chosen first. Both answers are true, so the test lab has hosts
+  larger than the default quota.
+- Ansible's collection does not start on the current SDK, so it gets an older one of its own.
+- In one early run, a cut site deleted its only server and then lacked the rights to launch the same
+  size again. That is safe but unhelpful. It did not recur after the quota policy changed, in the lab
+  or in 36 simulated runs, and its cause was not pinned down. The client test still asserts the launch.
