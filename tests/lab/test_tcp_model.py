@@ -53,6 +53,14 @@ def test_a_large_reply_on_a_new_connection_pays_for_slow_start():
     assert rounds == [10, 20, 30]
 
 
+def test_small_messages_that_wait_for_the_window_share_segments():
+    flow = Flow(ROUND_TRIP_S, 0, losing(), opens=0)
+    for _ in range(100):
+        flow.send(0, bytes(100))
+    assert arrivals(flow)[-1] == pytest.approx(1.5 * ROUND_TRIP_S)
+    assert sum(len(delivery.data) for delivery in flow.deliveries) == 100 * 100
+
+
 def test_a_lost_syn_costs_a_second_and_then_two():
     assert handshake_s(ROUND_TRIP_S, 0.01, losing()) == pytest.approx(0.04)
     assert handshake_s(ROUND_TRIP_S, 0.01, losing(0, 1)) == pytest.approx(3.04)

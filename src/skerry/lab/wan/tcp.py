@@ -12,6 +12,9 @@ from dataclasses import dataclass
 SEGMENT_BYTES = 1448
 INITIAL_WINDOW = 10
 LARGEST_WINDOW = 2048
+# CUBIC, in the range of small windows where it keeps pace with Reno.
+KEPT_AFTER_LOSS = 0.7
+GROWTH_A_ROUND_TRIP = 0.53
 RTO_FLOOR_S = 0.2
 RTO_CEILING_S = 120.0
 SYN_TIMEOUT_S = 1.0
@@ -85,6 +88,13 @@ class Flow:
         """Queue `data`, or the end of the stream if it is empty. Earlier bytes may move up."""
         if now - self._last_sent > self.timeout_s and self._window > INITIAL_WINDOW:
             self._window = INITIAL_WINDOW
+        if self._last_sent > now and data and self.deliveries:
+            # The last segment is still waiting for the window, so it can take more.
+            last = self.deliveries[-1]
+            room = SEGMENT_BYTES - len(last.data)
+            last.data, data = last.data + data[:room], data[room:]
+            if not data:
+                return
         if len(data) <= SEGMENT_BYTES:
             self._send_segment(now, data)
             return
@@ -98,7 +108,7 @@ class Flow:
         self._acks.clear()
         self._holes.clear()
         self._last_sent = now
-        self._threshold = max(self._window / 2, 2)
+        self._threshold = max(self._window * KEPT_AFTER_LOSS, 2)
         self._window = 1
         self.send(now, b"".join(delivery.data for delivery in backlog))
         if len(backlog) > 1 and not backlog[-1].data:
@@ -124,7 +134,7 @@ class Flow:
                 if 2 * self._most_in_flight > self._window:
                     self._window += 1
             elif self._most_in_flight + 2 > self._window < LARGEST_WINDOW:
-                self._window += 1 / self._window
+                self._window += GROWTH_A_ROUND_TRIP / self._window
             acknowledged = acks.popleft()
             if acknowledged > sent:
                 sent = acknowledged
@@ -149,7 +159,7 @@ class Flow:
             delivery.due += backoff
         if sent >= self._recovered:
             self._recovered = sent + self._round_trip
-            self._threshold = self._window = max(self._window / 2, 2)
+            self._threshold = self._window = max(self._window * KEPT_AFTER_LOSS, 2)
 
     def _forget_repaired_holes(self, now: float) -> None:
         if any(hole.by_timeout and hole.resent <= now for hole in self._holes):
