@@ -9,6 +9,7 @@ from skerry.store.operations import (
     MemberChange,
     Vouch,
     download_backup,
+    salvage_backup,
 )
 from tests.store.group import TABLE, SimulatedGroup
 
@@ -116,6 +117,18 @@ def test_every_restore_is_ahead_of_all_earlier_revisions(group):
         assert group.values(group.leader()) == {TABLE + b"n": b"1"}
         assert replica.view.revision > replica.view.restored_at > revision
         assert replica.changes(TABLE, revision) is None
+
+
+def test_a_group_that_lost_its_majority_is_rebuilt_from_the_survivor(group):
+    group.do("add")
+    group.settle()
+    *lost, survivor = group.roles()
+    for node in lost:
+        node.power_off()
+    operator = group.operator
+    backup = operator.run(salvage_backup(operator.runtime, operator.program.rpc, survivor.name))
+    restore(group, backup)
+    assert group.do("add") == b"2"
 
 
 def test_a_damaged_backup_is_refused(group):

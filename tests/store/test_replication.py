@@ -101,6 +101,22 @@ def test_a_cut_off_follower_deposes_nobody(group, cut_from):
     assert group.status(leader).term == term
 
 
+def test_one_broken_connection_to_the_leader_deposes_nobody(group):
+    leader, *followers = group.roles()
+    term = group.status(leader).term
+    for follower in followers * 3:
+        group.world.internet.reset_links(follower.name)
+        group.do("add", via=follower)
+        group.world.run_for(1)
+    assert group.status(leader).term == term
+
+
+def test_a_lone_read_outlasts_the_eager_followers_pause(group):
+    leader, eager, _ = group.roles()
+    eager.pause()
+    group.begin(leader, "get").result(within_s=0.3)
+
+
 def test_a_leader_that_can_send_but_not_hear_makes_way(group):
     leader, *followers = group.roles()
     group.world.internet.block([node.name for node in followers], [leader.name])

@@ -21,6 +21,9 @@ from skerry.store.transfer import Exports, download
 
 # A log is compacted when it outgrows both this and its snapshot, which bounds the extra writing.
 MIN_LOG_FILE_BYTES = 8 << 20
+# Under a flood of writes it may grow this many times larger, rather than be compacted every second.
+FLOOD_GROWTH = 8
+FLOOD_INTERVAL_S = 10.0
 TRIM_EVERY_S = 2.0
 # In memory, enough for a follower that restarts; and at most this for one that is catching up.
 KEPT_ENTRIES = 2048
@@ -48,7 +51,7 @@ class Compaction:
         self._exports = Exports(runtime, rpc, self._capture)
         self._is_busy = False
         self._pinned: float = math.inf
-        self._trim_at = 0.0
+        self._trim_at = self._compacted_at = -math.inf
         self._applied_at_last_trim = 0
         # Replicas hold the same log, and should not all stop to copy their state at one moment.
         self._slack = runtime.random.uniform(1.0, 1.5)
@@ -63,10 +66,15 @@ class Compaction:
         if source:
             self.is_installing = True
             self._start(lambda: self._install(source))
-        elif self.fault or (
-            files.log_bytes > self._slack * max(MIN_LOG_FILE_BYTES, files.snapshot_bytes)
-        ):
+        elif self.fault or self._is_due(now):
+            self._compacted_at = now
             self._start(self._compact)
+
+    def _is_due(self, now: float) -> bool:
+        limit = self._slack * max(MIN_LOG_FILE_BYTES, self._files.snapshot_bytes)
+        if now - self._compacted_at < FLOOD_INTERVAL_S:
+            limit = max(limit, self._slack * FLOOD_GROWTH * MIN_LOG_FILE_BYTES)
+        return self._files.log_bytes > limit
 
     def _capture(self) -> Snapshot:
         tables = self._machine.tables

@@ -24,6 +24,7 @@ class ElectionTimer:
         self._heard_at = now - timing.election_s[1]
         self._strain_s = 0.0
         self._candidacies = 0
+        self._has_lost_leader = False
         self.restart(now)
 
     def restart(self, now: float) -> None:
@@ -39,10 +40,17 @@ class ElectionTimer:
         if is_same_leader and late_s > self._strain_s:
             self._strain_s = min(late_s, self._timing.election_s[1])
         self._heard_at, self._was_forgiven, self._candidacies = now, False, 0
+        self._has_lost_leader = False
         self.deadline = now + self._timeout_s + 2 * self._strain_s
 
+    def lose_leader(self, now: float) -> None:
+        """Its connection closed, so it probably died. If not, the others refuse the pre-vote."""
+        self._has_lost_leader = True
+        wait_s = self._timing.election_s[0] * self._random.uniform(0.02, 0.2)
+        self.deadline = min(self.deadline, now + wait_s)
+
     def heard_leader_lately(self, now: float) -> bool:
-        return now - self._heard_at < 0.8 * self._timing.election_s[0]
+        return not self._has_lost_leader and now - self._heard_at < 0.8 * self._timing.election_s[0]
 
     def has_expired(self, now: float) -> bool:
         if now - self.deadline > LATE_TICK_S and not self._was_forgiven:

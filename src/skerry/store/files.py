@@ -30,7 +30,7 @@ MAGIC = b"SKERRLOG"
 # Syncing bytes that overwrite zeros needs no change to the file's metadata, so it is cheaper.
 # The zeros ahead grow with the file, which keeps a quiet group's files small.
 MIN_ZEROS_AHEAD_BYTES = 4 << 10
-MAX_ZEROS_AHEAD_BYTES = 512 << 10
+MAX_ZEROS_AHEAD_BYTES = 128 << 10
 
 _NAME = re.compile(r"(log|snapshot)-(\d{1,18})")
 _MARK = struct.Struct(">QQQ")

@@ -11,7 +11,7 @@ import msgspec
 from skerry.net.rpc import Method, Rpc, any_node, operators
 from skerry.net.topology import Identity, group_of
 from skerry.runtime import Runtime
-from skerry.runtime.errors import Conflict, Elsewhere, Invalid
+from skerry.runtime.errors import Conflict, Elsewhere, Invalid, OutcomeUnknown, Refused
 from skerry.store.interface import Status
 from skerry.store.leadership import Leadership
 from skerry.store.messages import Config
@@ -49,6 +49,14 @@ async def download_backup(runtime: Runtime, rpc: Rpc, group: str) -> bytes:
     snapshot, pieces = await download(runtime, rpc, leader.name)
     if snapshot.head.base.index < leader.applied:
         raise Conflict(f"{leader.name} restarted during the backup. Take it again.")
+    return b"".join(pieces)
+
+
+async def salvage_backup(runtime: Runtime, rpc: Rpc, member: str) -> bytes:
+    """One replica's state, for a group that has lost its majority. It may lack the last writes."""
+    snapshot, pieces = await download(runtime, rpc, member)
+    if not snapshot.head.base.index:
+        raise Conflict(f"{member} holds no data. Try another member, or an older backup.")
     return b"".join(pieces)
 
 
@@ -99,7 +107,12 @@ class Operations:
         if config != log.config:
             leadership.reconfigure(config)
             # Entries commit in order, so this one's commit proves the change's.
-            await self._replica.write_now(lambda _: None)
+            try:
+                await self._replica.write_now(lambda _: None)
+            except Refused as error:
+                raise OutcomeUnknown(
+                    f"The change was proposed, but not confirmed: {error}"
+                ) from None
         return self._replica.status()
 
     async def _confirmed_leadership(self) -> Leadership:

@@ -90,6 +90,10 @@ class Raft:
         self._read_asked += 1
         return self._read_asked
 
+    def suspect_leader(self, now: float) -> None:
+        self._timer.lose_leader(now)
+        self.has_news = True
+
     def tick(self, now: float) -> None:
         self.has_news = True
         if self.leadership:

@@ -66,6 +66,7 @@ class Replica:
         self._is_woken = self._is_stopped = False
         self._apply(now)
         rpc.receive(RAFT, self._receive, rpc.own_group)
+        rpc.on_disconnect(self._lose_connection)
         runtime.spawn(asyncio.Event().wait(), "run the replica").add_done_callback(self._stop)
         runtime.gauges["store_keys"] = lambda: len(self.machine.tables.values)
         runtime.gauges["store_log_bytes"] = lambda: files.log_bytes
@@ -219,6 +220,11 @@ class Replica:
         now = self._now()
         self.raft.receive(peer.name, message, now)
         self._advance(now)
+
+    def _lose_connection(self, member: str) -> None:
+        if member == self.raft.leader:
+            self.raft.suspect_leader(self._now())
+            self.wake()
 
     def _synced(self) -> None:
         now = self._now()

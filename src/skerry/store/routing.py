@@ -6,10 +6,12 @@ only a committed outcome for its id is definite, and every other ending is Outco
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Annotated, Generic, NamedTuple, TypeVar
 
 import msgspec
 
+from skerry.net.channel import Call
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
@@ -73,7 +75,8 @@ class RoutingStore:
         self._reads: dict[str, _Procedure[Callable[[View, Identity, bytes], bytes]]] = {}
         # Only for homes whose clock disagrees with ours.
         self._stamp_offsets_ms: dict[str, int] = {}
-        self._tied_to_leader: dict[asyncio.Timeout, None] = {}
+        self._forwards: dict[Call[Outcome], None] = {}
+        self._pauses: dict[asyncio.Future[None], None] = {}
         if replica:
             replica.on_leader_change.append(self._interrupt)
             # Each procedure has its own rule, which is checked where it runs.
@@ -194,7 +197,7 @@ class RoutingStore:
                     raise OutcomeUnknown(f"The write may have taken effect: {error}") from None
                 raise
             if replica.leader == leader:
-                await self._pause(min(LEADER_RETRY_S, deadline - self._now()))
+                await self._pause(replica, min(self._now() + LEADER_RETRY_S, deadline))
         if may_land:
             raise OutcomeUnknown(
                 f"{self._rpc.group} did not confirm the write in time. It may still take effect."
@@ -229,27 +232,29 @@ class RoutingStore:
     async def _forward(
         self, leader: str, caller: Identity, request: WriteRequest, timeout_s: float
     ) -> Outcome:
+        call = self._rpc.start(leader, FORWARD, (caller, request), timeout_s)
+        self._forwards[call] = None
         try:
-            async with asyncio.timeout(None) as tie:
-                self._tied_to_leader[tie] = None
-                return await self._rpc.call(leader, FORWARD, (caller, request), timeout_s)
-        except TimeoutError:
-            raise OutcomeUnknown(f"{leader} stopped leading before it answered.") from None
+            return await call.answer
         finally:
-            self._tied_to_leader.pop(tie, None)
+            call.forget()
+            del self._forwards[call]
 
-    async def _pause(self, pause_s: float) -> None:
+    async def _pause(self, replica: Replica, until: float) -> None:
         """Sleep, but no longer than until the leader changes."""
+        pause: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._pauses[pause] = None
+        replica.deadlines.add(pause, until)
         try:
-            async with asyncio.timeout(None) as tie:
-                self._tied_to_leader[tie] = None
-                await asyncio.sleep(pause_s)
-        except TimeoutError:
-            pass
+            with suppress(TimeoutError):
+                await pause
         finally:
-            self._tied_to_leader.pop(tie, None)
+            replica.deadlines.drop(pause)
+            del self._pauses[pause]
 
     def _interrupt(self) -> None:
-        ties, self._tied_to_leader = self._tied_to_leader, {}
-        for tie in ties:
-            tie.reschedule(0)
+        for call in self._forwards:
+            call.give_up("stopped leading before it answered")
+        for pause in self._pauses:
+            if not pause.done():
+                pause.set_result(None)
