@@ -67,9 +67,20 @@ def test_site_that_a_tenant_uses_gets_rights_ahead_of_need(fleet):
     tenant = fleet.new_tenant("steady", cores=200)
     settle_at(tenant, NEAR)
     waits = count(fleet, NEAR, "quota_waits")
-    for _ in range(30):
-        tenant.at(NEAR).boot(1, NEAR)
+    tenant.at(NEAR).boot(16, NEAR)
     assert count(fleet, NEAR, "quota_waits") == waits
+
+
+def test_cut_site_can_replace_a_server_that_it_deletes(fleet):
+    tenant = fleet.new_tenant("replacer", cores=100).at(NEAR)
+    server_id = tenant.boot(16, NEAR)
+    fleet.admin.set_limits(tenant.project_id, cores=10).expect(200)
+    fleet.admin.set_limits(tenant.project_id, cores=16).expect(200)
+    fleet.world.run_for(SETTLE_S)
+    fleet.cut(NEAR)
+    remove(tenant, [server_id])
+    fleet.world.run_for(30)
+    tenant.launch(16, NEAR).expect(202)
 
 
 def test_first_launch_at_a_new_site_borrows_inside_its_region(fleet):
@@ -89,8 +100,9 @@ def test_large_tenant_does_not_wait_at_a_new_site(fleet):
 def test_idle_project_sends_nothing(fleet):
     tenant = fleet.new_tenant("sleeper", cores=50)
     settle_at(tenant, NEAR), settle_at(tenant, FAR)
+    fleet.world.run_for(45)
     before = [count(fleet, group, "quota_notes") for group in fleet.groups]
-    fleet.world.run_for(20)
+    fleet.world.run_for(45)
     assert [count(fleet, group, "quota_notes") for group in fleet.groups] == before
 
 
@@ -121,13 +133,14 @@ def test_rights_at_a_cut_site_are_never_reclaimed_and_refusals_name_it(fleet):
 
 
 def test_cut_hub_strands_only_its_own_rights(fleet):
-    tenant = fleet.new_tenant("neighbour", instances=60, cores=60)
+    tenant = fleet.new_tenant("neighbour", cores=60)
     fleet.world.run_for(SETTLE_S)
-    stranded = idle_cores(tenant, f"{HUB}/pool") + idle_cores(tenant, HUB)
-    assert 0 < stranded < 30
     fleet.cut(HUB)
     fleet.world.run_for(6)
-    assert len(fill(tenant, NEAR, until=503)) == 60 - stranded
+    launched = len(fill(tenant, NEAR, until=503))
+    stranded = idle_cores(tenant, f"{HUB}/pool") + idle_cores(tenant, HUB)
+    assert 0 < stranded < 10
+    assert launched == 60 - stranded
 
 
 def test_site_whose_own_region_is_down_still_reaches_a_ledger_elsewhere(fleet):

@@ -31,12 +31,22 @@ class Edge(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.granted - self.returned
 
 
+class Band(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How many idle rights a holder should have."""
+
+    alarm: Size = NOTHING
+    """Below this it says so at once."""
+    low: Size = NOTHING
+    """Below this it says so if that lasts, and is topped up."""
+    target: Size = NOTHING
+    """What a top-up gives it, and a trim leaves it."""
+
+
 class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A holder's end of an edge, and what the lender last asked of it."""
 
     edge: Edge = Edge()
-    target: Size = NOTHING
-    """How much to keep idle."""
+    band: Band = Band()
     is_draining: bool = False
     """The project is over its limit, so whatever is freed goes back."""
 
@@ -46,8 +56,9 @@ class Rights(Record, kw_only=True, frozen=True):
     project_id: str
     used: Size = NOTHING
     sources: dict[str, Source] = {}  # noqa: RUF012
-    low_water: Size = NOTHING
-    """The site asks for more when its idle rights no longer cover this."""
+    told_idle: Size = NOTHING
+    told_demand: float = 0.0
+    """These two are what the ledger believes."""
     launches: float = 0.0
     """A fading count of launches, as of `launched_at_ms`. It only steers the policy."""
     launched_at_ms: int = 0
@@ -59,9 +70,9 @@ class Pool(Record, kw_only=True, frozen=True):
     source: Source = Source()
     out: Size = NOTHING
     """The sum of its loans' balances."""
-    share: Size = NOTHING
-    """What each site of the region is given ahead of any need."""
-    low_water: Size = NOTHING
+    dealt: Size = NOTHING
+    """The part of `out` that is the sites' standing shares."""
+    told_idle: Size = NOTHING
     counted_at: int = 0
     """The latest restore after which every possible holder has stated its totals."""
 
@@ -79,6 +90,9 @@ class Ledger(Record, kw_only=True, frozen=True):
     """Rises whenever answers to earlier recalls stop proving that the limit holds."""
     out: Size = NOTHING
     counted_at: int = 0
+    is_draining: bool = False
+    share: Size = NOTHING
+    """What every site is given ahead of any need."""
 
 
 @model("quota_loan", home="any", key=("project_id", "holder"))
@@ -91,7 +105,8 @@ class Loan(Record, kw_only=True, frozen=True):
     idle: Size = NOTHING
     """An estimate: the holder's last word, plus what it was granted since."""
     demand: float = 0.0
-    target: Size = NOTHING
+    band: Band = Band()
+    is_draining: bool = False
 
 
 @model("quota_restore", home="region", key=("restored_at",))

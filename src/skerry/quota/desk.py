@@ -66,6 +66,20 @@ class Desk:
             asyncio.get_running_loop().call_soon(self._wake_due)
         self._due[party, project_id] = None
 
+    def wake_at(self, party: str, project_id: str, at: float | None) -> None:
+        if timer := self._timers.pop((party, project_id), None):
+            timer.cancel()
+        if at is None:
+            return
+        delay_s = at - self._homes.runtime.clock.monotonic()
+        if delay_s <= 0:
+            return self.nudge(party, project_id)
+        # Event loops round to a millisecond, and an early wake would cost a transaction.
+        loop = asyncio.get_running_loop()
+        self._timers[party, project_id] = loop.call_later(
+            delay_s + 0.001, self.nudge, party, project_id
+        )
+
     def run(self, work: Work) -> None:
         self._start(work, self._courier.post)
 
@@ -76,11 +90,8 @@ class Desk:
         commit = self._start(partial(self._wake, list(due)), self._courier.post)
         if commit.done() and isinstance(commit.exception(), Overloaded):
             # Nothing else would wake them.
-            loop = asyncio.get_running_loop()
             for key in due:
-                if timer := self._timers.get(key):
-                    timer.cancel()
-                self._timers[key] = loop.call_later(OVERLOAD_RETRY_S, self.nudge, *key)
+                self.wake_at(*key, self._homes.runtime.clock.monotonic() + OVERLOAD_RETRY_S)
 
     def _wake(self, due: list[tuple[str, str]], step: Step) -> None:
         for party, project_id in due:
@@ -145,7 +156,8 @@ class Desk:
         commit = self._homes.write_now(transaction)
         commit.add_done_callback(committed)
         for step in steps:
-            self._set_timers(step)
+            for key, at in step.wakes.items():
+                self.wake_at(*key, at)
             if step.resumes:
                 holder = self.party(self._homes.group)
                 assert isinstance(holder, Holder)
@@ -154,12 +166,3 @@ class Desk:
                 due = [(holder.name, project_id) for project_id in step.resumes]
                 commit = self._start(partial(self._wake, due), send)
         return commit
-
-    def _set_timers(self, step: Step) -> None:
-        for key, at in step.wakes.items():
-            if timer := self._timers.pop(key, None):
-                timer.cancel()
-            if at is not None:
-                # Event loops round to a millisecond, and an early wake would cost a transaction.
-                delay_s = at - step.now + 0.001
-                self._timers[key] = asyncio.get_running_loop().call_later(delay_s, self.nudge, *key)

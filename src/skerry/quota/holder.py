@@ -5,6 +5,7 @@ once for all that wait. Parked launches run again right after the transaction th
 notice, and before the site gives anything back, so a recall never takes a grant from under them.
 """
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -13,9 +14,10 @@ from skerry.models.quota import NOTHING, Rights, Source
 from skerry.models.size import Size
 from skerry.quota import edges
 from skerry.quota import rights as held
+from skerry.quota.drift import Drifts
 from skerry.quota.notes import Note, Notice, Report, Want
 from skerry.quota.policy import Policy
-from skerry.quota.review import Chores, review
+from skerry.quota.review import Chores, pool_to_repay, review
 from skerry.quota.step import Books, Step
 from skerry.quota.tree import Tree, is_pool
 from skerry.quota.waiting import (
@@ -30,14 +32,22 @@ from skerry.quota.waiting import (
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded
 
+_NOW = -math.inf
+
 
 class Holder:
     def __init__(
-        self, name: str, tree: Tree, policy: Policy, runtime: Runtime, nudge: Callable[[str], None]
+        self,
+        name: str,
+        tree: Tree,
+        policy: Policy,
+        runtime: Runtime,
+        wake_at: Callable[[str, float | None], None],
     ) -> None:
-        """`nudge` asks for a project to be woken, soon after the running transaction."""
+        """`wake_at` is like `Step.wakes`, for use inside the transactions of other services."""
         self.name = name
-        self._tree, self._policy, self._runtime, self._nudge = tree, policy, runtime, nudge
+        self._tree, self._policy, self._runtime, self._wake_at = tree, policy, runtime, wake_at
+        self._drifts = Drifts()
         self._lines: dict[str, Line] = {}
         self._chores: dict[str, Chores] = {}
         self._running: Waiter | None = None
@@ -57,14 +67,10 @@ class Holder:
             if (count := want.count_within(idle)) < least:
                 raise waiter.refusal
         size, now_ms = unit * count, books.now_ms
-        launches = self._policy.demand(rights, now_ms) + count
-        books.put(
-            replace(rights, used=rights.used + size, launches=launches, launched_at_ms=now_ms)
-        )
-        if waiter:
-            self._chores_of(project_id).has_waited = True
-        elif project_id in self._lines or not (idle - size).covers(rights.low_water):
-            self._nudge(project_id)
+        launches = self._policy.launches(rights, now_ms) + count
+        rights = replace(rights, used=rights.used + size, launches=launches, launched_at_ms=now_ms)
+        books.put(rights)
+        self._watch(rights, idle - size)
         return count
 
     def release(self, books: Books, project_id: str, size: Size) -> None:
@@ -76,29 +82,33 @@ class Holder:
             rights = held.give_back(rights, restored_at, lender)
             self._chores_of(project_id).to_tell[lender] = None
         books.put(rights)
-        surplus = self._policy.surplus(held.idle(rights, restored_at), held.target(rights))
-        if draining or surplus or project_id in self._lines:
-            self._nudge(project_id)
+        if draining:
+            self._wake_at(project_id, _NOW)
+        else:
+            self._watch(rights, held.idle(rights, restored_at))
 
     def charge(self, books: Books, project_id: str, size: Size) -> None:
         rights = held.read_rights(books, project_id)
         books.put(replace(rights, used=rights.used + size))
-        self._nudge(project_id)
+        self._wake_at(project_id, _NOW)
 
     def receive(self, step: Step, note: Note) -> None:
         if not isinstance(note, Notice):
             return
         project_id = note.project_id
         rights = held.read_rights(step.books, project_id)
-        edge = edges.merged(held.source_of(rights, note.sender).edge, note.edge)
-        if edge is not None:
-            source = Source(edge, note.target, note.is_draining)
+        before = held.source_of(rights, note.sender).edge
+        if edge := edges.merged(before, note.edge):
+            chores = self._chores_of(project_id)
+            chores.notices[note.sender] = note
+            if not is_pool(note.sender):
+                chores.granted += edge.granted - before.granted
+            source = Source(edge, note.band, note.is_draining)
             rights = held.with_source(rights, note.sender, source)
             for pool in note.closed:
                 void = Source(edges.closed(held.source_of(rights, pool).edge))
                 rights = held.with_source(rights, pool, void)
             step.books.put(rights)
-            self._chores_of(project_id).notices[note.sender] = note
         if line := self._lines.get(project_id):
             self._hear_verdicts(line, note)
         self.wake(step, project_id)
@@ -127,7 +137,17 @@ class Holder:
         chores = self._chores.pop(project_id, None) or Chores()
         if line:
             self._plan_ask(step, rights, line, chores)
-        review(step, self.name, rights, chores, self._tree, self._policy)
+        else:
+            chores.is_drifting = (
+                self._drifts.take_if_due(project_id, step.now) and not chores.notices
+            )
+        rights = review(step, self.name, rights, chores, self._tree, self._policy)
+        if line is None:
+            idle = held.idle(rights, step.books.restored_at)
+            patience_s = self._patience(rights, idle)
+            # Having just spoken, it waits for an answer or for the next launch or delete.
+            self._drifts.note(project_id, None if chores.is_drifting else patience_s, step.now)
+            step.wakes[self.name, project_id] = self._drifts.due(project_id)
 
     def resume(self, project_id: str, idle: Size) -> None:
         """Run the launches that can now be decided. Call it outside a transaction, then `wake`."""
@@ -144,6 +164,22 @@ class Holder:
             if not self._is_parked_again:
                 del waiters[ticket]
                 idle = edges.beyond(idle, NOTHING if waiter.refusal else waiter.want.size)
+
+    def _watch(self, rights: Rights, idle: Size) -> None:
+        """After a launch or a delete, see to it that whoever should hear of it does."""
+        project_id = rights.project_id
+        if project_id in self._lines:
+            if self._running is None:
+                self._wake_at(project_id, _NOW)
+            return
+        patience_s = self._patience(rights, idle)
+        if self._drifts.note(project_id, patience_s, self._runtime.clock.monotonic()):
+            self._wake_at(project_id, self._drifts.due(project_id))
+
+    def _patience(self, rights: Rights, idle: Size) -> float | None:
+        if pool_to_repay(rights, idle):
+            return self._policy.repay_patience_s
+        return self._policy.site_patience(rights, idle, held.band(rights))
 
     def _postponed(self, project_id: str, want: Want) -> Exception:
         line = self._lines.get(project_id)
@@ -167,7 +203,7 @@ class Holder:
         waiter = Waiter(replace(want, ticket=ticket), parked, self._runtime.clock.monotonic())
         self._lines[project_id].waiters[ticket] = waiter
         self._runtime.counts["quota_waits"] += 1
-        self._nudge(project_id)
+        self._wake_at(project_id, _NOW)
 
     def _hear_verdicts(self, line: Line, notice: Notice) -> None:
         if notice.is_short:

@@ -6,11 +6,13 @@ sites cannot recall from each other for ever. All that it keeps in memory may be
 their wants, and a new leader polls afresh.
 """
 
+import math
 from dataclasses import dataclass, field
 
 from skerry.mapper import Reader, replace
 from skerry.models.quota import NOTHING, Ledger, Loan, NoticedRestore
 from skerry.models.size import Size
+from skerry.net.topology import group_of
 from skerry.quota.edges import beyond
 from skerry.quota.loans import Loans
 from skerry.quota.notes import Note, Notice, Report, Verdict, Want
@@ -23,6 +25,7 @@ from skerry.quota.tree import Tree, is_pool
 POLL_PATIENCE_S = 3.0
 RAID_PATIENCE_S = 0.8
 PENDING_RETRY_S = 2.0
+SHUN_S = 30.0
 SPREAD_GAP_S = 0.2
 # Long enough for the answers to a trim or a recall to come in.
 SETTLE_S = 0.6
@@ -76,17 +79,20 @@ def settled(ledger: Ledger, restored_at: int) -> Ledger:
 class Ledgers:
     def __init__(self, name: str, tree: Tree, policy: Policy) -> None:
         self.name, self.tree, self.policy = name, tree, policy
+        self.shunned_until: dict[str, float] = {}
         self._cases: dict[str, _Case] = {}
         # Finished, but remembered until their next spread is allowed. That saves a timer.
         self._resting: dict[str, _Case] = {}
 
     def receive(self, step: Step, note: Note) -> None:
         if isinstance(note, Report):
+            self.shunned_until.pop(group_of(note.sender), None)
             sitting = self._open(step, note.project_id)
             sitting.hear(note)
             self._close(sitting)
 
     def undelivered(self, step: Step, note: Note) -> None:
+        self.shunned_until[group_of(note.receiver)] = step.now + SHUN_S
         case = self._cases.get(note.project_id)
         if case and case.poll and isinstance(note, Notice):
             case.poll.undelivered(note)
@@ -120,6 +126,7 @@ class _Sitting:
         self.step, self.case = step, case
         self.ledger = self._stored = read_ledger(step.books, project_id)
         self._tree, self._policy = ledgers.tree, ledgers.policy
+        self._shunned = ledgers.shunned_until
         self._loans = Loans(step, self._tree, ledgers.name, project_id, self.ledger.out, case.poll)
 
     @property
@@ -130,6 +137,11 @@ class _Sitting:
     def _is_counted(self) -> bool:
         """False from a restore, which forgets grants, until every possible holder has answered."""
         return self.ledger.counted_at >= self.step.books.restored_at
+
+    def _is_out_of_reach(self, holder: str) -> bool:
+        """Rights sent there ahead of need would only be stranded."""
+        is_shunned = self._shunned.get(group_of(holder), -math.inf) > self.step.now
+        return is_shunned or self._tree.is_retired(holder)
 
     def hear(self, report: Report) -> None:
         case, ledger, loans = self.case, self.ledger, self._loans
@@ -145,7 +157,7 @@ class _Sitting:
                 del case.queue[ticket]
         for want in report.wants:
             case.queue.setdefault(want.ticket, _Claim(report.sender, want)).want = want
-        if report.asks_refill:
+        if report.is_drifting:
             case.askers[report.sender] = None
         case.is_spread_due = True
 
@@ -170,7 +182,10 @@ class _Sitting:
                 return
             self._conclude(poll)
         if self._may_spread and self.step.now >= case.spread_at:
-            has_trimmed = spread(loans, self.ledger, case.askers, self._tree, self._policy)
+            share, has_trimmed = spread(
+                loans, self.ledger, case.askers, self._is_out_of_reach, self._tree, self._policy
+            )
+            self.ledger = replace(self.ledger, share=share)
             case.askers, case.is_spread_due = {}, False
             case.spread_at = self.step.now + (SETTLE_S if has_trimmed else SPREAD_GAP_S)
 
@@ -178,7 +193,11 @@ class _Sitting:
         """Store and send the outcome. Returns when to look again, if at all."""
         loans, case = self._loans, self.case
         ledger = replace(self.ledger, out=loans.out)
-        loans.close(is_draining=not ledger.limit.covers(ledger.out))
+        is_draining = not ledger.limit.covers(ledger.out)
+        if ledger.is_draining and not is_draining:
+            loans.stop_draining()
+        loans.close(is_draining)
+        ledger = replace(ledger, is_draining=is_draining)
         if ledger != self._stored:
             self.step.books.put(ledger)
         case.poll = loans.poll
@@ -237,7 +256,7 @@ class _Sitting:
         lacking = beyond(sum((claim.want.size for claim in claims), NOTHING), self._reserve)
         askers = {claim.site for claim in claims}
         others = [
-            n for n in loans if n.holder not in askers and not self._tree.is_retired(n.holder)
+            n for n in loans if n.holder not in askers and not self._is_out_of_reach(n.holder)
         ]
         return self._policy.victims(others, lacking)
 

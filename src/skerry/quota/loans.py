@@ -6,7 +6,7 @@
 from dataclasses import dataclass, field
 
 from skerry.mapper import replace
-from skerry.models.quota import NOTHING, Loan
+from skerry.models.quota import NOTHING, Band, Loan
 from skerry.models.size import Size
 from skerry.quota import edges
 from skerry.quota.notes import Notice, Report, Verdict
@@ -94,9 +94,9 @@ class Loans:
         loan = self.of(holder)
         self._keep(loan, replace(loan, idle=edges.beyond(loan.idle, size)))
 
-    def aim(self, holder: str, target: Size) -> Draft:
+    def aim(self, holder: str, band: Band) -> Draft:
         loan = self.of(holder)
-        self._keep(loan, replace(loan, target=target))
+        self._keep(loan, replace(loan, band=band))
         return self.tell(holder)
 
     def write_off(self, holder: str) -> None:
@@ -115,6 +115,12 @@ class Loans:
         for holder in self.poll.to_remind(self._step.now) if self.poll else ():
             self.tell(holder)
 
+    def stop_draining(self) -> None:
+        """Let every holder keep what it frees again, before a cut can leave it unable to."""
+        for holder, loan in self.every().items():
+            if loan.is_draining and not self._tree.is_retired(holder):
+                self.tell(holder)
+
     def tell(self, holder: str) -> Draft:
         return self._drafts.setdefault(holder, Draft())
 
@@ -124,7 +130,7 @@ class Loans:
         for holder, draft in self._drafts.items():
             loan = self.of(holder)
             edge = edges.stamped(loan.edge, books.revision)
-            loan = self._changed[holder] = replace(loan, edge=edge)
+            loan = self._changed[holder] = replace(loan, edge=edge, is_draining=is_draining)
             is_recall = poll is not None and poll.awaits(holder)
             if poll and is_recall:
                 poll.recalled(holder, edge.stamp)
@@ -133,7 +139,7 @@ class Loans:
                 self._lender,
                 holder,
                 edge,
-                loan.target,
+                loan.band,
                 draft.share,
                 draft.is_trim,
                 is_recall,

@@ -7,7 +7,7 @@ repeated or overtaken without making or losing a right.
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.models.quota import NOTHING, UNLIMITED, Edge
+from skerry.models.quota import NOTHING, UNLIMITED, Band, Edge
 from skerry.models.size import Size
 
 MAX_COUNT = 2**20
@@ -61,7 +61,8 @@ class Report(_Note, frozen=True, tag=0):
     """Use that no rights cover, as after a restore. The lender must cover it."""
     wants: tuple[Want, ...] = ()
     demand: float = 0.0
-    asks_refill: bool = False
+    is_drifting: bool = False
+    """Its idle rights have left their band, so it asks for a top-up, a trim or a new band."""
     is_unsure: bool = False
     """The holder was restored, and needs the lender's totals before it can do anything."""
     answers: int = 0
@@ -73,11 +74,11 @@ class Report(_Note, frozen=True, tag=0):
 class Notice(_Note, frozen=True, tag=1):
     """From a lender to a holder."""
 
-    target: Size = NOTHING
+    band: Band = Band()
     share: Size | None = None
     """For a pool: what each of its sites should hold ahead of any need."""
     is_trim: bool = False
-    """Give back what is idle beyond `target`."""
+    """Give back what is idle beyond the band's target."""
     is_recall: bool = False
     """Give back all that is idle, and say so."""
     is_draining: bool = False
@@ -104,7 +105,7 @@ def is_well_formed(note: Note) -> bool:
     edge = note.edge
     sizes = [edge.returned, edge.balance]
     if isinstance(note, Notice):
-        sizes += [note.target, note.share or NOTHING]
+        sizes += [*astuple(note.band), note.share or NOTHING]
     else:
         sizes += [note.idle, note.owed, *(want.unit for want in note.wants)]
         if not 0 <= note.demand <= UNLIMITED:

@@ -7,10 +7,13 @@ It answers a recall only after its own holders have, and lends nothing meanwhile
 
 from dataclasses import dataclass
 
+from msgspec.structs import astuple
+
 from skerry.mapper import replace
-from skerry.models.quota import NOTHING, Pool, Source
+from skerry.models.quota import NOTHING, Band, Pool, Source
 from skerry.models.size import Size
 from skerry.quota import edges
+from skerry.quota.drift import Drifts
 from skerry.quota.loans import Loans
 from skerry.quota.notes import Note, Notice, Report
 from skerry.quota.policy import Policy
@@ -35,6 +38,7 @@ class Pools:
     def __init__(self, name: str, tree: Tree, policy: Policy) -> None:
         self.name, self.tree, self.policy = name, tree, policy
         self.recalls: dict[str, _Recall] = {}
+        self.drifts = Drifts()
 
     def receive(self, step: Step, note: Note) -> None:
         sitting = _Sitting(self, step, note.project_id)
@@ -51,8 +55,7 @@ class Pools:
             self.wake(step, note.project_id)
 
     def wake(self, step: Step, project_id: str) -> None:
-        if project_id in self.recalls:
-            _Sitting(self, step, project_id).close()
+        _Sitting(self, step, project_id).close()
 
 
 class _Sitting:
@@ -60,7 +63,7 @@ class _Sitting:
 
     def __init__(self, pools: Pools, step: Step, project_id: str) -> None:
         self._name, self._tree, self._policy = pools.name, pools.tree, pools.policy
-        self._step, self._recalls = step, pools.recalls
+        self._step, self._recalls, self._drifts = step, pools.recalls, pools.drifts
         self._pool = self._stored = step.books.get(Pool, project_id) or Pool(project_id=project_id)
         self._recall = self._recalls.pop(project_id, None)
         poll = self._recall.poll if self._recall else None
@@ -70,6 +73,10 @@ class _Sitting:
     @property
     def _reserve(self) -> Size:
         return edges.beyond(self._pool.source.edge.balance, self._loans.out)
+
+    @property
+    def _idle(self) -> Size:
+        return self._reserve + self._pool.dealt
 
     @property
     def _is_sure(self) -> bool:
@@ -94,13 +101,15 @@ class _Sitting:
                 loans.fund(site, size)
             else:
                 loans.tell(site).is_short = True
+        if report.is_drifting:
+            loans.tell(site).is_trim = True
 
     def hear_ledger(self, notice: Notice) -> None:
         old = self._pool.source
         edge = edges.merged(old.edge, notice.edge)
         if edge is None:
             return
-        self._pool = replace(self._pool, source=Source(edge, notice.target, notice.is_draining))
+        self._pool = replace(self._pool, source=Source(edge, notice.band, notice.is_draining))
         if not self._is_sure:
             self._must_report = True
         elif notice.is_recall or not self._is_counted:
@@ -111,41 +120,43 @@ class _Sitting:
                 self._start_poll(stamp)
         else:
             self._recall = self._loans.poll = None
+        self._pool = replace(
+            self._pool, told_idle=self._pool.told_idle + edge.granted - old.edge.granted
+        )
+        if old.is_draining and not notice.is_draining:
+            self._loans.stop_draining()
         if notice.share is not None and self._may_lend:
             self._deal(notice.share, notice.is_trim)
             if notice.is_trim:
-                self._give_back(edges.beyond(self._reserve, self._target))
+                self._give_back(edges.beyond(self._idle, notice.band.target).at_most(self._reserve))
                 self._must_report = True
-            low_water = self._policy.low_water(self._target.at_most(self._reserve))
-            self._pool = replace(self._pool, low_water=low_water)
-
-    @property
-    def _target(self) -> Size:
-        """What to keep in reserve. The ledger's target includes the sites' shares."""
-        shares = self._pool.share * len(self._tree.sites_near(self._name))
-        return edges.beyond(self._pool.source.target, shares)
 
     def _deal(self, share: Size, is_trim: bool) -> None:
-        self._pool = replace(self._pool, share=share)
-        loans = self._loans
-        known = loans.every()
-        for site in self._tree.sites_near(self._name) if share else list(known):
-            held = known[site].edge.balance if site in known else NOTHING
-            if not held.covers(self._policy.low_water(share)):
-                if self._reserve.covers(lacking := edges.beyond(share, held)):
-                    loans.grant(site, lacking)
-                    loans.aim(site, share)
-            elif is_trim and self._policy.is_worth_trimming(
-                held.at_most(known[site].target), share
-            ):
-                loans.aim(site, share).is_trim = True
+        """Bring each site's standing share up to this, or down if the rights are needed."""
+        loans, dealt = self._loans, NOTHING
+        known, band = loans.every(), self._policy.band_for_share(share)
+        sites = self._tree.sites_near(self._name)
+        own = edges.beyond(self._pool.source.band.low, share * len(sites))
+        is_short = is_trim or not self._reserve.covers(own)
+        for site in sites if share else list(known):
+            loan = known.get(site) or loans.of(site)
+            lacking = edges.beyond(share, loan.edge.balance)
+            is_due = not loan.band.target.covers(share) or not loan.edge.balance.covers(band.low)
+            if is_due and self._reserve.covers(lacking):
+                loans.grant(site, lacking)
+                loans.aim(site, band)
+            elif is_short and not share.covers(loan.band.target):
+                loans.aim(site, band).is_trim = True
+            loan = loans.of(site)
+            dealt += loan.edge.balance.at_most(loan.band.target)
+        self._pool = replace(self._pool, dealt=dealt)
 
     def _start_poll(self, stamp: int) -> None:
         holders = [site for site, loan in self._loans.every().items() if loan.edge.balance]
         if not self._is_counted:
             holders += self._tree.sites_near(self._name)
         self._recall = _Recall(self._loans.start_poll(holders, POLL_PATIENCE_S), stamp)
-        self._pool = replace(self._pool, share=NOTHING, low_water=NOTHING)
+        self._pool = replace(self._pool, dealt=NOTHING)
         self._must_report |= bool(stamp and self._reserve)
 
     def _give_back(self, amount: Size) -> None:
@@ -159,23 +170,30 @@ class _Sitting:
         answers, silent = self._conclude()
         if self._recall:
             self._recalls[project_id] = self._recall
-        step.wakes[self._name, project_id] = self._recall.poll.due if self._recall else None
-        is_emptying = bool(answers or self._recall or self._pool.source.is_draining)
-        surplus = (
-            self._reserve if is_emptying else self._policy.surplus(self._reserve, self._target)
-        )
-        if surplus and self._is_sure and self._is_counted:
-            self._give_back(surplus)
+        is_emptying = answers or self._recall or self._pool.source.is_draining
+        if is_emptying and self._is_sure and self._is_counted and self._reserve:
+            self._give_back(self._reserve)
             # While its sites answer one by one, what they return travels up with the last.
             self._must_report |= self._recall is None
-        asks_refill = self._may_lend and not self._reserve.covers(self._pool.low_water)
-        if asks_refill:
-            self._pool = replace(self._pool, low_water=NOTHING)
-        if self._must_report or answers or asks_refill:
-            self._report(answers, silent, asks_refill)
+        self._drifts.note(project_id, self._patience(), step.now)
+        is_drifting = self._drifts.take_if_due(project_id, step.now)
+        if self._must_report or answers or is_drifting:
+            self._report(answers, silent, is_drifting)
+            self._drifts.note(project_id, None, step.now)
+        due = self._recall.poll.due if self._recall else self._drifts.due(project_id)
+        step.wakes[self._name, project_id] = due
         loans.close(self._pool.source.is_draining)
         if (pool := replace(self._pool, out=loans.out)) != self._stored:
             step.books.put(pool)
+
+    def _patience(self) -> float | None:
+        if not self._may_lend:
+            return None
+        pool = self._pool
+        # The shares are not the pool's to lend, so only its reserve is held against the band.
+        alarm, low, target = (edges.beyond(size, pool.dealt) for size in astuple(pool.source.band))
+        told = edges.beyond(pool.told_idle, pool.dealt)
+        return self._policy.patience(self._reserve, told, Band(alarm, low, target))
 
     def _conclude(self) -> tuple[int, tuple[str, ...]]:
         """The recall that the pool can now answer, if any, and the sites that stayed silent."""
@@ -190,22 +208,19 @@ class _Sitting:
                 self._start_poll(recall.next_stamp)
         return answers, ()
 
-    def _report(self, answers: int, silent: tuple[str, ...], asks_refill: bool) -> None:
+    def _report(self, answers: int, silent: tuple[str, ...], is_drifting: bool) -> None:
         pool, loans = self._pool, self._loans
         edge = edges.stamped(pool.source.edge, self._step.books.revision)
-        self._pool = replace(pool, source=replace(pool.source, edge=edge))
-        idle = self._reserve
-        for loan in loans.every().values() if pool.share else ():
-            idle += loan.edge.balance.at_most(loan.target)
+        self._pool = replace(pool, source=replace(pool.source, edge=edge), told_idle=self._idle)
         is_exact = self._is_sure and self._is_counted
         report = Report(
             pool.project_id,
             self._name,
             self._tree.ledger_of(pool.project_id),
             edge,
-            idle=idle,
+            idle=self._idle,
             owed=edges.beyond(loans.out, edge.balance) if is_exact else NOTHING,
-            asks_refill=asks_refill,
+            is_drifting=is_drifting,
             is_unsure=not self._is_sure,
             answers=answers,
             silent=silent,

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING, Rights
+from skerry.models.size import Size
 from skerry.quota import edges
 from skerry.quota import rights as held
 from skerry.quota.notes import Notice, Report, Want
@@ -18,39 +19,35 @@ class Chores:
 
     notices: dict[str, Notice] = field(default_factory=dict)
     to_tell: dict[str, None] = field(default_factory=dict)
-    has_waited: bool = False
+    is_drifting: bool = False
+    granted: Size = NOTHING
+    """By the ledger."""
     wants: tuple[Want, ...] = ()
     wanted_from: str = ""
 
 
 def review(
     step: Step, site: str, stored: Rights, chores: Chores, tree: Tree, policy: Policy
-) -> None:
+) -> Rights:
     books, restored_at = step.books, step.books.restored_at
     ledger = tree.ledger_of(stored.project_id)
     rights = _obey(stored, restored_at, chores)
-    if not chores.wants:
-        rights = _shed_surplus(rights, restored_at, policy)
     idle, owed = held.idle(rights, restored_at), held.owed(rights, restored_at)
     demand = policy.demand(rights, books.now_ms)
-
-    low_water = rights.low_water
-    if chores.notices:
-        low_water = policy.low_water(held.target(rights).at_most(idle))
-    is_low = not idle.covers(low_water)
-    asks_refill = (
-        (is_low or chores.has_waited)
-        and not chores.wants
-        and policy.asks_refill(demand, idle, held.target(rights))
-    )
-    # One ask is enough: the ledger remembers a site that it could not fill.
-    rights = replace(rights, low_water=NOTHING if is_low and asks_refill else low_water)
-    if asks_refill or owed:
+    drifting = ""
+    if chores.is_drifting:
+        drifting = pool_to_repay(rights, idle) or ledger
+        chores.to_tell[drifting] = None
+    if owed:
         chores.to_tell[ledger] = None
     for lender, source in rights.sources.items():
         has_returned = source.edge.returned != held.source_of(stored, lender).edge.returned
         if has_returned or not edges.is_sure(source.edge, restored_at):
             chores.to_tell[lender] = None
+    if ledger in chores.to_tell:
+        rights = replace(rights, told_idle=idle, told_demand=demand)
+    elif chores.granted:
+        rights = replace(rights, told_idle=idle.at_most(rights.told_idle + chores.granted))
 
     for lender in chores.to_tell:
         source, notice = held.source_of(rights, lender), chores.notices.get(lender)
@@ -69,34 +66,33 @@ def review(
             owed=owed if lender == ledger else NOTHING,
             wants=chores.wants if lender == chores.wanted_from else (),
             demand=demand if lender == ledger else 0.0,
-            asks_refill=asks_refill and lender == ledger,
+            is_drifting=lender == drifting,
             is_unsure=is_unsure,
             answers=answers,
         )
         step.notes.append(report)
     if rights != stored:
         books.put(rights)
+    return rights
+
+
+def pool_to_repay(rights: Rights, idle: Size) -> str | None:
+    pools = filter(is_pool, rights.sources)
+    return next((pool for pool in pools if held.spare_for(rights, idle, pool)), None)
 
 
 def _obey(rights: Rights, restored_at: int, chores: Chores) -> Rights:
+    """A site gives up rights only when told to, so a site that is cut off keeps all it has."""
     for lender, source in rights.sources.items():
         notice = chores.notices.get(lender)
         if source.is_draining or (notice and notice.is_recall):
             rights = held.give_back(rights, restored_at, lender)
         elif notice and notice.is_trim and not chores.wants:
-            excess = edges.beyond(held.idle(rights, restored_at), held.target(rights))
+            idle = held.idle(rights, restored_at)
+            excess = edges.beyond(idle, notice.band.target)
+            if is_pool(lender):
+                excess = held.spare_for(rights, idle, lender)
             rights = held.give_back(rights, restored_at, lender, excess)
         if notice and (notice.is_recall or notice.is_trim):
             chores.to_tell[lender] = None
-    return rights
-
-
-def _shed_surplus(rights: Rights, restored_at: int, policy: Policy) -> Rights:
-    """What was borrowed from the pool goes back first, as the next site may need it."""
-    surplus = policy.surplus(held.idle(rights, restored_at), held.target(rights))
-    for lender in sorted(rights.sources, key=is_pool, reverse=True) if surplus else ():
-        source = rights.sources[lender]
-        standing = source.target if is_pool(lender) else NOTHING
-        amount = surplus.at_most(edges.beyond(source.edge.balance, standing))
-        rights, surplus = held.give_back(rights, restored_at, lender, amount), surplus - amount
     return rights

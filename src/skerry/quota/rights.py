@@ -5,7 +5,7 @@ returns only what lies beyond `used`.
 """
 
 from skerry.mapper import replace
-from skerry.models.quota import NOTHING, Rights, Source
+from skerry.models.quota import NOTHING, Band, Rights, Source
 from skerry.models.size import Size
 from skerry.quota import edges
 from skerry.quota.step import Books
@@ -41,12 +41,17 @@ def owed(rights: Rights, restored_at: int) -> Size:
     return edges.beyond(rights.used, _held(rights, restored_at))
 
 
-def target(rights: Rights) -> Size:
-    """How much the site should keep idle."""
-    largest = NOTHING
-    for source in rights.sources.values():
-        largest = largest.at_least(source.target)
-    return largest
+def band(rights: Rights) -> Band:
+    """The ledger's, or until it has given one, the pool's standing share."""
+    bands = (source.band for source in rights.sources.values())
+    return max(bands, key=lambda band: band.target.cores, default=_NO_SOURCE.band)
+
+
+def spare_for(rights: Rights, idle: Size, pool: str) -> Size:
+    """What the site has borrowed beyond its share, and no longer needs."""
+    source = rights.sources[pool]
+    borrowed = edges.beyond(source.edge.balance, source.band.target)
+    return borrowed and borrowed.at_most(edges.beyond(idle, band(rights).target))
 
 
 def give_back(rights: Rights, restored_at: int, lender: str, most: Size | None = None) -> Rights:

@@ -127,7 +127,7 @@ class SiteQuota:
 
     def _make_parties(self) -> list[Party]:
         site, tree, policy = self._homes.group, self._tree, self._policy
-        holder = Holder(site, tree, policy, self._homes.runtime, partial(self._desk.nudge, site))
+        holder = Holder(site, tree, policy, self._homes.runtime, partial(self._desk.wake_at, site))
         return [holder, Pools(pool_at(site), tree, policy)]
 
     def _neighbours(self) -> list[str]:

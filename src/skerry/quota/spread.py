@@ -3,9 +3,10 @@
 None of this bears on safety: it grants from the reserve as for any want, and a trim only asks.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
-from skerry.models.quota import Ledger, Loan
+from skerry.models.quota import NOTHING, Ledger, Loan
+from skerry.models.size import Size
 from skerry.quota.edges import beyond
 from skerry.quota.loans import Loans
 from skerry.quota.policy import Policy
@@ -13,33 +14,43 @@ from skerry.quota.tree import Tree, is_pool
 
 
 def spread(
-    loans: Loans, ledger: Ledger, askers: Collection[str], tree: Tree, policy: Policy
-) -> bool:
-    """Top up the askers and whoever is low; trim the rich if that fell short. True if it did."""
+    loans: Loans,
+    ledger: Ledger,
+    askers: Collection[str],
+    is_out_of_reach: Callable[[str], bool],
+    tree: Tree,
+    policy: Policy,
+) -> tuple[Size, bool]:
+    """Top up whoever is low, and trim the rich for what that leaves lacking. True if it trimmed."""
     known = {h: loan for h, loan in loans.every().items() if not tree.is_retired(h)}
     for pool in tree.pools() if policy.uses_pools else ():
         if pool not in known:
             known[pool] = Loan(project_id=ledger.project_id, holder=pool)
-    plan = policy.plan(ledger.limit, ledger.limit - loans.out, known.values(), tree)
+    plan = policy.plan(ledger, known, tree)
+    known = {holder: loan for holder, loan in known.items() if not is_out_of_reach(holder)}
 
     def aim(holder: str, is_trim: bool = False) -> None:
-        draft = loans.aim(holder, plan.targets[holder])
+        draft = loans.aim(holder, plan.bands[holder])
         draft.is_trim, draft.share = is_trim, plan.share if is_pool(holder) else None
 
-    is_short = not (ledger.limit - loans.out).covers(plan.reserve)
-    for holder in sorted(known, key=lambda name: (name not in askers, -known[name].demand)):
-        idle, target = known[holder].idle, plan.targets[holder]
-        if holder in askers or not idle.covers(policy.low_water(target)):
-            lacking = beyond(target, idle)
-            available = beyond(ledger.limit - loans.out, plan.reserve)
-            is_short |= not available.covers(lacking)
-            amount = lacking.at_most(available)
-            if holder in askers or policy.is_worth_sending(amount, lacking):
-                loans.grant(holder, amount)
+    lacking = NOTHING
+    for holder in sorted(known, key=lambda name: -known[name].demand):
+        idle, band = known[holder].idle, plan.bands[holder]
+        if not idle.covers(band.low):
+            available = ledger.limit - loans.out
+            if available.covers(beyond(band.low, idle)) or holder in askers:
+                loans.grant(holder, beyond(band.target, idle).at_most(available))
                 aim(holder)
-    if not is_short:
-        return False
-    rich = [h for h, loan in known.items() if policy.is_worth_trimming(loan.idle, plan.targets[h])]
-    for holder in rich:
-        aim(holder, is_trim=True)
-    return bool(rich)
+            lacking += beyond(band.low, loans.of(holder).idle)
+        elif holder in askers or (plan.share != ledger.share and is_pool(holder) and idle):
+            aim(holder)
+    lacking = beyond(lacking, ledger.limit - loans.out)
+    has_trimmed = False
+    excess = {
+        holder: beyond(loan.idle, plan.bands[holder].target) for holder, loan in known.items()
+    }
+    for holder in sorted(excess, key=lambda name: -excess[name].cores):
+        if excess[holder].at_most(lacking):
+            aim(holder, is_trim=True)
+            lacking, has_trimmed = beyond(lacking, excess[holder]), True
+    return plan.share, has_trimmed
