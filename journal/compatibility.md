@@ -45,5 +45,5 @@ directions. An exclusion list would go stale unseen, and would hide how much is 
   larger than the default quota.
 - Ansible's collection does not start on the current SDK, so it gets an older one of its own.
 - In one early run, a cut site deleted its only server and then lacked the rights to launch the same
-  size again. That is safe but unhelpful. It did not recur after the quota policy changed, in the lab
-  or in 36 simulated runs, and its cause was not pinned down. The client test still asserts the launch.
+  size again. That is safe but unhelpful, and 36 simulated runs on later code did not repeat it. A
+  site now gives up rights only when a lender tells it to, and the client test asserts that launch.
