@@ -112,6 +112,33 @@ def test_fencing_ends_whatever_waited_for_the_host(site):
     assert cores_used(site.tenant) == 4
 
 
+def test_a_resize_that_a_fence_wrote_off_keeps_its_room_if_it_happened(site):
+    (server_id,) = boot_on_first_host(site, 1)
+    site.misbehave(change_ms=100)
+    site.tenant.resize(server_id, 8).expect(202)
+    site.world.run_until(lambda: site.hypervisor.used(HOST_1).vcpus == 8)
+    site.world.internet.reset_links(site.agent.name)
+    site.agent.kill()
+    site.change(HOST_1, fenced=True)
+    site.change(HOST_1, fenced=False)
+    site.admin.launch(4, f"{site.name}:{HOST_1}", min_count=3).expect(409)
+
+    site.agent.start()
+    site.tenant.wait_for(server_id, "ERROR")
+    assert site.host(HOST_1).used.vcpus == 8
+
+
+def test_a_host_that_was_fenced_by_mistake_ends_up_matching_its_records(site):
+    (server_id,) = boot_on_first_host(site, 1)
+    site.misbehave(change_ms=1000)
+    site.tenant.act(server_id, "pause").expect(202)
+    site.world.run_for(0.5)
+    site.change(HOST_1, fenced=True)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(2)
+    assert site.guests_of(server_id)[HOST_1].power == site.store.get(Server, server_id).power
+
+
 def test_a_drain_moves_what_it_can_and_names_the_rest(site):
     moving, paused = boot_on_first_host(site, 2)
     site.tenant.act(paused, "pause")

@@ -27,7 +27,7 @@ from skerry.compute.protocol import (
 from skerry.models.hosts import Guest
 from skerry.models.servers import GuestSetup
 from skerry.net.rpc import Rpc
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import Conflict, SkerryError
 
 log = logging.getLogger(__name__)
 
@@ -98,6 +98,13 @@ class Agent:
     async def _attach(self, welcome: Welcome, host: str) -> list[tuple[str, Guest]]:
         inventory = Inventory(welcome.session, host, self._driver.guests(host))
         due = await self._rpc.call(welcome.leader, ATTACH, inventory, CALL_TIMEOUT_S)
+        # The site now takes every guest that is not due to be as the inventory showed it.
+        due_ids = {guest.server_id for guest in due}
+        for key in [key for key in self._working if key[0] == host and key[1] not in due_ids]:
+            self._working.pop(key)[1].cancel()
+        changed = set(inventory.guests) ^ set(self._driver.guests(host))
+        if any(guest.server_id not in due_ids for guest in changed):
+            raise Conflict(f"A guest on {host} changed while the host was attaching.")
         return [(host, guest) for guest in due]
 
     async def _exchange(self, welcome: Welcome, revision: int) -> int:

@@ -22,10 +22,10 @@ from skerry.compute.orders import (
     SiteSummary,
 )
 from skerry.compute.progress import Progress
-from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S
+from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S, Sessions
 from skerry.compute.summaries import SUMMARY, summarise
 from skerry.directory import Caller
-from skerry.mapper import Homes, Procedure, replace
+from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
 from skerry.models.servers import site_number_of
 from skerry.quota import SiteQuota
@@ -54,12 +54,20 @@ CROSS_CHECK: Procedure[Signed[None], list[Finding]] = admin_procedure(
 SETTINGS: Procedure[None, SiteSettings] = Procedure("hosts.settings", None, SiteSettings)
 
 
-def serve_host_admin(homes: Homes, gate: AdminGate, progress: Progress, quota: SiteQuota) -> None:
+def serve_host_admin(
+    homes: Homes, gate: AdminGate, progress: Progress, quota: SiteQuota, sessions: Sessions
+) -> None:
+    def change(tx: Transaction, body: tuple[str, HostChange]) -> Host:
+        host = hosts.change(tx, progress, *body)
+        if not host.up:
+            sessions.reattach(host.name)
+        return host
+
     site = homes.topology.group(homes.site)
     gate.write(REGISTER, lambda tx, specs: hosts.register(tx, site, specs))
     gate.read(LIST, lambda view, _: view.query(Host).all())
     gate.read(FIND, hosts.detail)
-    gate.write(CHANGE, lambda tx, body: hosts.change(tx, progress, *body))
+    gate.write(CHANGE, change)
     gate.write(DRAIN, lambda tx, body: emptying.drain(tx, progress, body))
     gate.write(EVACUATE, lambda tx, body: emptying.evacuate(tx, progress, body))
     gate.write(REMOVE, hosts.remove)

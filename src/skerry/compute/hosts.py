@@ -77,7 +77,10 @@ def change(tx: Transaction, progress: Progress, name: str, wanted: HostChange) -
         reason = wanted.disabled_reason if wanted.disabled else None
         host = replace(host, disabled=wanted.disabled, disabled_reason=reason)
     if wanted.fenced is not None:
-        host = replace(host, fenced=wanted.fenced)
+        # Tasks that the fence wrote off may have been carried out after all, so a host that
+        # comes back takes no guests until its agent has said again what it holds.
+        is_up = host.up and (wanted.fenced or not host.fenced)
+        host = replace(host, fenced=wanted.fenced, up=is_up)
     tx.put(host)
     if wanted.fenced:
         for server in servers_on(tx, name):

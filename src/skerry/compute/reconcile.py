@@ -1,8 +1,9 @@
 """Comparing a host's claims with the guests that its agent really found.
 
-They differ only by instructions in flight, unless the site was restored from a backup or someone
-changed the hypervisor by hand. Then the guests are the newer truth: nothing is destroyed or booted
-to make them match, and whatever they occupy is claimed so that it is not sold again.
+They differ only by instructions in flight, unless the site was restored from a backup, a fence
+wrote off a task that had been carried out, or someone changed the hypervisor by hand. Then the
+guests are the newer truth: nothing is destroyed or booted to make them match, and whatever they
+occupy is claimed so that it is not sold again.
 """
 
 from skerry.compute import claims
@@ -55,6 +56,8 @@ class Reconciler:
             return False
         if server.task is None and server.move is None:
             self._believe(tx, server, claim, guest)
+        elif guest is not None:
+            claims.reserve(tx, claim, claim.reserved.at_least(guest.shape))
         return is_due
 
     def _catch_up(self, tx: Transaction, server: Server, claim: Claim, guest: Guest) -> None:
@@ -84,7 +87,8 @@ class Reconciler:
                 tx,
                 seen,
                 "Its guest was resized or rebuilt after the backup that this site was restored "
-                "from. It still runs. A hard reboot returns it to the flavor shown.",
+                "from, or just as its host was fenced. It still runs. A hard reboot returns it to "
+                "the flavor shown.",
             )
         else:
             seen = replace(seen, status=STATUS_AT_REST[guest.power])

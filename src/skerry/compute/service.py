@@ -57,9 +57,9 @@ class Compute:
         gate = AdminGate(homes, tokens)
         Launches(homes, tokens, quota, scheduler)
         Actions(homes, tokens, progress)
-        Sessions(homes, progress, Reconciler(quota, progress))
+        sessions = Sessions(homes, progress, Reconciler(quota, progress))
         Upkeep(homes, progress)
-        serve_host_admin(homes, gate, progress, quota)
+        serve_host_admin(homes, gate, progress, quota, sessions)
         serve_aggregates(gate, homes.topology.group(homes.site))
 
     async def launch(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:

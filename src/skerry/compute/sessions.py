@@ -68,6 +68,10 @@ class Sessions:
         homes.watch(Claim, self._wake)
         homes.while_leading(self._watch_liveness)
 
+    def reattach(self, host: str) -> None:
+        """Make the host's agent compare its guests with their claims afresh."""
+        self._end([session for session in self._sessions.values() if host in session.hosts])
+
     def _is_own_agent(self, peer: Identity) -> bool:
         return peer.role == "agent" and peer.site == self._homes.site
 
