@@ -52,13 +52,16 @@ class Verdict:
 def run_seed(seed: Seed, trace: bool = False) -> Verdict:
     scenario = _scenario(seed.scenario)
     verdict, world = Verdict(seed), World(seed.number)
-    with _logging(world, trace), shrunk_limits(world.random_for("limits")), world:
+    limits = shrunk_limits(world.random_for("limits"), but=getattr(scenario, "AS_SHIPPED", ()))
+    with _logging(world, trace), limits, world:
         try:
             verdict.tally = scenario.run(world)
         except Exception as error:
             is_violation = isinstance(error, Violation)
             verdict.failure = error.promise if is_violation else f"crash ({type(error).__name__})"
-            told = str(error) if is_violation else "".join(traceback.format_exception(error, -6))
+            told = (
+                str(error) if is_violation else "".join(traceback.format_exception(error, limit=-6))
+            )
             verdict.evidence = f"at {world.now:.6f}: {told}"
         verdict.digest = world.digest
     verdict.tally.update({"steps": world.timeline.steps, "virtual seconds": round(world.now)})

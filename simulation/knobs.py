@@ -8,6 +8,7 @@ from unittest.mock import patch
 
 SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "store.compaction.MIN_LOG_FILE_BYTES": (600, 3000),
+    "store.compaction.FLOOD_GROWTH": (1,),
     "store.compaction.KEPT_ENTRIES": (0, 2, 8),
     "store.compaction.TRIM_EVERY_S": (0.05, 0.5),
     "store.snapshot.CHUNK_BYTES": (300, 4000),
@@ -26,12 +27,12 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
 
 
 @contextmanager
-def shrunk_limits(chance: random.Random) -> Iterator[None]:
+def shrunk_limits(chance: random.Random, but: tuple[str, ...]) -> Iterator[None]:
     """A quarter of all seeds keep every limit as it is shipped."""
     share = chance.choice((0.0, 0.5, 0.8, 1.0))
     with ExitStack() as patches:
         for path, values in SMALL_VALUES.items():
-            if chance.random() < share:
+            if chance.random() < share and path not in but:
                 module, _, name = f"skerry.{path}".rpartition(".")
                 value = chance.choice(values)
                 patches.enter_context(patch.object(importlib.import_module(module), name, value))

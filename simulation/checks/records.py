@@ -71,6 +71,7 @@ class Records:
         self._use_before: dict[str, Size] = {}
         self._touched_site: str | None = None
         self._written: list[str] = []
+        self._ever_fenced: set[str] = set()
 
     def commit(self, changes: list[KeyChange]) -> None:
         for key, before, after in changes:
@@ -96,11 +97,15 @@ class Records:
             raise Violation("no host is exceeded", str(hypervisor.overcommit_attempts[0]))
         running: dict[str, str] = {}
         for host in hypervisor.hosts:
+            # A fence writes off a resize, and until the host is back nothing is placed on it.
+            is_written_off = (
+                host.name in self._ever_fenced and not self.hosts[host.name].takes_guests
+            )
             for guest in hypervisor.guests(host.name):
                 claim = self.claims[host.name].get(guest.server_id)
                 if claim and claim.tombstone:
                     continue  # The operator has declared that this guest does not run.
-                if claim is None or not claim.reserved.covers(guest.shape):
+                if claim is None or not (claim.reserved.covers(guest.shape) or is_written_off):
                     raise Violation("every guest has its claim", f"{guest} has {claim}")
                 if guest.power == "running" and not self.hosts[host.name].fenced:
                     if guest.server_id in running:
@@ -126,6 +131,8 @@ class Records:
     def _host(self, _: Host | None, after: Host | None) -> None:
         assert after is not None, "no scenario removes a host"
         self.hosts[after.name], self._touched_site = after, after.site
+        if after.fenced:
+            self._ever_fenced.add(after.name)
 
     def _claim(self, before: Claim | None, after: Claim | None) -> None:
         claim = after or before
@@ -168,7 +175,9 @@ class Records:
             is_placed = all(s.host and not s.move and not s.task for s in (server, other))
             if is_placed and server.group and server.group == other.group:
                 is_together = server.host == other.host
-                if is_together != (server.group.policy == "affinity"):
+                # An affinity group leaves a fenced host behind, and that host may come back.
+                is_excused = not is_together and {server.host, other.host} & self._ever_fenced
+                if is_together != (server.group.policy == "affinity") and not is_excused:
                     raise Violation("server groups hold", f"{server} and {other}")
 
     def _check_quota(self, project_id: str, before: Size) -> None:

@@ -67,7 +67,8 @@ class Admins:
 
     def _create_flavor(self) -> None:
         load = self._load
-        admin, flavor_id = load.somewhere(self._admin), load.unique("flavor")
+        # A number, since a cut-off site takes any other unknown text for a name that it lacks.
+        admin, flavor_id = load.somewhere(self._admin), load.unique("")
         name = f"contested-{self._chance.randrange(CONTESTED_NAMES)}"
 
         def judge(_: float, reply: Reply) -> None:

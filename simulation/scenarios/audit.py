@@ -78,16 +78,22 @@ class Audit:
 
     def _stray_guests(self) -> object:
         held = {
-            (host.name, guest.server_id, guest.power, guest.shape)
+            (host.name, guest.server_id): guest
             for hypervisor in self._fleet.hypervisors.values()
             for host in hypervisor.hosts
             for guest in hypervisor.guests(host.name)
         }
-        living = self._records.living.values()
-        wanted = {(s.host, s.id, s.power, s.flavor.shape) for s in living if s.power != "absent"}
-        # Until a move is confirmed, its source keeps the stopped guest for a revert.
-        kept = {(s.move.source, s.id, "stopped", s.move.old_flavor.shape) for s in living if s.move}
-        return sorted(map(str, (held ^ wanted) - kept))
+        for server in self._records.living.values():
+            guest = held.pop((server.host, server.id), None)
+            if (guest.power if guest else "absent") != server.power:
+                return server, guest
+            if guest and guest.shape != server.flavor.shape and server.status != "ERROR":
+                return server, guest
+            # Until a move is confirmed, its source keeps the stopped guest for a revert.
+            kept = held.pop((server.move.source, server.id), None) if server.move else None
+            if kept and kept.power != "stopped":
+                return server, kept
+        return held
 
     def _stale_listings(self) -> object:
         fleet, living = self._fleet, self._records.living.values()

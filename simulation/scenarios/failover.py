@@ -11,6 +11,8 @@ FAILURES = 2
 MEAN_REQUEST_GAP_S = 0.15
 TIMEOUT_S = 8.0
 RESUME_AFTER_A_KILL_S = 1.0
+# A retry is promised its outcome only while request ids are kept for longer than its timeout.
+AS_SHIPPED = ("store.outcomes.GENERATION_S",)
 
 
 class FailoverScenario:
@@ -43,8 +45,8 @@ class FailoverScenario:
             world.run_for(1.0)
             self._is_loaded = False
             world.run_until(lambda: not self._waiting, what="every answer")
+            world.run_for(max(victim.drive.stalled_until - world.now, 0.0) + 1.0)
             group.wait_for_agreement()
-            world.run_for(1.0)
         return group.tally
 
     def _request(self) -> None:

@@ -44,7 +44,7 @@ class Load:
 
     def unique(self, prefix: str) -> str:
         self._serial += 1
-        return f"{prefix}-{self._serial}"
+        return f"{prefix}{self._serial}"
 
     def somewhere(self, client: Client, site: str | None = None) -> Client:
         nodes = self.fleet.nodes(site or self.chance.choice(self.fleet.sites))

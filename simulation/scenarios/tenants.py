@@ -47,7 +47,7 @@ class Tenants:
 
     def _launch(self) -> None:
         load, chance = self._load, self._chance
-        tenant, launch = self._any_tenant(), load.unique("launch")
+        tenant, launch = self._any_tenant(), load.unique("launch-")
         entry_site = load.site_of(tenant)
         site = chance.choice((None, entry_site, chance.choice(self._fleet.sites)))
         cores, key = chance.choice((1, 1, 2, 4)), chance.choice((None, launch))
@@ -126,7 +126,7 @@ class Tenants:
 
     def _rename(self) -> None:
         if server := self._any_server():
-            (client, is_local), name = self._owner(server), self._load.unique("name")
+            (client, is_local), name = self._owner(server), self._load.unique("name-")
             self._load.follow(
                 f"rename {server.id} {name}",
                 client,
