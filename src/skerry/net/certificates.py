@@ -1,6 +1,10 @@
-"""The fleet's certificate authority. A certificate names a role, a site and a holder."""
+"""The fleet's certificate authority. A certificate names a role, a site and a holder.
+
+Its serial number also carries its generation, by which a group revokes all earlier ones.
+"""
 
 import datetime
+import secrets
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
@@ -15,6 +19,7 @@ CERTIFICATE_DAYS = 365
 # A node whose clock is behind must still accept a new certificate.
 _BACKDATED = datetime.timedelta(days=2)
 _PEM = serialization.Encoding.PEM
+_RANDOM_SERIAL_BITS = 96
 
 
 def key_to_pem(key: Ed25519PrivateKey) -> bytes:
@@ -36,8 +41,9 @@ def identity_in(certificate: x509.Certificate) -> Identity:
     role = fields.get(NameOID.ORGANIZATIONAL_UNIT_NAME)
     if role not in ("site", "region", "agent", "operator"):
         raise Invalid("The certificate names no role in the fleet.")
-    site = fields.get(NameOID.LOCALITY_NAME, "")
-    return Identity(role, site, fields.get(NameOID.COMMON_NAME, ""))  # type: ignore[arg-type]
+    site, name = fields.get(NameOID.LOCALITY_NAME, ""), fields.get(NameOID.COMMON_NAME, "")
+    generation = certificate.serial_number >> _RANDOM_SERIAL_BITS
+    return Identity(role, site, name, generation)  # type: ignore[arg-type]
 
 
 class Authority:
@@ -55,6 +61,7 @@ class Authority:
         usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
         certificate = (
             _draft(name, name, key.public_key(), key.public_key(), days)
+            .serial_number(x509.random_serial_number())
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(usage, critical=True)
             .sign(key, None)
@@ -71,8 +78,10 @@ class Authority:
         }
         subject = x509.Name([x509.NameAttribute(oid, text) for oid, text in fields.items() if text])
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        serial = identity.generation << _RANDOM_SERIAL_BITS | secrets.randbits(_RANDOM_SERIAL_BITS)
         return (
             _draft(subject, self._subject, public_key, self.key.public_key(), days)
+            .serial_number(serial | 1)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .sign(self.key, None)
@@ -93,7 +102,6 @@ def _draft(
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
         .not_valid_before(now - _BACKDATED)
         .not_valid_after(now + datetime.timedelta(days=days))
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)

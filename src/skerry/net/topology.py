@@ -18,6 +18,8 @@ class Identity(msgspec.Struct, frozen=True, array_like=True):
     role: Role
     site: str
     name: str
+    # The version that its group had when the certificate was issued.
+    generation: int = 0
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -45,6 +47,16 @@ class Group(msgspec.Struct, frozen=True):
     position: tuple[float, ...] = ()
     # A retired group keeps its name and number, so that neither is used again.
     retired: bool = False
+    # Rises with each change, so that an old backup or a late message cannot undo one.
+    version: int = 0
+    # Its members' and agents' certificates count from this generation, or from their own below.
+    valid_from: int = 0
+    revoked: tuple[tuple[str, int], ...] = ()
+
+    def has_revoked(self, holder: Identity) -> bool:
+        return holder.generation < self.valid_from or any(
+            name == holder.name and holder.generation < floor for name, floor in self.revoked
+        )
 
 
 def group_of(member_name: str) -> str:
@@ -58,7 +70,9 @@ class Topology:
         self._reindex()
 
     def put(self, group: Group) -> None:
-        if self._groups.get(group.name) != group:
+        """Adopt the group, unless a later version of it is known."""
+        known = self._groups.get(group.name)
+        if known is None or (known != group and known.version <= group.version):
             self._groups[group.name] = group
             self._reindex()
             for listener in self._listeners:
@@ -121,13 +135,12 @@ class Topology:
             return True
         if peer.role == "agent":
             site = self._groups.get(peer.site)
-            return site is not None and not site.retired
+            return site is not None and not site.retired and not site.has_revoked(peer)
         member = self.member(peer.name)
-        return (
-            member is not None
-            and member.site == peer.site
-            and self._groups[group_of(peer.name)].kind == peer.role
-        )
+        if member is None or member.site != peer.site:
+            return False
+        group = self._groups[group_of(peer.name)]
+        return group.kind == peer.role and not group.has_revoked(peer)
 
     def _reindex(self) -> None:
         groups = sorted(self._groups.values(), key=lambda group: group.number)
