@@ -207,7 +207,11 @@ def test_down_leaves_nothing_and_up_moves_an_api_whose_port_was_taken(make_real_
     assert not mark.exists()
     assert set(pids(fleet.lab.cluster)) == {None}
     with socket.create_server(("127.0.0.1", int(api.rpartition(":")[2]))):
-        launch.up(fleet.lab.folder.path, owner=os.getpid())
+        launch.up(fleet.lab.folder.path, owner=os.getpid(), boot_ms=600_000)
+    tenant = RealFleet(fleet.lab).new_tenant("slow-boot")
+    server_id = tenant.launch("site-001").expect(202).json["server"]["id"]
+    assert tenant.show("site-001", server_id).json["server"]["status"] == "BUILD"
+    assert "boot_ms = 600000" in Path(fleet.node("site-001/agent")["config"]).read_text()
     assert fleet.api("site-001") != api
     assert fleet.api("site-001") in fleet.lab.folder.clouds.read_text()
 
@@ -219,6 +223,18 @@ def test_a_lab_dies_with_its_supervisor_and_can_be_started_again(make_real_fleet
     os.kill(cluster["supervisor"]["pid"], signal.SIGKILL)
     eventually(lambda: all(map(is_gone, pids(cluster))))
     RealFleet(launch.up(lab.folder.path, owner=os.getpid())).new_tenant("again").boot("site-001")
+
+
+@pytest.mark.slow
+def test_a_lab_ends_when_its_directory_is_removed(tmp_path):
+    cluster = launch.up(tmp_path / "lab", owner=os.getpid(), sites=1, hosts=1).cluster
+    (tmp_path / "lab").rename(tmp_path / "removed")
+    successor = launch.up(tmp_path / "lab", owner=os.getpid(), sites=1, hosts=1)
+    try:
+        eventually(lambda: all(map(is_gone, pids(cluster))))
+        assert not any(map(is_gone, pids(successor.cluster)))
+    finally:
+        successor.down()
 
 
 @pytest.mark.slow

@@ -17,11 +17,13 @@ from skerry.lab.client import SERVERS, Client, Reply
 from skerry.lab.reservations import AddressBlock
 from skerry.net.certificates import identity_in, key_to_pem
 from skerry.net.topology import Identity
+from skerry.node.config import NodeConfig, load_config
 from skerry.node.install.enrolment import issue_secret, redeem
 from skerry.node.install.enrolment_service import apply, enrolment_service, parse_token, token_text
 from skerry.node.install.machine import MachineKeys
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
+from skerry.node.process import boot_memory_path
 from skerry.runtime.errors import Forbidden, Invalid, Unauthenticated, Unavailable
 from tests.lab.waiting import eventually
 
@@ -127,6 +129,9 @@ def test_a_fleet_is_installed_and_grown_with_the_commands_in_the_manual(tmp_path
         for line in skerry("fleet", "token", "--all", "--address", address).splitlines():
             name = line.split()[0]
             eventually(lambda line=line, name=name: skerry("enrol", name, typed=line))
+            if "/" in name:
+                config = load_config(tmp_path / name / "skerry.toml", NodeConfig)
+                stack.callback(boot_memory_path(config).unlink)
             start("node" if "/" in name else "agent", "run", f"{name}/skerry.toml")
         eventually(lambda: skerry("fleet", "status"))
 

@@ -11,7 +11,7 @@ from skerry.cli.output import echo_json, echo_table, json_option, progress
 from skerry.cli.table import CommandTable
 from skerry.lab.control import Lab
 from skerry.lab.orders import Process
-from skerry.lab.settings import MAX_HOSTS, MAX_RELAYS, MAX_SITES
+from skerry.lab.settings import MAX_BOOT_MS, MAX_HOSTS, MAX_RELAYS, MAX_SITES
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -68,7 +68,7 @@ def shape_options(command: F) -> F:
             ),
             click.option(
                 "--boot-ms",
-                type=click.IntRange(0, 3_600_000),
+                type=click.IntRange(0, MAX_BOOT_MS),
                 metavar="MS",
                 help="How long a guest takes to boot.  [default: 0]",
             ),

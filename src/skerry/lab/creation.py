@@ -7,6 +7,7 @@ import shutil
 from collections.abc import Callable
 from typing import Any
 
+from skerry.agent.fake import Faults
 from skerry.lab.folder import Folder
 from skerry.lab.plan import Plan, extend, region_sizes
 from skerry.lab.reservations import AddressBlock
@@ -62,7 +63,7 @@ def enrol(
             fleet_map = directory / os.path.relpath(folder.fleet_map, directory)
             settings: dict[str, Any] = {"fleet_map": fleet_map}
             if machine.role == "agent":
-                settings["boot_ms"] = plan.settings.boot_ms
+                settings["faults"] = Faults(boot_ms=plan.settings.boot_ms)
             elif plan.relays:
                 settings["source_host"] = source_ips[machine.site]
             config = await install(

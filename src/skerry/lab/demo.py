@@ -68,7 +68,7 @@ class _Tour:
         self._servers: dict[str, str] = {}
 
     def launch(self) -> None:
-        """A tenant launches a VM at every site. A site's first launch fetches quota rights."""
+        """A tenant launches a VM at every site. Only a wait for quota rights leaves the site."""
         for name in self._sites:
             self._say(self._launch_two(name))
 

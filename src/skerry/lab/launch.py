@@ -58,10 +58,11 @@ def up(
     settings = _changed(plan, options) if plan else _new(folder, options)
     machine = _machine(settings, machine)
     with _alone(folder):
+        if lab.is_running:
+            lab.down()
+            tell("stopped the running lab")
         if plan is None:
             claim_directory(folder)
-        elif lab.down():
-            tell("stopped the running lab")
         _start_supervisor(lab, machine, owner)
         try:
             if plan is None:
@@ -204,7 +205,9 @@ def _prepare_restart(lab: Lab, plan: Plan, settings: Settings) -> None:
                 register.update_machine(moved)
     if settings.boot_ms != plan.settings.boot_ms:
         for path in (folder.config(p.name) for p in plan.processes if p.role == "agent"):
-            save_config(path, replace(load_config(path, AgentConfig), boot_ms=settings.boot_ms))
+            config = load_config(path, AgentConfig)
+            faults = replace(config.faults, boot_ms=settings.boot_ms)
+            save_config(path, replace(config, faults=faults))
     plan.settings = settings
     plan.save(folder)
 

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 MAX_SITES = 4000
+MAX_BOOT_MS = 600_000
 MAX_HOSTS = 1000
 MAX_RELAYS = 256
 SITES_A_REGION = 20

@@ -48,6 +48,7 @@ class Supervisor:
         self._processes: dict[str, Process] = {}
         self._by_pid: dict[int, Process] = {}
         self._marks: dict[str, Path] = {}
+        self._socket_inode = 0
         self._is_changed = self._is_down = False
 
     def run(self) -> None:
@@ -61,6 +62,7 @@ class Supervisor:
         for number in _SIGNALS:
             signal.signal(number, lambda *_: None)
         listener = sockets.listen(self._folder.supervisor)
+        self._socket_inode = self._folder.supervisor.stat().st_ino
         try:
             while not self._is_down and self._is_wanted():
                 ready, _, _ = select.select(
@@ -78,7 +80,14 @@ class Supervisor:
 
     def _is_wanted(self) -> bool:
         """A lab ends with its directory, and with the program that asked to own it."""
-        return self._folder.supervisor.exists() and Path(f"/proc/{self._owner}").exists()
+        return self._has_directory() and Path(f"/proc/{self._owner}").exists()
+
+    def _has_directory(self) -> bool:
+        """False once it has been removed, even if a new lab now stands in its place."""
+        try:
+            return self._folder.supervisor.stat().st_ino == self._socket_inode
+        except OSError:
+            return False
 
     def _respond(self, request: bytes) -> bytes:
         answer = Answer(self._pid)
@@ -234,7 +243,7 @@ class Supervisor:
             self._is_changed = True
 
     def _record(self) -> None:
-        if self._is_changed and self._plan and self._folder.plan.exists():
+        if self._is_changed and self._plan and self._has_directory():
             supervisor_pid = None if self._is_down else self._pid
             write_cluster_file(self._folder, self._plan, self._processes, supervisor_pid)
         self._is_changed = False
@@ -245,11 +254,13 @@ class Supervisor:
             return
         self._is_down = self._is_changed = True
         self._kill(self._processes.values())
-        for mark in self._marks.values():
-            mark.unlink(missing_ok=True)
         self._reservations.release()
         self._record()
-        shutil.rmtree(self._folder.run, ignore_errors=True)
+        if self._has_directory():
+            shutil.rmtree(self._folder.run, ignore_errors=True)
+        if not self._folder.run.exists():
+            for mark in self._marks.values():
+                mark.unlink(missing_ok=True)
 
 
 if __name__ == "__main__":

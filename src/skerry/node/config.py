@@ -13,12 +13,13 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Meta, Struct
 
+from skerry.agent.fake import Faults
 from skerry.compute.orders import HostSpec
 from skerry.net.topology import Group
 from skerry.node.private_files import write_private
 from skerry.runtime.errors import Invalid
 
-MAX_BOOT_MS = 3_600_000
+MAX_DELAY_MS = 3_600_000
 
 
 class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -73,8 +74,16 @@ class NodeConfig(ProcessConfig, frozen=True, kw_only=True):
 
 class AgentConfig(ProcessConfig, frozen=True, kw_only=True):
     driver: Literal["fake"]
-    boot_ms: Annotated[int, Meta(ge=0, le=MAX_BOOT_MS)] = 0
     hosts: Annotated[tuple[HostSpec, ...], Meta(min_length=1)]
+    faults: Faults = Faults()
+
+    def __post_init__(self) -> None:
+        delays = (self.faults.boot_ms, self.faults.change_ms, self.faults.remove_ms)
+        if not all(0 <= delay <= MAX_DELAY_MS for delay in delays):
+            raise ValueError(f"A delay in `faults` must be from 0 to {MAX_DELAY_MS} ms")
+        for host in self.hosts:
+            if min(host.vcpus, host.ram_mb, host.disk_gb) <= 0:
+                raise ValueError(f"Each size of host {host.name} must be above 0")
 
 
 Config = TypeVar("Config", bound=ProcessConfig)

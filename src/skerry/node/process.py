@@ -18,7 +18,7 @@ from pathlib import Path
 import uvloop
 
 from skerry.agent.agent import Agent
-from skerry.agent.fake import FakeHypervisor, Faults
+from skerry.agent.fake import FakeHypervisor
 from skerry.api.server import serve_http
 from skerry.net.certificates import key_from_pem
 from skerry.net.rpc import Rpc
@@ -40,8 +40,8 @@ from skerry.runtime import Runtime, real_runtime
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
 from skerry.runtime.errors import Conflict, Invalid, SkerryError
 
-# Nearly all garbage goes by reference counting. A young collection of 10,000 objects stays near a
-# millisecond, and a full one, which walks the whole store, comes a hundred times less often.
+# Nearly all garbage goes by reference counting, so collections can be rare. A full one walks the
+# whole heap and stalls every request, and is made rarer still.
 GC_THRESHOLDS = (10_000, 10, 100)
 HAND_OVER_TIMEOUT_S = 2.0
 READY = "READY=1"
@@ -82,7 +82,7 @@ def boot_memory_path(config: NodeConfig) -> Path:
         return config.boot_memory
     name = "skerry-" + hashlib.sha256(bytes(config.data_dir.resolve())).hexdigest()[:24]
     shared_memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else tempfile.gettempdir()
-    return Path(os.environ.get("RUNTIME_DIRECTORY", shared_memory), name)
+    return Path(shared_memory, name)
 
 
 def open_boot_memory(config: NodeConfig) -> FileBootMemory:
@@ -120,7 +120,7 @@ async def _node(
 async def _agent(
     config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
 ) -> AsyncIterator[None]:
-    hypervisor = FakeHypervisor(list(config.hosts), config.data_dir, Faults(boot_ms=config.boot_ms))
+    hypervisor = FakeHypervisor(list(config.hosts), config.data_dir, config.faults)
     agent = Agent(Rpc(runtime, network, topology), hypervisor)
 
     async def tell_when_attached() -> None:

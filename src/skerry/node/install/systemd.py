@@ -18,7 +18,6 @@ def write_unit(name: str, config_path: Path, config: ProcessConfig) -> Path:
     path.write_text(
         template.substitute(
             name=name,
-            unit=unit,
             command="agent" if isinstance(config, AgentConfig) else "node",
             user=getpass.getuser(),
             python=sys.executable,
