@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.api import compute as compute_api
-from skerry.api import identity, image
+from skerry.api import fleet, identity, image
 from skerry.api import network as network_api
 from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
@@ -83,6 +83,6 @@ async def start_node(
 
 def _gateway(services: Services) -> Gateway:
     routes = Routes()
-    for package in (identity, image, compute_api, network_api):
+    for package in (identity, image, compute_api, network_api, fleet):
         package.add_routes(routes, services)
     return Gateway(services.homes.runtime, services.tokens, routes)

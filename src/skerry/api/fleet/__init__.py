@@ -1,0 +1,11 @@
+"""Skerry's own API, for operators."""
+
+from functools import partial
+
+from skerry.api.fleet.healthz import check_health
+from skerry.api.routing import Access, Routes
+from skerry.api.services import Services
+
+
+def add_routes(routes: Routes, services: Services) -> None:
+    routes.add("GET", "/healthz", partial(check_health, services.homes), Access.PUBLIC)

@@ -1,0 +1,29 @@
+"""/healthz: whether a load balancer should send requests to this node."""
+
+from skerry.api.messages import Request, Response, json_response
+from skerry.mapper import Homes
+from skerry.runtime.errors import Refused
+
+# Longer than an election, so that a change of leader takes no node out of service.
+CONFIRM_TIMEOUT_S = 1.5
+
+
+async def check_health(homes: Homes, _request: Request) -> Response:
+    cause = await _why_not_serving(homes)
+    body = {"node": homes.rpc.name, "status": "unavailable" if cause else "ok", "cause": cause}
+    return json_response(body, 503 if cause else 200, {"Cache-Control": "no-store"})
+
+
+async def _why_not_serving(homes: Homes) -> str | None:
+    """A cut from the WAN is no cause: the site still serves its own clients."""
+    status = homes.replica.status()
+    if status.recovering:
+        return f"This replica is recovering. {status.recovering}"
+    if status.disk_trouble:
+        return f"This replica's disk is in trouble: {status.disk_trouble}"
+    try:
+        # What a replica believes about its leader may be stale; a linearizable read is proof.
+        await homes.sync(CONFIRM_TIMEOUT_S)
+    except Refused as error:
+        return error.message
+    return None

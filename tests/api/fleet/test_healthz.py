@@ -1,0 +1,37 @@
+def test_every_node_of_a_sound_site_is_healthy_without_a_token(fleet):
+    for node in fleet.nodes("site-001"):
+        reply = fleet.anonymous.at(node).get("/healthz").expect(200)
+        assert reply.json == {"node": node.name, "status": "ok", "cause": None}
+
+
+def test_a_cut_site_stays_healthy_as_it_serves_its_own_clients(fleet):
+    fleet.cut("site-002")
+    fleet.world.run_for(30)
+    fleet.anonymous.at("site-002").get("/healthz").expect(200)
+
+
+def test_a_leader_that_has_just_lost_its_majority_is_not_healthy(fleet):
+    leader = fleet.leader("site-001")
+    for follower in fleet.followers("site-001"):
+        follower.pause()
+    assert "site-001" in fleet.anonymous.at(leader).get("/healthz").expect(503).json["cause"]
+
+
+def test_a_full_disk_is_named_until_there_is_room(fleet):
+    node = fleet.leader("site-001")
+    node.drive.full = True
+    fleet.tenant.launch(site="site-001")
+    assert "disk" in fleet.anonymous.at(node).get("/healthz").expect(503).json["cause"]
+    node.drive.full = False
+    fleet.world.run_for(15)
+    fleet.anonymous.at(node).get("/healthz").expect(200)
+
+
+def test_a_site_that_waits_for_the_operator_names_the_command(fleet):
+    nodes = fleet.nodes("site-001")
+    for node in nodes:
+        node.power_off()
+    for node in nodes[:2]:
+        node.start()
+    fleet.world.run_for(10)
+    assert "vouch" in fleet.anonymous.at(nodes[0]).get("/healthz").expect(503).json["cause"]
