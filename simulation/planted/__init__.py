@@ -23,10 +23,14 @@ class Bug:
     wrapper: Wrapper
     caught_by: tuple[str, ...]
 
+    def site(self) -> tuple[Any, str]:
+        """The class or module that holds the function, and its name there."""
+        owner, _, attribute = f"skerry.{self.target}".rpartition(".")
+        return pkgutil.resolve_name(owner), attribute
+
     @contextmanager
     def planted(self) -> Iterator[None]:
-        owner_name, _, attribute = f"skerry.{self.target}".rpartition(".")
-        owner = pkgutil.resolve_name(owner_name)
+        owner, attribute = self.site()
         original = getattr(owner, attribute)
 
         def replacement(*arguments: Any, **keywords: Any) -> Any:
