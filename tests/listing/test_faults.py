@@ -78,6 +78,27 @@ def test_losing_a_collector_makes_no_site_unavailable(fleet, fault):
         assert listed(fleet, "site-002") == listed(fleet, "site-006") == all_active_but(fleet)
 
 
+def test_busy_endpoint_spreads_its_pages_and_gets_past_a_node_that_stalls(fleet):
+    tenant, nodes = fleet.tenant.at("site-003"), index_nodes(fleet, "region-01")
+
+    def burst():
+        before = [node.runtime.counts["listing_pages_served"] for node in nodes]
+        for page in [tenant.begin("GET", "/compute/v2.1/servers/detail") for _ in range(20)]:
+            assert len(page.result().json["servers"]) == len(fleet.sites)
+        after = [node.runtime.counts["listing_pages_served"] for node in nodes]
+        return [now - then for now, then in zip(after, before, strict=True)]
+
+    for node in nodes:
+        node.pause()
+        burst()
+        node.resume()
+        fleet.world.run_for(10)
+    served = burst()
+    assert sum(served) == 20 and min(served) >= 8
+    nodes[0].pause()
+    assert burst() == [0, 20]
+
+
 def test_site_stays_fresh_when_the_replica_that_feeds_the_index_dies(make_fleet):
     fleet = make_fleet()
     fleet.tenant.at("site-003").boot(name="far")
