@@ -1,0 +1,44 @@
+# The authority stays with the operator
+
+## The problem
+
+A machine needs a certificate before it can talk to any node, and the first nodes have nobody to ask. Edge
+cabinets get broken into, so no node should be able to admit another.
+
+## Options
+
+| option | against it |
+|---|---|
+| The operator makes every key and copies it out | Private keys cross the network, and all stay on one disk. |
+| Region nodes sign certificates | They stand in the same cabinets, and the first ones would still need another way. |
+| Signing requests carried by hand | Two trips for each of 13,000 machines. |
+| A service beside the operator's directory, run while machines enrol | It has to be reachable then, and that directory has to be backed up. |
+
+The last was chosen, by argument and not by measurement. It is one way for the first node and the last
+host. The lab calls the same functions without the socket, at about 13 ms a machine.
+
+## Details that carry a promise
+
+- **The token holds the authority's certificate.** Checking the chain is not enough, as every node has a
+  certificate from that authority, and a stolen one could collect other machines' secrets. The machine
+  also requires the operator's role before it sends anything.
+- **Founding is granted once.** A node that enrols again may have voted in its earlier life. If it made a
+  fresh replica, it would look like a founder that never voted. So only the first enrolment creates one,
+  and `node run` never does. A lost reply therefore costs a new token, and that node copies the others.
+- **The API has its own authority**, on P-256. Browsers do not take Ed25519 certificates, and the default
+  had to be HTTPS that works.
+
+## A race that the install test found
+
+Publishing read the changed groups once, and then waited for the regions to start. The last region node
+enrolled during that wait, so its token key went out a round late, after the admin had been made. The
+first login then failed with "The token was not issued by this fleet". The lab never showed it, because it
+enrols everything before it starts anything. Publishing now reads each group at the moment of its write,
+and repeats until nothing is left.
+
+## Spreadsheets
+
+Of 66 rewritten forms of the example inventory, 34 gave the same fleet, 32 were refused, and none was
+misread. One of the refusals was of an ordinary form, numbers such as `5.9E+05`. It stays, because a
+spreadsheet writes that after rounding. Others were names outside ASCII, which go into certificates, unit
+names and URLs.
