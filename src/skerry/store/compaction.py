@@ -30,6 +30,8 @@ KEPT_ENTRIES = 2048
 KEPT_BYTES = 4 << 20
 MAX_LOG_MEMORY_BYTES = 256 << 20
 RETRY_S = 1.0
+# An attempt on a full disk takes whatever room the log had left, so it is made less often.
+DISK_RETRY_S = 5.0
 SWITCH_POLL_S = 0.02
 logger = logging.getLogger(__name__)
 
@@ -102,7 +104,7 @@ class Compaction:
             if isinstance(error, OSError):
                 self.fault = f"cannot write a snapshot: {error}"
             self._pinned, self.is_installing = math.inf, False
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(DISK_RETRY_S if isinstance(error, OSError) else RETRY_S)
         self._is_busy, self._pinned, self.is_installing = False, math.inf, False
 
     async def _compact(self) -> None:
