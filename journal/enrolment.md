@@ -30,10 +30,10 @@ host. The lab calls the same functions without the socket, at about 13 ms a mach
 
 ## A race that the install test found
 
-Publishing read the changed groups once, and then waited for the regions to start. The last region node
-enrolled during that wait, so its token key went out a round late, after the admin had been made. The
-first login then failed with "The token was not issued by this fleet". The lab never showed it, because it
-enrols everything before it starts anything. Publishing now reads each group at the moment of its write,
+Publishing read the changed groups once, and then waited for the regions to start. The token key of a
+node that enrolled during that wait went out a round late, after the admin had been made. The first login
+failed with "The token was not issued by this fleet". The lab cannot show this, because it enrols
+everything before it starts anything. Publishing now reads each group at the moment of its write,
 and repeats until nothing is left.
 
 ## Spreadsheets
