@@ -32,19 +32,23 @@ class Endpoint:
         self._tls = tls if parts.scheme == "https" else None
         self._idle: list[_Connection] = []
 
-    async def call(self, method: str, path: str, token: str = "", body: Any = None) -> Answer:
+    async def call(
+        self, method: str, path: str, token: str = "", body: Any = None, extra: str = ""
+    ) -> Answer:
+        """`extra` is more header lines, each ending in CRLF."""
         loop = asyncio.get_running_loop()
         if self._idle:
             connection = self._idle.pop()
         else:
             try:
-                _, connection = await loop.create_connection(
-                    lambda: _Connection(self._idle), self._host, self._port, ssl=self._tls
-                )
+                async with asyncio.timeout(TIMEOUT_S):
+                    _, connection = await loop.create_connection(
+                        lambda: _Connection(self._idle), self._host, self._port, ssl=self._tls
+                    )
             except OSError as error:
                 return Answer(NOT_SENT, {}, str(error).encode())
         head = f"{method} {path} HTTP/1.1\r\nHost: {self._host}:{self._port}\r\n"
-        head += f"X-Auth-Token: {token}\r\nOpenStack-API-Version: compute 2.79\r\n"
+        head += f"X-Auth-Token: {token}\r\nOpenStack-API-Version: compute 2.79\r\n{extra}"
         payload = b"" if body is None else msgspec.json.encode(body)
         if payload:
             head += f"Content-Type: application/json\r\nContent-Length: {len(payload)}\r\n"

@@ -29,7 +29,7 @@ class Fleet:
         self.sites: list[dict[str, Any]] = self.cluster["sites"]
         cacert = self.cluster.get("cacert")
         tls = ssl.create_default_context(cafile=cacert) if cacert else None
-        self._endpoints = [[Endpoint(url, tls) for url in site["api"]] for site in self.sites]
+        self.endpoints = [[Endpoint(url, tls) for url in site["api"]] for site in self.sites]
         self._random = Random()
 
     def round_trip_ms(self, one: int, other: int) -> float:
@@ -39,7 +39,7 @@ class Fleet:
         self, site: int, method: str, path: str, token: str = "", body: Any = None
     ) -> Answer:
         """Call one of the site's nodes, moving on from any that refuses the connection."""
-        endpoints = self._endpoints[site]
+        endpoints = self.endpoints[site]
         first = self._random.randrange(len(endpoints))
         for step in range(len(endpoints)):
             answer = await endpoints[first - step].call(method, path, token, body)

@@ -12,7 +12,7 @@ import uvloop
 
 from skerry.lab.bench import usage
 from skerry.lab.bench.calls import flavor_id
-from skerry.lab.bench.driver import Access
+from skerry.lab.bench.driver import Access, Driver
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
 from skerry.lab.bench.report import Result
@@ -56,7 +56,12 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
     ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
     tenants = [tenant for share in ours for tenant in share]
     base_vms = sum(len(tenant.base) for tenant in tenants)
-    shares = Shares(directory, workload, access, plan.seed, ours)
+    shares = Shares(
+        [
+            Driver(Fleet(directory), workload, own, access, f"{plan.seed} {own[0].number}")
+            for own in ours
+        ]
+    )
     step_seconds = {}
 
     def step(name: str, label: str, total: int) -> None:

@@ -3,37 +3,30 @@
 import multiprocessing
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from multiprocessing.connection import Connection, wait
-from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import uvloop
 
-from skerry.lab.bench.driver import Access, Driver
-from skerry.lab.bench.fleet import Fleet
-from skerry.lab.bench.workload import Tenant, Workload
+from skerry.lab.bench.workload import Tenant
 from skerry.runtime.errors import PackedError, SkerryError, Unavailable
 
 
+class Stepper(Protocol):
+    """Has an async method for each step, and calls `advance` as it makes progress."""
+
+    advance: Callable[[], None]
+
+
 class Shares:
-    def __init__(
-        self,
-        directory: Path,
-        workload: Workload,
-        access: Access,
-        seed: int,
-        shares: list[list[Tenant]],
-    ) -> None:
+    def __init__(self, drivers: Sequence[Stepper]) -> None:
         context = multiprocessing.get_context("fork")
-        self._progress = context.RawArray("q", len(shares))
+        self._progress = context.RawArray("q", len(drivers))
         self._pipes: list[Connection] = []
         self._processes = []
-        for number, tenants in enumerate(shares):
+        for number, driver in enumerate(drivers):
             ours, theirs = context.Pipe()
-            driver = Driver(
-                Fleet(directory), workload, tenants, access, f"{seed} {tenants[0].number}"
-            )
             process = context.Process(
                 target=self._serve, args=(driver, number, theirs), daemon=True
             )
@@ -44,7 +37,7 @@ class Shares:
         self.pids = [process.pid or 0 for process in self._processes]
 
     def do(self, step: str, on_tick: Callable[[int], None], *arguments: Any) -> list[Any]:
-        """Have every share run one of Driver's steps; `on_tick` gets their summed progress."""
+        """Have every share run one of its driver's steps; `on_tick` gets their summed progress."""
         self._progress[:] = [0] * len(self._progress)
         for pipe in self._pipes:
             pipe.send((step, arguments))
@@ -64,7 +57,7 @@ class Shares:
         for process in self._processes:
             process.kill()
 
-    def _serve(self, driver: Driver, number: int, pipe: Connection) -> None:
+    def _serve(self, driver: Stepper, number: int, pipe: Connection) -> None:
         def advance() -> None:
             self._progress[number] += 1
 
