@@ -15,7 +15,9 @@ from skerry.lab.settings import MAX_BOOT_MS, MAX_HOSTS, MAX_RELAYS, MAX_SITES
 
 F = TypeVar("F", bound=Callable[..., Any])
 
-MORE_COMMANDS: dict[str, tuple[str, str]] = {}
+MORE_COMMANDS: dict[str, tuple[str, str]] = {
+    "chaos": ("skerry.cli.chaos:chaos", "Break the lab under load, and check every promise."),
+}
 NAMED_IN_FULL = 8
 
 dir_option = click.option(

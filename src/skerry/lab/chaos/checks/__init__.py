@@ -1,0 +1,1 @@
+"""Judges a recorded history against docs/guarantees.md. Nothing here asks the fleet anything."""

@@ -1,0 +1,163 @@
+"""Searches for an order of one VM's calls that the life cycle allows.
+
+The search sweeps through time, and keeps every pair of a state and the set of open calls that have
+taken effect. A call that ends throws out the pairs in which it has not. A change with an unknown
+outcome never ends, and a refused one is left out, so any effect of it has no explanation. A row
+with an age is a read that began that much earlier.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import NamedTuple
+
+from skerry.lab.chaos.checks import lifecycle
+from skerry.lab.chaos.checks.findings import Findings
+from skerry.lab.chaos.checks.lifecycle import UNBORN, State
+from skerry.lab.chaos.checks.servers import Server, describe
+from skerry.lab.chaos.history import NEVER, Change, Row
+
+MAX_POSSIBILITIES = 200_000
+EVIDENCE_LINES = 14
+
+Possibility = tuple[State, int]
+
+
+class Holding(NamedTuple):
+    """From `at` on the VM surely holds these cores, last granted no earlier than `since`."""
+
+    at: float
+    cores: int
+    since: float
+
+
+class _Step(NamedTuple):
+    begins: float
+    ends: float
+    source: Change | Row | None
+    # One of these two.
+    write: Callable[[State], State | None] | None = None
+    read: Callable[[State], bool] | None = None
+
+
+class _Search:
+    def __init__(self, admin_moves: bool) -> None:
+        self.possible: set[Possibility] = {(UNBORN, 0)}
+        self._writes: dict[int, Callable[[State], State | None]] = {}
+        self._reads: dict[int, Callable[[State], bool]] = {}
+        self._admin_moves = admin_moves
+
+    def begin(self, bit: int, step: _Step) -> None:
+        if read := step.read:
+            self._reads[bit] = read
+            self.possible = {(s, done | bit if read(s) else done) for s, done in self.possible}
+        elif step.write:
+            self._writes[bit] = step.write
+        self._explore()
+
+    def end(self, bit: int) -> None:
+        self._writes.pop(bit, None)
+        self._reads.pop(bit, None)
+        self.possible = {(state, done ^ bit) for state, done in self.possible if done & bit}
+
+    def _explore(self) -> None:
+        waiting = list(self.possible)
+        while waiting and len(self.possible) <= MAX_POSSIBILITIES:
+            for found in self._next(*waiting.pop()):
+                if found not in self.possible:
+                    self.possible.add(found)
+                    waiting.append(found)
+
+    def _next(self, state: State, done: int) -> Iterator[Possibility]:
+        for following in lifecycle.by_itself(state, self._admin_moves):
+            yield self._with_reads(following, done)
+        for bit, write in self._writes.items():
+            if not done & bit and (changed := write(state)):
+                yield self._with_reads(changed, done | bit)
+
+    def _with_reads(self, state: State, done: int) -> Possibility:
+        """A read changes nothing, so taking it at the first chance loses no order."""
+        for bit, read in self._reads.items():
+            if not done & bit and read(state):
+                done |= bit
+        return state, done
+
+
+def linearize(server: Server, admin_moves: bool, findings: Findings) -> list[Holding]:
+    steps = list(_steps(server))
+    moments = [(step.begins, False, number) for number, step in enumerate(steps)]
+    moments += [(step.ends, True, n) for n, step in enumerate(steps) if step.ends != NEVER]
+    search, held = _Search(admin_moves), 0
+    holdings: list[Holding] = []
+    findings.checked["linearizability"] += 1
+    findings.checked["durability"] += sum(s.write is not None and s.ends != NEVER for s in steps)
+    for at, is_end, number in sorted(moments):
+        step, before = steps[number], search.possible
+        if is_end:
+            search.end(1 << number)
+        else:
+            search.begin(1 << number, step)
+        if not search.possible or len(search.possible) > MAX_POSSIBILITIES:
+            _report(server, steps, step, before if is_end else None, findings)
+            return [*holdings, Holding(at, 0, at)]
+        if (least := min(state.held_cores for state, _ in search.possible)) != held:
+            is_grant = isinstance(step.source, Change) and step.source.cores == least
+            holdings.append(Holding(at, least, step.begins if is_grant else server.asked_at))
+            held = least
+    return holdings
+
+
+def _steps(server: Server) -> Iterator[_Step]:
+    birth = lifecycle.born(server.launch.cores)
+    yield _Step(server.asked_at, server.known_at, None, lambda s: birth if s == UNBORN else None)
+    has_open_delete = False
+    for change in sorted(server.changes, key=lambda change: change.sent):
+        span = (change.sent, change.answered, change)
+        if change.is_done:
+            yield _Step(*span, write=partial(lifecycle.after, change=change))
+        elif change.is_unknown and not (has_open_delete and change.action == "delete"):
+            has_open_delete |= change.action == "delete"
+            yield _Step(change.sent, NEVER, change, write=partial(lifecycle.after, change=change))
+        elif change.status == 404:
+            yield _Step(*span, read=_is_absent)
+        elif change.status == 409 and "_state" in change.message:
+            yield _Step(*span, read=partial(_refuses, change))
+    for row, begins, ends in server.sightings:
+        read = partial(lifecycle.shows_as, row=row) if row else _is_absent
+        yield _Step(begins, ends, row, read=read)
+
+
+def _is_absent(state: State) -> bool:
+    return not state.exists
+
+
+def _refuses(change: Change, state: State) -> bool:
+    return state.task == "delete" or (state.exists and not lifecycle.allows(state, change))
+
+
+def _report(
+    server: Server,
+    steps: list[_Step],
+    failed: _Step,
+    before: set[Possibility] | None,
+    findings: Findings,
+) -> None:
+    if before is None:
+        return findings.violation("linearizability", f"{server.id} has too many orders to search")
+    earlier = sorted((s for s in steps if s.begins <= failed.ends), key=lambda s: s.begins)
+    lines = [_line(server, step) for step in earlier if step is not failed][-EVIDENCE_LINES:]
+    states = sorted({tuple(filter(None, state)) for state, _ in before}, key=str)[:4]
+    is_lost = failed.read is _is_absent and server.doomed_at > failed.ends
+    findings.violation(
+        "durability" if is_lost else "linearizability",
+        f"{server.id} at site {server.site + 1}: nothing explains {_line(server, failed)}\n"
+        f"it could only be {states}, after\n" + "\n".join(lines),
+    )
+
+
+def _line(server: Server, step: _Step) -> str:
+    if isinstance(step.source, Change):
+        return describe(step.source)
+    if step.write:
+        return describe(server.launch)
+    shown = " ".join(str(field) for field in step.source[3:] if field) if step.source else "404"
+    return f"{step.begins:.3f}-{step.ends:.3f} s shown as {shown}"

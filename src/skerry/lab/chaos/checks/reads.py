@@ -1,0 +1,145 @@
+"""Checks each read's age and completeness, and files its rows for the search by VM.
+
+A row that appears again and again says the most the first time, and the last. Only those two are
+filed, for each stretch between the VM's changes.
+"""
+
+from bisect import bisect
+from collections import defaultdict
+from itertools import pairwise
+
+from sortedcontainers import SortedList
+
+from skerry.lab.chaos.checks.findings import Findings
+from skerry.lab.chaos.checks.servers import Server, describe
+from skerry.lab.chaos.history import NO_SITE, Read, Row, Run
+
+BOUND_MS = 5000
+# Ages are whole milliseconds.
+ROUNDING_S = 0.001
+# By then a row that one index has shown is held by all that are connected.
+EVERY_INDEX_S = 30.0
+
+
+class Reads:
+    """Takes reads in the order of their answers."""
+
+    def __init__(
+        self, run: Run, rows: list[Row], servers: dict[str, Server], findings: Findings
+    ) -> None:
+        self._run, self._rows, self._servers, self._findings = run, rows, servers, findings
+        self._server_of = [servers.get(row.id) for row in rows]
+        self._turns = {
+            server: sorted(c.sent for c in server.changes if c.may_act)
+            for server in servers.values()
+            if any(c.may_act and c.action != "delete" for c in server.changes)
+        }
+        # The span that ends first, and the one that begins last.
+        self._spans: dict[object, list[float]] = {}
+        self._alive: defaultdict[int, SortedList[str]] = defaultdict(SortedList)
+        lasting = [server for server in servers.values() if server.known_at < server.doomed_at]
+        self._comings = sorted(
+            [(server.known_at, True, server.id) for server in lasting]
+            + [(server.doomed_at, False, server.id) for server in lasting],
+            reverse=True,
+        )
+
+    def take(self, read: Read) -> None:
+        if read.status == 404 and (server := self._servers.get(read.server)):
+            server.gone_at = min(server.gone_at, read.answered)
+            self._file(server.id, read.sent, read.answered)
+        elif read.status == 200:
+            self._check_age(read)
+            self._file_rows(read)
+            if not read.server:
+                self._check_page(read)
+
+    def finish(self) -> None:
+        for key, (first_from, first_to, last_from, last_to) in self._spans.items():
+            number = key[0] if isinstance(key, tuple) else key
+            row = self._rows[number] if isinstance(number, int) else None
+            sightings = self._servers[row.id if row else str(key)].sightings
+            sightings.append((row, first_from, first_to))
+            if last_from != first_from:
+                sightings.append((row, last_from, last_to))
+
+    def _check_age(self, read: Read) -> None:
+        is_at_home = read.home == read.site
+        if is_at_home and read.server and (read.age_ms or read.unavailable):
+            self._findings.violation("linearizability", f"{describe(read)} is old, at the home")
+        if read.bound_ms > BOUND_MS or (
+            read.age_ms > read.bound_ms and not (read.server and read.unavailable)
+        ):
+            self._wrong(read, f"has an age of {read.age_ms} ms and a bound of {read.bound_ms} ms")
+        if read.wants_complete and read.unavailable:
+            self._wrong(read, "was to be complete, and names unavailable sites")
+
+    def _file_rows(self, read: Read) -> None:
+        unavailable, answered = set(read.unavailable), read.answered
+        for number, age_ms in zip(read.rows, read.row_ages_ms, strict=True):
+            if (server := self._server_of[number]) is None:
+                continue  # Already reported as a VM that nobody launched.
+            row = self._rows[number]
+            if server.tenant != read.tenant or read.server not in ("", row.id):
+                self._wrong(read, f"shows {row.id}, which was not asked for")
+            if (row.site in unavailable) != (row.status == "UNKNOWN"):
+                self._wrong(read, f"shows {row} while sites {read.unavailable} are unavailable")
+            if row.site not in unavailable:
+                age_ms = min(age_ms, read.age_ms)
+            if age_ms and answered < server.indexed_at and not read.server:
+                server.indexed_at = answered
+            begins = read.sent - (age_ms / 1000 + ROUNDING_S if age_ms else 0)
+            if turns := self._turns.get(server):
+                self._file(
+                    (number, bisect(turns, begins), bisect(turns, answered)), begins, answered
+                )
+            else:
+                self._file(number, begins, answered)
+
+    def _file(self, key: object, begins: float, ends: float) -> None:
+        if (spans := self._spans.get(key)) is None:
+            self._spans[key] = [begins, ends, begins, ends]
+        elif begins > spans[2]:
+            spans[2:] = begins, ends
+
+    def _check_page(self, read: Read) -> None:
+        """Pages run from the newest VM to the oldest, and ids begin with the time of creation."""
+        self._findings.checked["listings"] += 1
+        self._findings.counts["listings that named unavailable sites"] += bool(read.unavailable)
+        ids = [self._rows[number].id for number in read.rows]
+        if any(one <= other for one, other in pairwise([read.after or "~", *ids])):
+            self._wrong(read, "repeats a row, or is out of order")
+        if read.home != NO_SITE and any(self._rows[n].site != read.home for n in read.rows):
+            self._wrong(read, "shows a VM of another site")
+        if read.label:
+            return
+        self._catch_up(read.answered)
+        oldest = ids[-1] if read.has_more and ids else None
+        covered = self._alive[read.tenant].irange(oldest, read.after or None, (True, False))
+        for id in set(covered).difference(ids):
+            if why := self._why_due(self._servers[id], read):
+                self._wrong(read, f"leaves out {id}, {why}")
+
+    def _why_due(self, server: Server, read: Read) -> str:
+        if read.home not in (NO_SITE, server.site):
+            return ""
+        if server.site in read.unavailable or (server.site == NO_SITE and read.unavailable):
+            reached_an_index = len(read.unavailable) < len(self._run.sites) - 1
+            is_indexed = server.indexed_at + EVERY_INDEX_S < read.sent
+            if read.home == NO_SITE and reached_an_index and is_indexed:
+                return f"which an index held at {server.indexed_at:.3f} s"
+        elif server.known_at < read.sent - read.age_ms / 1000 - ROUNDING_S:
+            return f"acknowledged at {server.known_at:.3f} s"
+        return ""
+
+    def _catch_up(self, now: float) -> None:
+        while self._comings and self._comings[-1][0] < now:
+            _, has_come, id = self._comings.pop()
+            alive = self._alive[self._servers[id].tenant]
+            if has_come:
+                alive.add(id)
+            else:
+                alive.remove(id)
+
+    def _wrong(self, read: Read, fault: str) -> None:
+        self._findings.violation("listings", f"{describe(read)}, age {read.age_ms} ms, {fault}")

@@ -1,0 +1,151 @@
+"""Runs every check over a history, one process to a part."""
+
+import gc
+import multiprocessing
+import os
+import statistics
+import textwrap
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from skerry.lab.chaos.checks.findings import PROMISES, Findings
+from skerry.lab.chaos.checks.hosts import Guest, Guests, check_census
+from skerry.lab.chaos.checks.linearize import linearize
+from skerry.lab.chaos.checks.quota import Limits, check_excess, check_refusals
+from skerry.lab.chaos.checks.reads import Reads
+from skerry.lab.chaos.checks.servers import Server, gather_servers
+from skerry.lab.chaos.checks.service import Service, check_resumption
+from skerry.lab.chaos.history import Census, Change, History, Launch, Limit, Part, Run, Tally
+
+
+@dataclass
+class PartResult:
+    findings: Findings = field(default_factory=Findings)
+    launched: set[str] = field(default_factory=set)
+    highest_limits: dict[int, tuple[int, int]] = field(default_factory=dict)
+
+
+@dataclass
+class Verdict:
+    run: Run
+    findings: Findings
+    history: Path
+
+    @property
+    def is_clean(self) -> bool:
+        return not self.findings.broken
+
+    def resumption_s(self, fault: str) -> list[float]:
+        """After each "kill" or "pause" of a leader."""
+        episodes = [episode for episode in self.run.episodes if fault in episode.kind]
+        return sorted(e.resumed_s for e in episodes if e.resumed_s is not None)
+
+    def as_json(self) -> dict[str, Any]:
+        return {
+            "seed": self.run.seed,
+            "is_clean": self.is_clean,
+            "episodes": msgspec.to_builtins(self.run.episodes),
+            **vars(self.findings),
+        }
+
+    def __str__(self) -> str:
+        return "\n".join(self._lines())
+
+    def _lines(self) -> Iterator[str]:
+        findings = self.findings
+        for promise, examples in findings.examples.items():
+            yield f"Broken: {PROMISES[promise]}"
+            yield from (f"  - {textwrap.indent(text, '      ').lstrip()}" for text in examples)
+        yield f"{'promise':<50}{'checked':>12}{'broken':>8}"
+        for promise, words in PROMISES.items():
+            yield f"{words:<50}{findings.checked[promise]:>12,}{findings.broken[promise]:>8,}"
+        yield ""
+        yield from (f"{what:<50}{count:>12,}" for what, count in sorted(findings.counts.items()))
+        for fault in ("kill", "pause"):
+            if times := self.resumption_s(fault):
+                yield (
+                    f"Writes resumed after a leader's {fault} in {statistics.median(times):.2f} s "
+                    f"(median of {len(times)}), at worst {times[-1]:.2f} s."
+                )
+        if not self.run.knows_faults:
+            yield "Faults came from outside, so failed and slow calls are counted but not judged."
+        result = "no violation" if self.is_clean else f"{findings.broken.total():,} VIOLATIONS"
+        yield (
+            f"Seed {self.run.seed}: {result} in {findings.checked['answers']:,} calls and "
+            f"{len(self.run.episodes)} faults. The history is in {self.history}."
+        )
+
+
+def check_history(path: Path) -> Verdict:
+    history = History(path)
+    run, whole = history.load_run(), PartResult()
+    workers = min(run.parts, len(os.sched_getaffinity(0)))
+    with ProcessPoolExecutor(workers, multiprocessing.get_context("fork"), gc.disable) as pool:
+        for result in pool.map(partial(_check_stored_part, history, run), range(run.parts)):
+            whole.findings.merge(result.findings)
+            whole.launched |= result.launched
+            whole.highest_limits |= result.highest_limits
+    guests, decode = Guests(run, whole.launched, whole.findings), msgspec.json.Decoder(Guest).decode
+    for site in run.sites:
+        if (record := history.guests_path(site.name)).exists():
+            with record.open("rb") as lines:
+                guests.take(site, map(decode, lines))
+        else:
+            whole.findings.counts["sites whose hypervisors' record is missing"] += 1
+    guests.check_quotas(whole.highest_limits)
+    check_resumption(run, whole.findings)
+    return Verdict(run, whole.findings, path)
+
+
+def check_part(run: Run, part: Part) -> PartResult:
+    result = PartResult()
+    findings = result.findings
+    servers, service = gather_servers(part, findings), Service(run, findings)
+    reads = Reads(run, part.rows, servers, findings)
+    for read in part.reads:
+        service.take(read)
+        reads.take(read)
+    reads.finish()
+    limits: defaultdict[int, list[Limit]] = defaultdict(list)
+    refused: defaultdict[int, list[Launch | Change]] = defaultdict(list)
+    for event in part.events:
+        if isinstance(event, Tally):
+            findings.checked[event.promise] += 1
+            if event.found != event.wanted:
+                findings.violation(
+                    event.promise, f"{event.what}: {event.found}, not {event.wanted}"
+                )
+            continue
+        service.take(event)
+        if isinstance(event, Census):
+            check_census(event, run, findings)
+        elif isinstance(event, Limit):
+            limits[event.tenant].append(event)
+        elif isinstance(event, Launch | Change) and event.status == 403:
+            refused[event.tenant].append(event)
+    by_tenant: defaultdict[int, list[Server]] = defaultdict(list)
+    for server in servers.values():
+        by_tenant[server.tenant].append(server)
+    for tenant in sorted({*limits, *by_tenant}):
+        own, own_limits = by_tenant[tenant], Limits(limits[tenant])
+        holdings = {server: linearize(server, run.admin_moves, findings) for server in own}
+        check_excess(holdings, own_limits, findings)
+        check_refusals(refused[tenant], own, own_limits, findings)
+    result.launched = set(servers)
+    result.highest_limits = {
+        tenant: (max(c.instances for c in changes), max(c.cores for c in changes))
+        for tenant, changes in limits.items()
+        if changes
+    }
+    return result
+
+
+def _check_stored_part(history: History, run: Run, number: int) -> PartResult:
+    return check_part(run, history.load_part(number))

@@ -1,0 +1,235 @@
+"""One process's share of the load: the bench's tenants, and a few that look for trouble."""
+
+import asyncio
+import gc
+from collections.abc import Callable, Coroutine
+from ctypes import c_bool
+from functools import cached_property
+from itertools import accumulate
+from random import Random
+from typing import Any
+
+from skerry.lab.bench.driver import LARGE_PAGE_SHARE, LISTINGS, RESIZES, STATUS_CALLS
+from skerry.lab.bench.fleet import Fleet, for_each
+from skerry.lab.bench.workload import Tenant, Workload, draw_cores
+from skerry.lab.chaos.accounts import PLENTY, open_account
+from skerry.lab.chaos.ending import Ending
+from skerry.lab.chaos.habits import Habits
+from skerry.lab.chaos.history import NO_SITE, History, Tally
+from skerry.lab.chaos.recorder import LARGEST_PAGE, Access, Account, Order, Recorder, Vm
+
+MAX_TASKS = 50_000
+RECENT_VMS = 50
+# The share of launches that has a key, that names no site, that makes several VMs, and whose VM
+# is acted on throughout its life.
+USUAL_ODDITY, RIVALS_ODDITY = 0.04, 0.35
+# Rivals launch at every site against a quota that holds about a third of what they want.
+RIVAL_LIMITS, RIVAL_LOW_LIMITS = (10, 24), (4, 8)
+RIVAL_LAUNCHES_PER_S = 4.0
+RIVAL_LIFE_S = 4.0
+LIMIT_CHANGE_EVERY_S = 5.0
+CROWD_EVERY_S = 12.0
+CROWD_STAYS_S = 4.0
+LARGEST_BATCH = 500
+# The bench's tenants have the numbers below this.
+FIRST_OWN_TENANT = 1_000_000
+
+
+class Driver:
+    """Its public methods are the steps of a run, and are called in their order here."""
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        workload: Workload,
+        tenants: list[Tenant],
+        access: Access,
+        history: History,
+        part: int,
+        seed: int,
+        must_stop: c_bool,
+    ) -> None:
+        self.advance: Callable[[], None] = lambda: None
+        self._fleet, self._workload, self._tenants, self._access = fleet, workload, tenants, access
+        self._history, self._part, self._must_stop = history, part, must_stop
+        self._random = Random(f"{seed} {tenants[0].number}")
+        self._launches = workload.launches(tenants, Random(f"launches {seed} {tenants[0].number}"))
+        self._share = sum(tenant.share for tenant in tenants)
+        self._steps = list(accumulate(tenant.share for tenant in tenants))
+        self._lanes = max(8, round(self._share * min(1000, 12 * workload.site_count)))
+        self._accounts: dict[int, Account] = {}
+        self._base: dict[int, list[Vm]] = {tenant.number: [] for tenant in tenants}
+        self._recent: dict[int, list[Vm]] = {tenant.number: [] for tenant in tenants}
+        self._running: set[asyncio.Task[Any]] = set()
+        self._errors: list[str] = []
+
+    @cached_property
+    def _recorder(self) -> Recorder:
+        """Made on first use, which is in the process that writes the files."""
+        return Recorder(self._fleet, self._access, self._history, self._part)
+
+    @cached_property
+    def _habits(self) -> Habits:
+        return Habits(self._recorder, self._workload, self._access, self._part, self._random)
+
+    @cached_property
+    def _ending(self) -> Ending:
+        return Ending(self._fleet, self._access, self._recorder, self._habits, self._lanes)
+
+    async def create_tenants(self) -> dict[str, int]:
+        """The tenant's number for each project."""
+
+        async def create(wanted: tuple[int, int, int]) -> None:
+            self._accounts[wanted[0]] = await open_account(
+                self._fleet, self._access, self._recorder, *wanted
+            )
+            self.advance()
+
+        own = FIRST_OWN_TENANT + 3 * self._part
+        wanted = [(t.number, t.instances_limit, t.cores_limit) for t in self._tenants]
+        wanted += [(own, *RIVAL_LIMITS), (own + 1, *RIVAL_LIMITS), (own + 2, PLENTY, PLENTY)]
+        await for_each(wanted, create, self._lanes)
+        self._steady, self._squeezed, self._crowd = (self._accounts[own + n] for n in range(3))
+        return {account.project_id: number for number, account in self._accounts.items()}
+
+    async def fill(self) -> None:
+        async def launch(wanted: tuple[int, int, int]) -> None:
+            tenant, site, cores = wanted
+            order = Order(self._habits.unique("vm"), cores, site)
+            self._base[tenant] += await self._habits.launch(self._accounts[tenant], order, site)
+            self.advance()
+
+        base = [(tenant.number, *vm) for tenant in self._tenants for vm in tenant.base]
+        self._random.shuffle(base)
+        await for_each(base, launch, self._lanes)
+        gc.collect()
+        gc.freeze()
+
+    async def run(self) -> int:
+        """Open loop, until told to stop. Returns how many calls it was too far behind to send."""
+        now, skipped = self._recorder.now, 0
+        for work in (self._rival(self._steady), self._rival(self._squeezed)):
+            self._start(work)
+        self._start(self._squeeze(self._squeezed))
+        self._start(self._crowd_sites(self._crowd))
+        kinds = (self._status, self._listing, self._resize)
+        steps = list(accumulate((STATUS_CALLS, LISTINGS, RESIZES)))
+        rate = self._share * self._workload.launches_per_s * steps[-1]
+        began = other_due = now()
+        launch = next(self._launches)
+        while not self._must_stop.value:
+            due = min(began + launch.at_s, other_due)
+            if due > now():
+                await asyncio.sleep(min(0.1, max(0.001, due - now())))
+                continue
+            if due == other_due:
+                other_due += self._random.expovariate(rate)
+                work = self._random.choices(kinds, cum_weights=steps)[0](self._any_tenant())
+            else:
+                account = self._accounts[launch.tenant]
+                work = self._live(account, launch.site, launch.cores, launch.life_s, USUAL_ODDITY)
+                launch = next(self._launches)
+            if len(self._running) < MAX_TASKS:
+                self._start(work)
+            else:
+                skipped += 1
+                work.close()
+                await asyncio.sleep(0)
+        self._habits.is_ending = True
+        while self._running:
+            await asyncio.wait(self._running)
+        what = f"answers that could not be read {self._errors[:1]}"
+        self._recorder.events.add(Tally("answers", what, 0, len(self._errors)))
+        return skipped
+
+    async def audit(self) -> None:
+        await self._ending.audit(list(self._accounts.values()), self.advance)
+
+    async def empty(self) -> None:
+        await self._ending.empty(list(self._accounts.values()), self.advance)
+
+    async def refill_quotas(self) -> None:
+        """The rivals', and as many of the smallest others as surely fit side by side."""
+        await self._ending.restore_limits(self._squeezed)
+        cores = sum(host["vcpus"] for site in self._fleet.sites for host in site["hosts"])
+        room, chosen = cores * self._share / 3, [self._steady, self._squeezed]
+        for tenant in sorted(self._tenants, key=lambda t: (not t.is_tight, t.cores_limit)):
+            if tenant.cores_limit <= room:
+                room -= tenant.cores_limit
+                chosen.append(self._accounts[tenant.number])
+        await self._ending.refill_quotas(chosen, self.advance)
+
+    async def refill_hosts(self, parts: int) -> None:
+        sites = range(self._part, len(self._fleet.sites), parts)
+        await self._ending.refill_hosts(self._crowd, sites, self.advance)
+
+    async def close(self) -> None:
+        self._recorder.close()
+
+    def _start(self, work: Coroutine[Any, Any, Any]) -> None:
+        task = asyncio.create_task(work)
+        self._running.add(task)
+        task.add_done_callback(self._reap)
+
+    def _reap(self, task: asyncio.Task[Any]) -> None:
+        self._running.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            self._errors.append(repr(error))
+
+    def _any_tenant(self) -> Tenant:
+        return self._random.choices(self._tenants, cum_weights=self._steps)[0]
+
+    async def _live(
+        self, account: Account, site: int, cores: int, life_s: float, oddity: float
+    ) -> None:
+        habits, draw = self._habits, self._random.random
+        order = Order(habits.unique("vm"), cores, NO_SITE if draw() < oddity / 2 else site)
+        if draw() < oddity:
+            order = order._replace(key=habits.unique("key"))
+        if draw() < oddity / 4:
+            order = order._replace(min_count=2, max_count=self._random.randint(2, 4))
+        for vm in await habits.launch(account, order, habits.entry(site)):
+            if (recent := self._recent.get(account.number)) is not None:
+                recent[:] = [*recent[-RECENT_VMS:], vm]
+            is_restless = draw() < (oddity / 2 if oddity == USUAL_ODDITY else 2 * oddity)
+            self._start(habits.live(vm, life_s, is_restless))
+
+    async def _status(self, tenant: Tenant) -> None:
+        recent = self._recent[tenant.number]
+        if vms := recent if recent and self._random.random() < 0.5 else self._base[tenant.number]:
+            vm = self._random.choice(vms)
+            await self._recorder.show(vm, self._habits.entry(vm.site))
+
+    async def _listing(self, tenant: Tenant) -> None:
+        limit = LARGEST_PAGE if self._random.random() < LARGE_PAGE_SHARE else 100
+        home = self._workload.site_for(tenant, self._random)
+        await self._habits.browse(self._accounts[tenant.number], home, limit)
+
+    async def _resize(self, tenant: Tenant) -> None:
+        if base := self._base[tenant.number]:
+            await self._habits.resize(self._random.choice(base))
+
+    async def _rival(self, account: Account) -> None:
+        while not self._habits.is_ending:
+            site, life_s = self._habits.entry(NO_SITE), self._random.expovariate(1 / RIVAL_LIFE_S)
+            self._start(self._live(account, site, draw_cores(self._random), life_s, RIVALS_ODDITY))
+            self._start(self._habits.browse(account, self._habits.entry(NO_SITE), 100))
+            await self._habits.rest(self._random.expovariate(RIVAL_LAUNCHES_PER_S))
+
+    async def _squeeze(self, account: Account) -> None:
+        """Each lowering is a recall from every site that holds rights."""
+        while not self._habits.is_ending:
+            for limits in (RIVAL_LOW_LIMITS, RIVAL_LIMITS):
+                await self._recorder.set_limits(account, self._habits.entry(NO_SITE), *limits)
+                await self._habits.rest(self._random.uniform(0, 2 * LIMIT_CHANGE_EVERY_S))
+
+    async def _crowd_sites(self, account: Account) -> None:
+        """Takes all the room at one site after another, so that others race for the last slots."""
+        habits = self._habits
+        while not habits.is_ending:
+            site = habits.entry(NO_SITE)
+            for cores in (16, 4):
+                order = Order(habits.unique("vm"), cores, site, max_count=LARGEST_BATCH)
+                for vm in await habits.launch(account, order, site):
+                    self._start(habits.live(vm, self._random.uniform(1, CROWD_STAYS_S), False))
+            await habits.rest(self._random.uniform(0, 2 * CROWD_EVERY_S))

@@ -1,0 +1,167 @@
+"""Once the faults are over: find every VM, delete them all, and fill quotas and hosts again."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Iterable
+
+from skerry.lab.bench.fleet import PATIENCE_S, SERVERS, Fleet, for_each
+from skerry.lab.bench.workload import FLAVOR_CORES, RAM_MB_PER_CORE
+from skerry.lab.chaos.accounts import DISK_GB_PER_CORE, RETRY_S, apply_limits
+from skerry.lab.chaos.habits import Habits
+from skerry.lab.chaos.history import NO_SITE, Launch, Row, Tally
+from skerry.lab.chaos.recorder import LARGEST_PAGE, Access, Account, Order, Recorder, Vm
+
+MAX_REFILLED_QUOTAS = 100
+LARGEST_BATCH = 500
+# Deletes spend most of their time between polls.
+DELETES_A_LANE = 8
+
+Advance = Callable[[], None]
+
+
+class Ending:
+    def __init__(
+        self, fleet: Fleet, access: Access, recorder: Recorder, habits: Habits, lanes: int
+    ) -> None:
+        self._fleet, self._access, self._lanes = fleet, access, lanes
+        self._recorder, self._habits = recorder, habits
+
+    async def audit(self, accounts: list[Account], advance: Advance) -> None:
+        """Lists every tenant in full, until none of its VMs has a task in progress."""
+        deadline = self._recorder.now() + PATIENCE_S / 2
+
+        async def audit(account: Account) -> None:
+            while busy := [row for row in await self._find_all(account) if row.task]:
+                if self._recorder.now() > deadline:
+                    break
+                await asyncio.sleep(RETRY_S)
+            self._tally("progress", f"VMs still in a task {busy[:1]}", 0, len(busy))
+            advance()
+
+        await for_each(accounts, audit, self._lanes)
+
+    async def empty(self, accounts: list[Account], advance: Advance) -> None:
+        patience_s = PATIENCE_S / 2
+
+        async def delete(vm: Vm) -> None:
+            nonlocal patience_s
+            await self._habits.delete(vm, self._recorder.now() + patience_s)
+            if vm.id in vm.account.vms:
+                patience_s = RETRY_S  # The run has failed, and only needs to end.
+            advance()
+
+        async def count(account: Account) -> None:
+            left = list(account.vms)
+            self._tally("progress", f"VMs that cannot be deleted {left[:1]}", 0, len(left))
+            path = f"/compute/v2.1/os-quota-sets/{account.project_id}/detail"
+            site = self._habits.entry(NO_SITE)
+            answer = await self._fleet.insist(site, "GET", path, account.token, None, [200])
+            for kind in ("instances", "cores", "ram"):
+                used = answer.json()["quota_set"][kind]["in_use"]
+                self._tally("leaks", f"{kind} in use by emptied {account.project_id}", 0, used)
+
+        vms = [vm for account in accounts for vm in account.vms.values()]
+        await for_each(vms, delete, self._lanes * DELETES_A_LANE)
+        await for_each(accounts, count, self._lanes)
+
+    async def restore_limits(self, account: Account) -> None:
+        await apply_limits(self._recorder, account, 0)
+
+    async def refill_quotas(self, accounts: list[Account], advance: Advance) -> None:
+        """Every instance and core of each quota, from one site while it has room, and no more."""
+
+        async def refill(account: Account) -> None:
+            first, sites = self._habits.entry(NO_SITE), len(self._fleet.sites)
+            sizes = sizes_that_fill(account.instances_limit, account.cores_limit)
+            wanted, found = sum(cores * count for cores, count in sizes.items()), 0
+            for cores, left in sorted(sizes.items(), reverse=True):
+                for site in range(first, first + sites):
+                    while left and (made := await self._take(account, site % sites, cores, left)):
+                        left, found = left - made, found + made * cores
+            self._tally("leaks", f"cores that fit the quota of {account.project_id}", wanted, found)
+            extra = await self._take(account, first, 1, 1)
+            self._tally("quota", f"VMs past the full quota of {account.project_id}", 0, extra)
+
+        accounts = accounts[:MAX_REFILLED_QUOTAS]
+        await for_each(accounts, refill, self._lanes)
+        await self.empty(accounts, advance)
+
+    async def refill_hosts(self, account: Account, sites: Iterable[int], advance: Advance) -> None:
+        async def refill(site: int) -> None:
+            wanted, found = await self._free_cores(site), 0
+            for cores in (max(FLAVOR_CORES), 1):
+                while made := await self._take(account, site, cores, LARGEST_BATCH):
+                    found += made * cores
+            await self._recorder.census(account, site)
+            self._tally("leaks", f"cores that fit {self._fleet.sites[site]['name']}", wanted, found)
+
+        await for_each(sites, refill, self._lanes)
+        await self.empty([account], advance)
+
+    async def _find_all(self, account: Account) -> list[Row]:
+        rows: list[Row] = []
+        after, deadline = "", self._recorder.now() + PATIENCE_S / 2
+        while self._recorder.now() < deadline:
+            entry = self._habits.entry(NO_SITE)
+            read = await self._recorder.page(
+                account, entry, LARGEST_PAGE, after=after, complete=True
+            )
+            if read.status != 200:
+                await asyncio.sleep(RETRY_S)
+                continue
+            rows += [self._recorder.rows[number] for number in read.rows]
+            if not read.has_more:
+                break
+            after = self._habits.last(read)
+        else:
+            self._tally("progress", f"complete listings of {account.project_id}", 1, 0)
+        for row in rows:
+            self._habits.adopt(account, row.id, row.site)
+        return rows
+
+    async def _take(self, account: Account, site: int, cores: int, most: int) -> int:
+        """Launches up to that many, and says how many. A key makes it safe to insist."""
+        label, deadline = self._habits.unique("vm"), self._recorder.now() + PATIENCE_S / 4
+        order = Order(label, cores, site, key=label, max_count=min(most, LARGEST_BATCH))
+        launch: Launch = await self._recorder.launch(account, order, site)
+        while launch.status not in (202, 403, 409) and self._recorder.now() < deadline:
+            await asyncio.sleep(RETRY_S)
+            launch = await self._recorder.launch(account, order, site)
+        while launch.is_done:
+            read = await self._recorder.page(
+                account, site, LARGEST_PAGE, home=site, label=label, complete=True
+            )
+            if read.is_done or self._recorder.now() > deadline:
+                ids = {launch.server, *(self._recorder.rows[number].id for number in read.rows)}
+                return len([self._habits.adopt(account, id, site) for id in ids])
+            await asyncio.sleep(RETRY_S)
+        return 0
+
+    async def _free_cores(self, site: int) -> int:
+        """What the hosts hold, less the VMs that were in the lab before the run."""
+        name = self._fleet.sites[site]["name"]
+        path = f"{SERVERS}/detail?all_tenants=1&limit={LARGEST_PAGE}&availability_zone={name}"
+        free = {
+            host["name"]: Counter(vcpus=host["vcpus"], ram=host["ram_mb"], disk=host["disk_gb"])
+            for host in self._fleet.sites[site]["hosts"]
+        }
+        for row in await self._fleet.rows(site, path, self._access.admin_token):
+            if room := free.get(row["OS-EXT-SRV-ATTR:host"]):
+                room.subtract({kind: row["flavor"][kind] for kind in room})
+        return sum(
+            min(room["vcpus"], room["ram"] // RAM_MB_PER_CORE, room["disk"] // DISK_GB_PER_CORE)
+            for room in free.values()
+        )
+
+    def _tally(self, promise: str, what: str, wanted: int, found: int) -> None:
+        self._recorder.events.add(Tally(promise, what, wanted, found))
+
+
+def sizes_that_fill(instances: int, cores: int) -> Counter[int]:
+    """How many VMs of each size use up the instances, and the cores as far as flavors allow."""
+    left = min(instances, cores)
+    spare, sizes = cores - left, Counter[int]()
+    for size in sorted(FLAVOR_CORES, reverse=True):
+        sizes[size] = left if size == 1 else min(left, spare // (size - 1))
+        left, spare = left - sizes[size], spare - sizes[size] * (size - 1)
+    return +sizes

@@ -1,0 +1,264 @@
+"""The faults, and their seeded schedule.
+
+Faults inside one site and faults that reach across the WAN are dealt from two decks at once, so
+they overlap. No group ever has a majority of its disks damaged, which nothing could survive.
+"""
+
+import asyncio
+import math
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection
+from random import Random
+
+from skerry.lab.chaos.history import Episode, Run
+from skerry.lab.chaos.levers import Levers
+from skerry.lab.chaos.witness import Witness
+
+SITES_A_LOCAL_DECK = 30
+CUT_SHARE = 0.05
+# Short enough to end before anything notices, and long enough to outlast every timeout.
+SHORT_S, LONG_S = (0.2, 6.0), (6.0, 16.0)
+LOCAL_REST_S = (5.0, 8.0)
+# Longer than the checker allows a heal, so that some calls have no excuse to fail.
+WIDE_REST_S = (11.0, 16.0)
+
+
+class Faults:
+    """One deck's faults. Each takes a site, and returns what has to be healthy afterwards."""
+
+    def __init__(self, run: Run, levers: Levers, witness: Witness, random: Random) -> None:
+        self._run, self._levers, self._witness, self.random = run, levers, witness, random
+        self.resumed_s: float | None = None
+
+    async def kill_leader(self, site: int) -> list[str]:
+        leader, _ = await self._roles(site)
+        await self._depose(site, leader, self._levers.kill)
+        await self._wait(SHORT_S)
+        await self._levers.start([leader], rebooted=self._coin())
+        return self._nodes(site)
+
+    async def pause_leader(self, site: int) -> list[str]:
+        """It wakes to reads that arrived after its successor had acknowledged a write."""
+        leader, _ = await self._roles(site)
+        await self._depose(site, leader, self._levers.pause)
+        await self._wait(self.random.choice((SHORT_S, LONG_S)))
+        queued = asyncio.create_task(self._witness.read(site, self._numbers(site, [leader]) * 4))
+        await asyncio.sleep(0.05)
+        await self._levers.resume([leader])
+        await queued
+        return self._nodes(site)
+
+    async def kill_minority(self, site: int) -> list[str]:
+        nodes = self._minority(self._nodes(site))
+        await self._levers.kill(nodes)
+        await self._wait(LONG_S)
+        await self._levers.start(nodes, rebooted=self._coin())
+        return self._nodes(site)
+
+    async def pause_minority(self, site: int) -> list[str]:
+        nodes = self._minority(self._nodes(site))
+        await self._levers.pause(nodes)
+        await self._wait(SHORT_S)
+        await self._levers.resume(nodes)
+        return self._nodes(site)
+
+    async def old_disk(self, site: int) -> list[str]:
+        return await self._spoil_disk(self._nodes(site), is_old=True)
+
+    async def empty_disk(self, site: int) -> list[str]:
+        return await self._spoil_disk(self._nodes(site), is_old=False)
+
+    async def forgetful_majority(self, site: int) -> list[str]:
+        """Only a majority that missed or forgot the last writes is up. It must not serve."""
+        leader, followers = await self._roles(site)
+        half = len(followers) // 2
+        behind, (forgetful, *others) = followers[:half], followers[half:]
+        with self._levers.shelf() as shelf:
+            if self._coin():
+                await self._levers.copy_disk(forgetful, shelf)
+            await self._levers.kill(behind)
+            await self._witness.write(site, self._numbers(site, [leader]))
+            await self._wait(SHORT_S)
+            await self._levers.kill([leader, forgetful, *others])
+            await self._levers.swap_disk(forgetful, shelf)
+        await self._levers.start(behind)
+        await self._levers.start([forgetful], rebooted=self._coin())
+        await asyncio.sleep(2)
+        await self._witness.read(site, self._numbers(site, [*behind, forgetful]))
+        await self._levers.start([leader, *others])
+        return self._nodes(site)
+
+    async def late_agent(self, site: int) -> list[str]:
+        agent = [f"{self._run.sites[site].name}/agent"]
+        levers = self._levers
+        stop, go = (levers.kill, levers.start) if self._coin() else (levers.pause, levers.resume)
+        await stop(agent)
+        for _ in range(self.random.randint(1, 3)):
+            await self._wait(LONG_S)
+        await go(agent)
+        return agent
+
+    async def cut(self, site: int) -> list[str]:
+        count = math.ceil(CUT_SHARE * len(self._run.sites))
+        others = self.random.sample(self._run.sites, count - 1)
+        async with self._levers.cut(list({s.name for s in [self._run.sites[site], *others]})):
+            await self._stay(site)
+        return self._nodes(site)
+
+    async def cut_and_kill_leader(self, site: int) -> list[str]:
+        async with self._levers.cut([self._run.sites[site].name]):
+            await self._wait(SHORT_S)
+            await self.kill_leader(site)
+            await self._stay(site)
+        return self._nodes(site)
+
+    async def cut_and_restart(self, site: int) -> list[str]:
+        async with self._levers.cut([self._run.sites[site].name]):
+            await self._wait(SHORT_S)
+            everything = await self.power_cut(site)
+            await self._wait(LONG_S)
+            await self._stay(site)
+        return everything
+
+    async def power_cut(self, site: int) -> list[str]:
+        everything = await self._levers.everything_at(self._run.sites[site].name)
+        await self._levers.kill(everything)
+        await self._wait(SHORT_S)
+        await self._levers.start(everything, rebooted=True)
+        return everything
+
+    async def lose_region(self, site: int) -> list[str]:
+        return await self._lose(self._any_region(), site)
+
+    async def lose_indexes(self, site: int) -> list[str]:
+        """One region's, or all of them."""
+        nodes, region = self._levers.index_nodes(), self._any_region()
+        return await self._lose(nodes if self._coin() else [n for n in nodes if n in region], site)
+
+    async def pause_region_leader(self, site: int) -> list[str]:
+        region = self.random.choice(list(self._run.regions))
+        leader = [await self._levers.leader(region)]
+        await self._levers.pause(leader)
+        await self._stay(site)
+        await self._levers.resume(leader)
+        return self._run.regions[region]
+
+    async def spoil_region_disk(self, _site: int) -> list[str]:
+        return await self._spoil_disk(self._any_region(), is_old=self._coin())
+
+    async def _depose(
+        self, site: int, leader: str, how: Callable[[list[str]], Awaitable[None]]
+    ) -> None:
+        survivors = self._numbers(site, [node for node in self._nodes(site) if node != leader])
+        began = self._witness.now()
+        await how([leader])
+        if (resumed := await self._witness.write(site, survivors[:2])) is not None:
+            self.resumed_s = resumed - began
+
+    async def _spoil_disk(self, group: list[str], is_old: bool) -> list[str]:
+        node = self.random.choice(group)
+        with self._levers.shelf() as shelf:
+            if is_old:
+                await self._levers.copy_disk(node, shelf)
+                await self._wait(LONG_S)
+            await self._levers.kill([node])
+            await self._levers.swap_disk(node, shelf)
+        await self._wait(SHORT_S)
+        await self._levers.start([node], rebooted=self._coin())
+        return group
+
+    async def _lose(self, nodes: list[str], site: int) -> list[str]:
+        await self._levers.kill(nodes)
+        await self._stay(site)
+        await self._levers.start(nodes, rebooted=self._coin())
+        return nodes
+
+    async def _stay(self, site: int) -> None:
+        await self._wait(LONG_S)
+        await self._witness.visit(site)
+
+    async def _roles(self, site: int) -> tuple[str, list[str]]:
+        leader = await self._levers.leader(self._run.sites[site].name)
+        followers = [node for node in self._nodes(site) if node != leader]
+        return leader, self.random.sample(followers, len(followers))
+
+    async def _wait(self, between_s: tuple[float, float]) -> None:
+        await asyncio.sleep(self.random.uniform(*between_s))
+
+    def _nodes(self, site: int) -> list[str]:
+        return self._run.sites[site].nodes
+
+    def _numbers(self, site: int, nodes: list[str]) -> list[int]:
+        return [self._nodes(site).index(node) for node in nodes]
+
+    def _any_region(self) -> list[str]:
+        return self.random.choice(list(self._run.regions.values()))
+
+    def _minority(self, nodes: list[str]) -> list[str]:
+        return self.random.sample(nodes, len(nodes) // 2)
+
+    def _coin(self) -> bool:
+        return self.random.random() < 0.5
+
+
+LOCAL = (
+    "kill_leader",
+    "kill_leader",
+    "pause_leader",
+    "kill_minority",
+    "pause_minority",
+    "old_disk",
+    "empty_disk",
+    "forgetful_majority",
+    "late_agent",
+)
+WIDE = (
+    "cut",
+    "cut_and_kill_leader",
+    "cut_and_restart",
+    "power_cut",
+    "lose_region",
+    "lose_indexes",
+    "pause_region_leader",
+    "spoil_region_disk",
+)
+KINDS = tuple(dict.fromkeys(LOCAL + WIDE))
+
+
+async def inflict(
+    run: Run,
+    levers: Levers,
+    witness: Witness,
+    kinds: Collection[str],
+    seconds: float,
+    say: Callable[[str], None],
+) -> None:
+    """Begins faults for that long, and returns when the last has ended."""
+    until = witness.now() + seconds
+    busy: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def deal(name: str, deck: list[str], rest_s: tuple[float, float]) -> None:
+        random = Random(f"{run.seed} {name}")
+        await asyncio.sleep(random.uniform(1, 4))
+        while deck:
+            for kind in random.sample(deck, len(deck)):
+                site = random.randrange(len(run.sites))
+                faults = Faults(run, levers, witness, Random(random.random()))
+                async with busy[site]:
+                    if witness.now() > until:
+                        return
+                    await witness.settle_in(site)
+                    target, began = run.sites[site].name, witness.now()
+                    say(f"{began:6.1f} s  {kind.replace('_', ' ')}, seen from {target}")
+                    touched = await getattr(faults, kind)(site)
+                    run.episodes.append(
+                        Episode(kind, target, began, witness.now(), faults.resumed_s)
+                    )
+                    await levers.wait_until_healthy(touched)
+                await asyncio.sleep(min(random.uniform(*rest_s), until - witness.now()))
+
+    async with asyncio.TaskGroup() as decks:
+        decks.create_task(deal("wide", [kind for kind in WIDE if kind in kinds], WIDE_REST_S))
+        for number in range(math.ceil(len(run.sites) / SITES_A_LOCAL_DECK)):
+            local = [kind for kind in LOCAL if kind in kinds]
+            decks.create_task(deal(f"local {number}", local, LOCAL_REST_S))

@@ -1,0 +1,51 @@
+"""Keeps every line of the hypervisors' records, which they compact now and then."""
+
+import asyncio
+import os
+from pathlib import Path
+from typing import BinaryIO
+
+COPY_EVERY_S = 1.0
+
+
+class GuestsCopy:
+    """A compacted record restates the guests that are present, which is harmless to replay."""
+
+    def __init__(self, record: Path, copy: Path) -> None:
+        self._record, self._copy = record, copy
+        self._source: BinaryIO | None = None
+
+    def catch_up(self) -> None:
+        if self._source:
+            is_replaced = os.fstat(self._source.fileno()).st_nlink == 0
+            self._copy_whole_lines(self._source)
+            if not is_replaced:
+                return
+            self.close()
+        if self._record.exists():
+            self._copy.parent.mkdir(exist_ok=True)
+            self._source = self._record.open("rb")
+            self._copy_whole_lines(self._source)
+
+    def close(self) -> None:
+        if self._source:
+            self._source.close()
+            self._source = None
+
+    def _copy_whole_lines(self, source: BinaryIO) -> None:
+        lines, end, unfinished = source.read().rpartition(b"\n")
+        source.seek(-len(unfinished), os.SEEK_CUR)
+        with self._copy.open("ab") as copy:
+            copy.write(lines + end)
+
+
+async def keep_copying(copies: list[GuestsCopy]) -> None:
+    try:
+        while True:
+            for copy in copies:
+                copy.catch_up()
+                await asyncio.sleep(COPY_EVERY_S / len(copies))
+    finally:
+        for copy in copies:
+            copy.catch_up()
+            copy.close()

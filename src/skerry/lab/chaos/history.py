@@ -1,0 +1,237 @@
+"""What a run records, and the directory of files that holds it.
+
+Times are seconds since the run began, on the one monotonic clock that all its processes share.
+Each process has whole tenants and writes its own part, so the parts can be checked side by side.
+"""
+
+import io
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Generic, Literal, NamedTuple, TypeVar
+
+import msgspec
+import zstandard
+from msgspec import Struct
+
+from skerry.lab.bench.client import BROKEN, NOT_SENT
+from skerry.runtime.errors import Invalid
+
+T = TypeVar("T")
+
+FORMAT = 1
+NEVER = float("inf")
+NO_SITE = -1
+
+Action = Literal[
+    "stop", "start", "reboot", "rebuild", "resize", "confirm", "revert", "rename", "mark", "delete"
+]
+
+
+class Call(Struct, kw_only=True, omit_defaults=True, gc=False):
+    tenant: int
+    site: int  # Where it entered.
+    node: int = 0
+    sent: float
+    answered: float
+    status: int
+    message: str = ""
+    server: str = ""
+    home: int = NO_SITE
+
+    @property
+    def is_done(self) -> bool:
+        return 200 <= self.status < 300
+
+    @property
+    def is_unknown(self) -> bool:
+        return self.status in (BROKEN, 500, 504)
+
+    @property
+    def may_act(self) -> bool:
+        return self.is_done or self.is_unknown
+
+    @property
+    def was_sent(self) -> bool:
+        return self.status != NOT_SENT
+
+
+class Launch(Call, kw_only=True, tag=True):
+    """The label is stored on each VM. Two attempts share one only if they share a key and body."""
+
+    label: str
+    cores: int
+    key: str = ""
+    min_count: int = 1
+    max_count: int = 1
+
+
+class Change(Call, kw_only=True, tag=True):
+    action: Action
+    text: str = ""
+    cores: int = 0
+
+
+class Limit(Call, kw_only=True, tag=True):
+    instances: int
+    cores: int
+
+
+class Login(Call, kw_only=True, tag=True):
+    pass
+
+
+class Census(Call, kw_only=True, tag=True):
+    """An admin's linearizable page of one site: the cores and RAM on each host."""
+
+    hosts: dict[str, tuple[int, int]] = {}
+    shared_addresses: list[str] = []
+
+
+class Read(Call, kw_only=True):
+    """A show if it names a server, and otherwise a page of a listing. Rows are by number."""
+
+    rows: list[int] = []
+    row_ages_ms: list[int] = []
+    age_ms: int = 0
+    bound_ms: int = 0
+    unavailable: list[int] = []
+    after: str = ""
+    has_more: bool = False
+    label: str = ""  # A filter.
+    wants_complete: bool = False
+
+
+class Row(NamedTuple):
+    """A VM as some answer showed it. The name and the image are "" while they are the first."""
+
+    id: str
+    label: str
+    site: int
+    status: str
+    task: str
+    cores: int
+    name: str = ""
+    image: str = ""
+    mark: str = ""
+
+
+class Tally(Struct, tag=True):
+    """A count taken once the faults had ended, beside what it has to be."""
+
+    promise: str
+    what: str
+    wanted: int
+    found: int
+
+
+Event = Launch | Change | Limit | Login | Census | Tally
+
+
+class Outage(Struct):
+    """A process that was stopped or frozen, or a site that was cut off."""
+
+    name: str
+    how: Literal["kill", "pause", "cut"]
+    began: float
+    ended: float = NEVER
+
+
+class Episode(Struct):
+    kind: str
+    target: str
+    began: float
+    ended: float
+    # From the leader's end to the first write that the site acknowledged after it.
+    resumed_s: float | None = None
+
+
+class Host(Struct):
+    name: str
+    vcpus: int
+    ram_mb: int
+    disk_gb: int
+
+
+class Site(Struct):
+    name: str
+    nodes: list[str]
+    hosts: list[Host]
+
+
+class Run(Struct, kw_only=True):
+    format: int = FORMAT
+    seed: int
+    began_wall_s: float
+    sites: list[Site]
+    regions: dict[str, list[str]]
+    parts: int
+    projects: dict[str, int] = {}
+    # False when faults came from outside: who should have answered is then not known.
+    knows_faults: bool = True
+    has_one_clock: bool = True
+    admin_moves: bool = False
+    outages: list[Outage] = []
+    episodes: list[Episode] = []
+
+
+@dataclass
+class Part:
+    """Events and reads are in the order of their answers."""
+
+    events: list[Event]
+    rows: list[Row]
+    reads: Iterable[Read]
+
+
+class Stream(Generic[T]):
+    """Compressed JSON lines, which `zstdcat` shows."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = zstandard.open(path, "wb", cctx=zstandard.ZstdCompressor(level=1))
+        self._encode = msgspec.json.Encoder().encode
+
+    def add(self, record: T) -> None:
+        self._file.write(self._encode(record) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+class History:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def stream_path(self, kind: str, part: int) -> Path:
+        return self.path / f"{kind}-{part}.jsonl.zst"
+
+    def guests_path(self, site: str) -> Path:
+        """A copy of the record that the site's fake hypervisors keep."""
+        return self.path / "guests" / f"{site}.jsonl"
+
+    def save_run(self, run: Run) -> None:
+        (self.path / "run.json").write_bytes(msgspec.json.encode(run))
+
+    def load_run(self) -> Run:
+        try:
+            run = msgspec.json.decode((self.path / "run.json").read_bytes(), type=Run)
+        except (OSError, msgspec.DecodeError) as error:
+            raise Invalid(f"{self.path} holds no finished history ({error}).") from None
+        if run.format != FORMAT:
+            raise Invalid(f"{self.path} has format {run.format}; this version reads {FORMAT}.")
+        return run
+
+    def load_part(self, part: int) -> Part:
+        return Part(
+            list(self._records("events", part, msgspec.json.Decoder(Event))),
+            list(self._records("rows", part, msgspec.json.Decoder(Row))),
+            self._records("reads", part, msgspec.json.Decoder(Read)),
+        )
+
+    def _records(self, kind: str, part: int, decoder: msgspec.json.Decoder[T]) -> Iterator[T]:
+        path = self.stream_path(kind, part)
+        try:
+            with zstandard.open(path, "rb") as file:
+                yield from map(decoder.decode, io.BufferedReader(file))
+        except (OSError, zstandard.ZstdError, msgspec.DecodeError) as error:
+            raise Invalid(f"Cannot read {path}: {error}.") from None

@@ -1,0 +1,113 @@
+"""The lab's controls, each of which notes what was out of service and for how long."""
+
+import asyncio
+import contextlib
+import json
+import shutil
+import tempfile
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Literal
+
+from skerry.lab.chaos.history import Outage
+from skerry.lab.control import Lab
+from skerry.lab.status import lab_status, leader_of
+from skerry.runtime.errors import Unavailable
+
+MEND_WITHIN_S = 60.0
+LOOK_EVERY_S = 0.5
+
+
+class Levers:
+    def __init__(self, lab: Lab, now: Callable[[], float]) -> None:
+        self.outages: list[Outage] = []
+        self._lab, self._now = lab, now
+        self._open: dict[str, Outage] = {}
+
+    def index_nodes(self) -> list[str]:
+        groups = json.loads(self._lab.folder.fleet_map.read_bytes())
+        return [m["name"] for group in groups for m in group["members"] if m.get("keeps_index")]
+
+    async def everything_at(self, site: str) -> list[str]:
+        return [process.name for process in await asyncio.to_thread(self._lab.processes, site)]
+
+    async def kill(self, names: Sequence[str]) -> None:
+        self._begin(names, "kill")
+        await asyncio.to_thread(self._lab.kill, *names)
+
+    async def start(self, names: Sequence[str], rebooted: bool = False) -> None:
+        await asyncio.to_thread(self._lab.start, *names, rebooted=rebooted)
+        self._end(names)
+
+    async def pause(self, names: Sequence[str]) -> None:
+        self._begin(names, "pause")
+        await asyncio.to_thread(self._lab.pause, *names)
+
+    async def resume(self, names: Sequence[str]) -> None:
+        await asyncio.to_thread(self._lab.resume, *names)
+        self._end(names)
+
+    @contextlib.asynccontextmanager
+    async def cut(self, sites: Sequence[str]) -> AsyncIterator[None]:
+        self._begin(sites, "cut")
+        await asyncio.to_thread(self._lab.cut, *sites)
+        yield
+        await asyncio.to_thread(self._lab.heal, *sites)
+        self._end(sites)
+
+    @contextlib.contextmanager
+    def shelf(self) -> Iterator[Path]:
+        """An empty directory, for a copy of a disk."""
+        with tempfile.TemporaryDirectory(prefix="disk-", dir=self._lab.folder.path) as path:
+            yield Path(path)
+
+    async def copy_disk(self, name: str, shelf: Path) -> None:
+        await self.pause([name])
+        disk = self._lab.folder.data_dir(name)
+        await asyncio.to_thread(shutil.copytree, disk, shelf, dirs_exist_ok=True)
+        await self.resume([name])
+
+    async def swap_disk(self, name: str, shelf: Path) -> None:
+        disk = self._lab.folder.data_dir(name)
+        await asyncio.to_thread(shutil.rmtree, disk)
+        await asyncio.to_thread(shutil.copytree, shelf, disk)
+
+    async def leader(self, group: str) -> str:
+        deadline = self._now() + MEND_WITHIN_S
+        while True:
+            try:
+                return await asyncio.to_thread(leader_of, self._lab, group)
+            except Unavailable:
+                if self._now() > deadline:
+                    raise
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def wait_until_healthy(self, names: Sequence[str]) -> None:
+        deadline = self._now() + MEND_WITHIN_S
+        while True:
+            report = await asyncio.to_thread(lab_status, self._lab, *names)
+            ill = [row for row in report["nodes"] + report["agents"] if row["health"] != "ok"]
+            if not ill:
+                return
+            if self._now() > deadline:
+                raise Unavailable(
+                    f"{ill[0]['name']} is {ill[0]['health']} {MEND_WITHIN_S:g} s after its fault "
+                    f"ended: {ill[0]['detail']}"
+                )
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    def undo_all(self) -> None:
+        """For a run that ends in the middle of a fault."""
+        undo = {"kill": self._lab.start, "pause": self._lab.resume, "cut": self._lab.heal}
+        for outage in list(self._open.values()):
+            self._end([outage.name])
+            undo[outage.how](outage.name)
+
+    def _begin(self, names: Sequence[str], how: Literal["kill", "pause", "cut"]) -> None:
+        for name in names:
+            self._open[name] = Outage(name, how, self._now())
+            self.outages.append(self._open[name])
+
+    def _end(self, names: Sequence[str]) -> None:
+        for name in names:
+            self._open.pop(name).ended = self._now()

@@ -1,0 +1,219 @@
+"""One whole run: set up, hold the load through the faults, empty and refill, then check."""
+
+import asyncio
+import math
+import multiprocessing
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from ctypes import c_bool
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import msgspec
+import uvloop
+
+from skerry.lab.bench.fleet import Fleet
+from skerry.lab.bench.shares import Shares, divide
+from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, Workload, plan_workload
+from skerry.lab.chaos.accounts import prepare
+from skerry.lab.chaos.checks.verdict import Verdict, check_history
+from skerry.lab.chaos.driver import Driver
+from skerry.lab.chaos.faults import KINDS, inflict
+from skerry.lab.chaos.guests import GuestsCopy, keep_copying
+from skerry.lab.chaos.habits import Habits
+from skerry.lab.chaos.history import History, Host, Run, Site, Tally
+from skerry.lab.chaos.levers import Levers
+from skerry.lab.chaos.recorder import Access, Recorder
+from skerry.lab.chaos.witness import Witness
+from skerry.lab.control import Lab
+from skerry.runtime.errors import Conflict, Invalid, SkerryError
+
+LAUNCHES_PER_PROCESS_S = 125
+# Past the 5 s in which the directory and listings must catch up.
+SETTLE_S = 6.0
+MARGIN_S = 2.0
+
+Say = Callable[[str], None]
+
+
+@dataclass(frozen=True)
+class Plan:
+    seed: int
+    seconds: float = 300.0
+    load: float = 1.0
+    fullness: float = FULLNESS
+    processes: int | None = None
+    # None when faults come from outside.
+    faults: tuple[str, ...] | None = KINDS
+    admin_moves: bool = False
+    refills_hosts: bool = True
+    # For a run from several machines: this one's number, how many, and when the load begins.
+    part: int = 0
+    parts: int = 1
+    start_at: float | None = None
+
+
+def run_chaos(
+    directory: Path,
+    history: Path,
+    plan: Plan,
+    say: Say = lambda _: None,
+    action: Callable[[], object] | None = None,
+) -> Verdict:
+    fleet = Fleet(directory)
+    if plan.faults and fleet.cluster["settings"]["machines"]:
+        raise Invalid("This lab spans machines, so fail them from outside and give --watch.")
+    capacity = [[host["vcpus"] for host in site["hosts"]] for site in fleet.sites]
+    if min(map(min, capacity)) < max(FLAVOR_CORES):
+        raise Invalid(f"The load needs hosts of at least {max(FLAVOR_CORES)} cores.")
+    if history.exists() and any(history.iterdir()):
+        raise Conflict(f"{history} is not empty. Name a new directory for the history.")
+    history.mkdir(parents=True, exist_ok=True)
+    workload = plan_workload(list(map(sum, capacity)), plan.seed, plan.load, plan.fullness)
+    recording = _Recording(directory, History(history), plan, workload, say)
+    try:
+        uvloop.run(recording.record(action))
+    finally:
+        recording.close()
+    say(f"Checking {history}")
+    return check_history(history)
+
+
+def under_load(directory: Path, action: Callable[[], object], **options: Any) -> Verdict:
+    """Runs `action`, such as a repair, while the lab's clients are recorded, and checks them.
+
+    `options` are fields of Plan. The action must leave every site serving. Give `admin_moves=True`
+    if it migrates or evacuates VMs, and `refills_hosts=False` if it takes hosts out of use.
+    """
+    seed = secrets.randbelow(1_000_000)
+    plan = Plan(**{"seed": seed, "seconds": MARGIN_S, "faults": None, **options})
+    return run_chaos(directory, directory / f"chaos-{plan.seed}", plan, action=action)
+
+
+class _Recording:
+    def __init__(
+        self, directory: Path, history: History, plan: Plan, workload: Workload, say: Say
+    ) -> None:
+        self._lab, self._history, self._plan, self._say = Lab(directory), history, plan, say
+        access = uvloop.run(prepare(Fleet(directory)))
+        rate = workload.launches_per_s / plan.parts
+        count = plan.processes or math.ceil(rate / LAUNCHES_PER_PROCESS_S)
+        tenants = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
+        self._must_stop: c_bool = multiprocessing.RawValue(c_bool, False)
+        self._shares = Shares(
+            [
+                Driver(
+                    Fleet(directory), workload, own, access, history, n, plan.seed, self._must_stop
+                )
+                for n, own in enumerate(tenants)
+            ]
+        )
+        # The witness has the last part.
+        self._fleet, part = Fleet(directory), len(tenants)
+        self._run = _describe(self._fleet, access, plan, part + 1)
+        self._recorder = Recorder(self._fleet, access, history, part)
+        self._habits = Habits(self._recorder, workload, access, part, Random(plan.seed))
+        self._witness = Witness(self._fleet, access, self._recorder, self._habits)
+        self._levers = Levers(self._lab, self._recorder.now)
+        self._run.outages = self._levers.outages
+
+    async def record(self, action: Callable[[], object] | None) -> None:
+        copying = asyncio.create_task(keep_copying(list(map(self._guests_copy, self._fleet.sites))))
+        try:
+            for projects in await self._step("create_tenants", "Creating tenants"):
+                self._run.projects |= projects
+            account = await self._witness.arrive()
+            self._run.projects[account.project_id] = account.number
+            await self._step("fill", "Launching the long-lived VMs")
+            await asyncio.sleep(self._time_to_start_s())
+            await self._hold(action)
+            await self._unless_stuck(self._end())
+        except BaseException:
+            self._shares.close()  # Frees the thread that waits for them.
+            raise
+        await self._step("close")
+        self._recorder.close()
+        copying.cancel()
+        await asyncio.wait([copying])
+        self._history.save_run(self._run)
+
+    def close(self) -> None:
+        self._shares.close()
+        self._levers.undo_all()
+
+    def _time_to_start_s(self) -> float:
+        if self._plan.start_at is None:
+            return SETTLE_S
+        if (wait_s := self._plan.start_at - time.time()) < 0:
+            self._say(f"Filling the fleet ended {-wait_s:.0f} s after --start-at.")
+        return max(wait_s, 0)
+
+    async def _hold(self, action: Callable[[], object] | None) -> None:
+        plan = self._plan
+        load = asyncio.create_task(self._step("run", "Holding the load"))
+        censuses = asyncio.create_task(self._witness.take_censuses(Random(plan.seed)))
+        if action:
+            await asyncio.sleep(MARGIN_S)
+            await asyncio.to_thread(action)
+        least = asyncio.create_task(asyncio.sleep(plan.seconds))
+        if plan.faults:
+            await self._unless_stuck(
+                inflict(
+                    self._run, self._levers, self._witness, plan.faults, plan.seconds, self._say
+                )
+            )
+            self._levers.undo_all()
+        await least
+        self._must_stop.value = self._habits.is_ending = True
+        await censuses
+        if skipped := sum(await load):
+            self._say(
+                f"The load fell behind, and left out {skipped:,} calls. Give more --processes."
+            )
+
+    async def _end(self) -> None:
+        await asyncio.sleep(SETTLE_S)
+        await self._step("audit", "Finding every VM")
+        await asyncio.gather(self._step("empty", "Deleting everything"), self._witness.leave())
+        await self._step("refill_quotas", "Filling quotas again")
+        if self._plan.refills_hosts and self._plan.parts == 1:
+            await self._step("refill_hosts", "Filling every host again", self._run.parts - 1)
+
+    async def _unless_stuck(self, work: Awaitable[None]) -> None:
+        """A fleet that does not mend has failed, but what was recorded is still worth checking."""
+        try:
+            await work
+        except* SkerryError as stuck:
+            for error in stuck.exceptions:
+                self._recorder.events.add(Tally("progress", f"dead ends ({error})", 0, 1))
+
+    async def _step(self, name: str, label: str = "", *arguments: Any) -> list[Any]:
+        if label:
+            self._say(f"{self._recorder.now():6.1f} s  {label}")
+        return await asyncio.to_thread(self._shares.do, name, lambda _: None, *arguments)
+
+    def _guests_copy(self, site: dict[str, Any]) -> GuestsCopy:
+        record = self._lab.folder.data_dir(site["agent"]["name"]) / "guests.jsonl"
+        return GuestsCopy(record, self._history.guests_path(site["name"]))
+
+
+def _describe(fleet: Fleet, access: Access, plan: Plan, parts: int) -> Run:
+    def names(group: dict[str, Any]) -> list[str]:
+        return [node["name"] for node in group["nodes"]]
+
+    return Run(
+        seed=plan.seed,
+        began_wall_s=time.time() - time.monotonic() + access.began,
+        sites=[
+            Site(site["name"], names(site), msgspec.convert(site["hosts"], list[Host]))
+            for site in fleet.sites
+        ],
+        regions={region["name"]: names(region) for region in fleet.cluster["regions"]},
+        parts=parts,
+        knows_faults=plan.faults is not None,
+        has_one_clock=not fleet.cluster["settings"]["machines"],
+        admin_moves=plan.admin_moves,
+    )

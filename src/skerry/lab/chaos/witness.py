@@ -1,0 +1,77 @@
+"""A client that knows where the faults are, and so can ask the most awkward questions."""
+
+import asyncio
+from itertools import count
+from random import Random
+
+from skerry.lab.bench.fleet import Fleet, for_each
+from skerry.lab.chaos.accounts import PLENTY, open_account
+from skerry.lab.chaos.driver import FIRST_OWN_TENANT
+from skerry.lab.chaos.ending import Ending
+from skerry.lab.chaos.habits import MAX_UNKNOWN_CHANGES, Habits
+from skerry.lab.chaos.history import NO_SITE
+from skerry.lab.chaos.recorder import LARGEST_PAGE, Access, Account, Order, Recorder, Vm
+
+CENSUS_EVERY_S = 0.5
+LANES = 32
+
+
+class Witness:
+    """Keeps a VM at each site. Its calls are recorded and checked like any tenant's."""
+
+    def __init__(self, fleet: Fleet, access: Access, recorder: Recorder, habits: Habits) -> None:
+        self._fleet, self._access, self._recorder, self._habits = fleet, access, recorder, habits
+        self._vms: dict[int, Vm] = {}
+        self._marks = count()
+        self.now = recorder.now
+
+    async def arrive(self) -> Account:
+        self._account = await open_account(
+            self._fleet, self._access, self._recorder, FIRST_OWN_TENANT - 1, PLENTY, PLENTY
+        )
+        await for_each(range(len(self._fleet.sites)), self.settle_in, LANES)
+        return self._account
+
+    async def settle_in(self, site: int) -> None:
+        """Makes sure, if the site has room, of a VM whose history the checker can still search."""
+        if site not in self._vms or self._vms[site].unknown_changes >= MAX_UNKNOWN_CHANGES:
+            self._vms.pop(site, None)
+            order = Order(self._habits.unique("vm"), 1, site)
+            for vm in await self._habits.launch(self._account, order, site):
+                self._vms[site] = vm
+
+    async def write(self, site: int, nodes: list[int]) -> float | None:
+        """Through each of those nodes at once. When the first was acknowledged, if any was."""
+        if (vm := self._vms.get(site)) is None:
+            return None
+        changes = await asyncio.gather(
+            *(
+                self._recorder.change(vm, "mark", site, text=f"mark-{next(self._marks)}", node=node)
+                for node in nodes
+            )
+        )
+        return min((change.answered for change in changes if change.is_done), default=None)
+
+    async def read(self, site: int, nodes: list[int]) -> None:
+        if vm := self._vms.get(site):
+            await asyncio.gather(*(self._recorder.show(vm, site, node) for node in nodes))
+
+    async def visit(self, site: int) -> None:
+        """What a user who stands at the site does."""
+        await self._recorder.log_in(self._account, site)
+        await self._recorder.page(self._account, site, 100)
+        await self._recorder.page(self._account, site, 100, home=site)
+
+    async def take_censuses(self, random: Random) -> None:
+        while not self._habits.is_ending:
+            site = self._habits.entry(NO_SITE)
+            hosts = self._fleet.sites[site]["hosts"]
+            fits_a_page = sum(host["vcpus"] for host in hosts) <= 2 * LARGEST_PAGE
+            host = "" if fits_a_page else random.choice(hosts)["name"]
+            await self._recorder.census(self._account, site, host)
+            await self._habits.rest(CENSUS_EVERY_S)
+
+    async def leave(self) -> None:
+        ending = Ending(self._fleet, self._access, self._recorder, self._habits, LANES)
+        await ending.audit([self._account], lambda: None)
+        await ending.empty([self._account], lambda: None)
