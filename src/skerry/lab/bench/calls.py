@@ -15,6 +15,8 @@ from skerry.lab.bench.workload import Workload, draw_cores
 OWN_SITE_LAUNCH = "launch at its own site"
 TIMEOUT_MS = 10_000.0
 RETRY_AFTER_S = 0.1
+# Each site's launches are also timed apart, in periods this long.
+PERIOD_S = 30
 FIRST_POLL_S = 0.025
 FOLLOW_FOR_S = 30.0
 _NOTHING_DONE = (NOT_SENT, 429, 503)
@@ -119,7 +121,8 @@ class Calls:
             self.figures.wrong(f"a listing's age of {age_ms} ms is past its bound")
         is_whole = answer.headers[b"skerry-unavailable-sites"] == b"0"
         if not is_whole:
-            self._count("listings with unavailable sites", due, by_second=True)
+            self._count("partial listings", due)
+            self._count(f"second {self._second(due)}: partial listings", due)
         rows = _decode_many(answer.body).servers
         self._check(books.fault_in_listing(rows, limit, sent_at - age_ms / 1000, is_whole))
 
@@ -189,18 +192,20 @@ class Calls:
             f"  {'after a wait for rights' if waited else 'with rights in hand'}", due, took_ms
         )
         if due >= self.timed_from:
-            self._time(f"second {int(due - self.timed_from)}", due, took_ms)
-            self._time(f"site {self._fleet.sites[site]['name']}", due, took_ms)
+            self._time(f"second {self._second(due)}", due, took_ms)
+            period = self._second(due) // PERIOD_S
+            self._time(f"period {period} at {self._fleet.sites[site]['name']}", due, took_ms)
 
     def _time(self, series: str, due: float, duration_ms: float) -> None:
         if self.timed_from <= due < self.timed_until:
             self.figures.add(series, duration_ms)
 
-    def _count(self, what: str, due: float, by_second: bool = False) -> None:
+    def _count(self, what: str, due: float) -> None:
         if self.timed_from <= due < self.timed_until:
             self.figures.counts[what] += 1
-            if by_second:
-                self.figures.counts[f"second {int(due - self.timed_from)}: {what}"] += 1
+
+    def _second(self, due: float) -> int:
+        return int(max(due - self.timed_from, -1))
 
     def _failed(self, call: str, answer: Answer, due: float) -> None:
         if answer.status not in (403, 409, *_NOTHING_DONE, *_UNKNOWN):
@@ -208,6 +213,7 @@ class Calls:
         elif self.timed_from <= due:
             cause = {NOT_SENT: "not sent", BROKEN: "connection broke"}.get(answer.status)
             self.figures.failed(f"{call} {cause or answer.status}", answer)
+            self._count(f"second {self._second(due)}: {call} {cause or answer.status}", due)
 
     def _check(self, fault: str | None) -> None:
         if fault:

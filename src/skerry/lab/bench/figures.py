@@ -26,9 +26,9 @@ class Figures:
             figures.durations[series].update({int(bucket): n for bucket, n in buckets.items()})
         return figures
 
-    def add(self, series: str, duration_ms: float) -> None:
+    def add(self, series: str, duration_ms: float, count: int = 1) -> None:
         bucket = math.ceil(math.log(max(duration_ms, _SMALLEST_MS)) * _BUCKETS_PER_E)
-        self.durations[series][bucket] += 1
+        self.durations[series][bucket] += count
 
     def wrong(self, what: str) -> None:
         """An answer that breaks a promise."""
@@ -56,6 +56,6 @@ class Figures:
         rank = self.size(series) * percent / 100
         for bucket, count in sorted(self.durations[series].items()):
             rank -= count
-            if rank <= 0:
+            if count and rank <= 0:
                 return math.exp(bucket / _BUCKETS_PER_E)
         return math.nan

@@ -13,7 +13,7 @@ from skerry.runtime.errors import Invalid
 
 PERCENTS = (50, 95, 99, 99.9, 100)
 # Own-site launches, split finely. Only the JSON form has them.
-_FINE = ("second ", "site ")
+_FINE = ("second ", "period ")
 
 
 @dataclass(frozen=True)

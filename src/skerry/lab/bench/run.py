@@ -18,6 +18,7 @@ from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.shares import Shares, divide
 from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, RAM_MB_PER_CORE, plan_workload
+from skerry.lab.wan.routes import RelayReport, combine
 from skerry.runtime.errors import Invalid
 
 LAUNCHES_PER_PROCESS_S = 200
@@ -74,10 +75,10 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
         step("create_tenants", "Creating tenants", len(tenants))
         step("fill", "Launching the long-lived VMs", base_vms)
         say(f"Holding {workload.launches_per_s:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
-        cores, memory_mb = _hold(shares, fleet, plan, say)
+        figures = Figures()
+        cores, memory_mb = _hold(shares, directory, plan, figures, say)
         time.sleep(SETTLE_S)
         step("audit", "Checking each tenant's VMs", len(tenants))
-        figures = Figures()
         for part in shares.do("figures", lambda _: None):
             figures.merge(part)
         uvloop.run(_audit_hosts(Fleet(directory), access, figures, plan))
@@ -90,20 +91,22 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
 
 
 def _hold(
-    shares: Shares, fleet: Fleet, plan: Plan, say: Callable[[str], None]
+    shares: Shares, directory: Path, plan: Plan, figures: Figures, say: Callable[[str], None]
 ) -> tuple[dict[str, float], dict[str, float]]:
-    pids = usage.pids_by_role(fleet.cluster, shares.pids)
+    pids = usage.pids_by_role(Fleet(directory).cluster, shares.pids)
     wait_s = 0.5 if plan.start_at is None else plan.start_at - time.time()
     if wait_s < 0:
         raise Invalid(f"Filling the fleet ended {-wait_s:.0f} s after --start-at. Allow more time.")
     start = time.monotonic() + wait_s
     marks = [start + plan.warmup_s, start + plan.warmup_s + plan.seconds]
     samples: list[tuple[float, dict[tuple[str, int], float]]] = []
+    relayed: list[RelayReport] = []
     tell = _now_and_then(say)
 
     def sample_if_due() -> None:
         if len(samples) < len(marks) and time.monotonic() >= marks[len(samples)]:
             samples.append((time.monotonic(), usage.cpu_seconds(pids)))
+            relayed.append(usage.relayed_here(directory))
             say("Timing starts" if len(samples) == 1 else "Timing ends")
 
     def tick(_done: int) -> None:
@@ -116,6 +119,7 @@ def _hold(
         time.sleep(0.05)
         sample_if_due()
     (began, before), (ended, after) = samples
+    usage.note_wan(figures, combine(relayed[1:], since=relayed[0]))
     return usage.cores_between(before, after, ended - began), usage.mean_memory_mb(pids)
 
 

@@ -1,12 +1,18 @@
-"""The processor time and memory of a lab's processes on this machine, by role."""
+"""What a lab's processes on this machine use: processor time, memory and the WAN."""
 
 import os
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import psutil
+
+from skerry.lab.bench.figures import Figures
+from skerry.lab.wan.control import relay_report
+from skerry.lab.wan.routes import LATENESS_STEP_MS, RelayReport
+from skerry.runtime.errors import Unavailable
 
 FLEET_ROLES = ("site nodes", "region nodes", "agents")
 
@@ -54,3 +60,19 @@ def mean_memory_mb(pids: dict[str, list[int]]) -> dict[str, float]:
         if sizes:
             means[role] = sum(sizes) / len(sizes)
     return means
+
+
+def relayed_here(directory: Path) -> RelayReport:
+    """Empty on a machine that only sends load."""
+    try:
+        return relay_report(directory)
+    except (Unavailable, OSError):
+        return RelayReport()
+
+
+def note_wan(figures: Figures, relayed: RelayReport) -> None:
+    figures.counts["WAN bytes"] += relayed.bytes
+    figures.counts["WAN messages"] += relayed.messages
+    figures.counts["WAN connections"] += relayed.connections
+    for step, count in relayed.late.items():
+        figures.add("lateness of the WAN relay", (step + 1) * LATENESS_STEP_MS, count)
