@@ -11,8 +11,8 @@ import msgspec
 
 from skerry.cli.output import echo_json, echo_table, json_option, progress
 from skerry.cli.table import CommandTable
+from skerry.monitoring.health import health_of
 from skerry.node.config import parse_address
-from skerry.node.health import health_of
 from skerry.node.install import enrolment
 from skerry.node.install.inventory import Machine
 from skerry.node.install.machine import listen_address

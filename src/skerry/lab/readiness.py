@@ -15,7 +15,7 @@ from skerry.lab.client import SERVERS, Client
 from skerry.lab.control import START_TIMEOUT_S, Lab
 from skerry.lab.creation import Progress
 from skerry.lab.plan import Plan
-from skerry.node.health import health_of
+from skerry.monitoring.health import health_of
 from skerry.node.operator import operate
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
 

@@ -9,7 +9,7 @@ from skerry.lab.control import Lab
 from skerry.lab.orders import Process
 from skerry.lab.wan.control import relay_report
 from skerry.lab.wan.routes import percentile_ms
-from skerry.node.health import Health, health_of
+from skerry.monitoring.health import Health, health_of
 from skerry.node.operator import operate
 from skerry.runtime.errors import SkerryError, Unavailable
 from skerry.store.interface import Status
