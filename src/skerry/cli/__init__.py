@@ -11,6 +11,13 @@ COMMANDS = {
     "bench": ("skerry.cli.bench:bench", "Load a lab, check every answer, and report latencies."),
     "fleet": ("skerry.cli.fleet:fleet", "Create a fleet, and add sites and machines to it."),
     "enrol": ("skerry.cli.enrol:enrol", "Join this machine to a fleet, with a token."),
+    "group": ("skerry.cli.group:group", "Repair, resize, back up and restore a site or a region."),
+    "host": ("skerry.cli.host:host", "Disable, drain, fence and evacuate hosts."),
+    "site": ("skerry.cli.site:site", "Change a site's settings, or retire it."),
+    "restart": ("skerry.cli.restart:restart", "Restart or upgrade nodes one at a time."),
+    "rotate": ("skerry.cli.rotate:rotate", "Replace certificates and keys, with no restart."),
+    "revoke": ("skerry.cli.rotate:revoke", "Bar machines or a whole site from the fleet."),
+    "rejoin": ("skerry.cli.rejoin:rejoin", "Give this machine new keys, and keep its data."),
     "node": ("skerry.cli.run:node", "Run a site's or a region's node."),
     "agent": ("skerry.cli.run:agent", "Run a host's agent."),
 }

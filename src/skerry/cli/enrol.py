@@ -9,13 +9,19 @@ from pathlib import Path
 import click
 
 from skerry.node.config import AgentConfig, save_fleet_map
-from skerry.node.install.enrolment_service import apply, parse_token
+from skerry.node.install.enrolment_service import Token, apply, parse_token
 from skerry.node.install.machine import CONFIG_FILE, MachineKeys, install
 from skerry.node.install.systemd import write_unit
 from skerry.node.private_files import make_private_directory
 from skerry.runtime.errors import Conflict, Forbidden
 
 MAX_TOKEN_CHARACTERS = 4096
+
+
+def read_token() -> Token:
+    if sys.stdin.isatty():
+        return parse_token(click.prompt("Token", hide_input=True))
+    return parse_token(sys.stdin.buffer.read(MAX_TOKEN_CHARACTERS).decode(errors="replace"))
 
 
 @click.command()
@@ -36,10 +42,7 @@ def enrol(directory: Path, data_dir: Path | None) -> None:
       skerry enrol /etc/skerry/node --data-dir /var/lib/skerry/node < token
     """
     config_path, data_dir = directory / CONFIG_FILE, data_dir or directory / "data"
-    if sys.stdin.isatty():
-        token = parse_token(click.prompt("Token", hide_input=True))
-    else:
-        token = parse_token(sys.stdin.buffer.read(MAX_TOKEN_CHARACTERS).decode(errors="replace"))
+    token = read_token()
     if config_path.exists():
         raise Conflict(f"{config_path} exists. The token was not used. Name a new directory.")
     for path in (directory, data_dir):

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from skerry.runtime.errors import Unavailable
 
@@ -57,6 +58,13 @@ class Group(msgspec.Struct, frozen=True):
         return holder.generation < self.valid_from or any(
             name == holder.name and holder.generation < floor for name, floor in self.revoked
         )
+
+    def revoking(self, name: str) -> "Group":
+        """Its next version, in which no certificate or token key so far counts for that name."""
+        others = tuple(entry for entry in self.revoked if entry[0] != name)
+        members = tuple(replace(m, token_keys=()) if m.name == name else m for m in self.members)
+        version = self.version + 1
+        return replace(self, members=members, revoked=(*others, (name, version)), version=version)
 
 
 def group_of(member_name: str) -> str:

@@ -13,6 +13,7 @@ import socket
 import ssl
 import tempfile
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -23,7 +24,12 @@ from skerry.api.server import serve_http
 from skerry.net.certificates import key_from_pem
 from skerry.net.rpc import Rpc
 from skerry.net.tls import TlsNetwork
-from skerry.net.topology import Topology
+from skerry.net.topology import Topology, group_of
+from skerry.node.care import keyring
+from skerry.node.care.agents import AgentDesk, take_orders
+from skerry.node.care.caretaker import Caretaker, NodeCaretaker
+from skerry.node.care.fleet_map import load_topology
+from skerry.node.care.restoring import restore_if_pending
 from skerry.node.config import (
     AgentConfig,
     Api,
@@ -31,7 +37,6 @@ from skerry.node.config import (
     ProcessConfig,
     Tls,
     load_config,
-    load_fleet_map,
 )
 from skerry.node.logs import log_as
 from skerry.node.private_files import make_private_directory, require_private
@@ -43,7 +48,6 @@ from skerry.runtime.errors import Conflict, Invalid, SkerryError
 # Nearly all garbage goes by reference counting, so collections can be rare. A full one walks the
 # whole heap and stalls every request, and is made rarer still.
 GC_THRESHOLDS = (10_000, 10, 100)
-HAND_OVER_TIMEOUT_S = 2.0
 READY = "READY=1"
 ATTACHED = "STATUS=attached to its site"
 
@@ -55,7 +59,7 @@ def run_node(config_path: Path) -> None:
     network = open_network(config.tls, config.source_host)
     if network.identity.role not in ("site", "region"):
         raise Invalid(f"{config.tls.certificate} is not a node's certificate.")
-    _run(config, network, lambda runtime, topology: _node(config, network, runtime, topology))
+    _run(config, network, partial(_node, config_path, config, network))
 
 
 def run_agent(config_path: Path) -> None:
@@ -63,10 +67,11 @@ def run_agent(config_path: Path) -> None:
     network = open_network(config.tls)
     if network.identity.role != "agent":
         raise Invalid(f"{config.tls.certificate} is not an agent's certificate.")
-    _run(config, network, lambda runtime, topology: _agent(config, network, runtime, topology))
+    _run(config, network, partial(_agent, config_path, config, network))
 
 
 def open_network(files: Tls, source_host: str | None = None) -> TlsNetwork:
+    keyring.settle(files.certificate, files.key)
     for path in (files.authorities, files.certificate):
         path.stat()  # OpenSSL's error for a missing file does not name it.
     try:
@@ -101,27 +106,33 @@ def allow_many_files() -> None:
 
 @contextlib.asynccontextmanager
 async def _node(
-    config: NodeConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
+    path: Path, config: NodeConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
 ) -> AsyncIterator[None]:
     signing_key = key_from_pem(require_private(config.token_key).read_bytes())
     api_context = _api_context(config.api) if config.api else None
     disk, boot_memory = DirectoryDisk(config.data_dir), open_boot_memory(config)
+    group = topology.group(group_of(network.identity.name))
+    await restore_if_pending(runtime, config.data_dir, boot_memory, group)
     node = await start_node(
         runtime, network, disk, boot_memory, topology, signing_key, config.listen
     )
-    if config.api is not None and isinstance(node, SiteNode):
-        await serve_http(node.api.handle, config.api.listen, config.api.url, api_context)
+    caretaker = NodeCaretaker(node, network, config, path, api_context)
+    if isinstance(node, SiteNode):
+        AgentDesk(node.homes)
+        if config.api is not None:
+            await serve_http(node.api.handle, config.api.listen, config.api.url, api_context)
     yield
-    with contextlib.suppress(TimeoutError, SkerryError):
-        await asyncio.wait_for(node.homes.replica.hand_over(), HAND_OVER_TIMEOUT_S)
+    await caretaker.prepare_to_leave()
 
 
 @contextlib.asynccontextmanager
 async def _agent(
-    config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
+    path: Path, config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
 ) -> AsyncIterator[None]:
     hypervisor = FakeHypervisor(list(config.hosts), config.data_dir, config.faults)
-    agent = Agent(Rpc(runtime, network, topology), hypervisor)
+    rpc = Rpc(runtime, network, topology)
+    agent = Agent(rpc, hypervisor)
+    runtime.spawn(take_orders(rpc, Caretaker(rpc, network, config, path)), "take orders")
 
     async def tell_when_attached() -> None:
         await agent.attached.wait()
@@ -135,6 +146,7 @@ def _api_context(api: Api) -> ssl.SSLContext | None:
     if api.certificate is None or api.key is None:
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    keyring.settle(api.certificate, api.key)
     api.certificate.stat()
     try:
         context.load_cert_chain(api.certificate, require_private(api.key))
@@ -148,9 +160,12 @@ def _run(
     network: TlsNetwork,
     services: Callable[[Runtime, Topology], contextlib.AbstractAsyncContextManager[None]],
 ) -> None:
-    topology = Topology(load_fleet_map(config.fleet_map))
+    topology = load_topology(config)
     if not topology.admits(network.identity):
-        raise Invalid(f"{config.fleet_map} does not list {network.identity.name}. Enrol it again.")
+        raise Invalid(
+            f"{config.fleet_map} does not list {network.identity.name}, or its certificate is "
+            "revoked. Enrol it again, or see `skerry rejoin`."
+        )
     _lock(config.data_dir)
     os.umask(0o077)
     allow_many_files()

@@ -1,7 +1,7 @@
 """The operator's side of enrolment: a secret that buys one machine its certificate, once.
 
 Only public keys arrive here. The register keeps a secret's hash, and forgets it in the transaction
-that redeems it.
+that redeems it. Enrolling a name again revokes its earlier certificates.
 """
 
 import hashlib
@@ -55,7 +55,8 @@ def issue_secret(register: Register, name: str, minutes: float = DEFAULT_TOKEN_M
 def redeem(register: Register, application: Application) -> Grant:
     with register.transaction():
         row = register.db.execute(
-            "SELECT body, founds FROM machines WHERE token_hash = ? AND token_expires_at > ?",
+            "SELECT body, founds, enrolled_at FROM machines "
+            "WHERE token_hash = ? AND token_expires_at > ?",
             (hashlib.sha256(application.secret).digest(), time.time()),
         ).fetchone()
         if row is None:
@@ -64,6 +65,8 @@ def redeem(register: Register, application: Application) -> Grant:
                 "Make another with `skerry fleet token`."
             )
         machine = msgspec.json.decode(row[0], type=Machine)
+        if row[2] is not None:
+            register.put_group(register.group(machine.home).revoking(machine.name))
         try:
             grant = _grant(register, machine, application, founds=bool(row[1]))
         except ValueError as error:
@@ -76,7 +79,8 @@ def redeem(register: Register, application: Application) -> Grant:
 
 
 def _grant(register: Register, machine: Machine, keys: Application, *, founds: bool) -> Grant:
-    identity = Identity(machine.role, machine.site, machine.name)
+    generation = register.group(machine.home).version
+    identity = Identity(machine.role, machine.site, machine.name, generation)
     certificate = register.authority.issue(
         identity, Ed25519PublicKey.from_public_bytes(keys.tls_key)
     )

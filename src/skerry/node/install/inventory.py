@@ -54,6 +54,11 @@ class Machine(Struct, frozen=True, omit_defaults=True):
     def group(self) -> str:
         return "" if self.role == "agent" else group_of(self.name)
 
+    @property
+    def home(self) -> str:
+        """The group whose record says which of its certificates count."""
+        return self.group or self.site
+
 
 class Inventory(Struct, frozen=True):
     sites: list[Site]

@@ -33,7 +33,7 @@ def plan_additions(
                 "change a group's replicas: see the repair commands."
             )
         nodes[machine.group].append(machine)
-    _check_addresses(machines + new_machines)
+    check_addresses(machines + new_machines)
 
     added: list[Group] = []
     numbers = {
@@ -67,7 +67,7 @@ def _new_machines(machines: list[Machine], inventory: Inventory) -> list[Machine
     return [machine for machine in inventory.machines if machine.name not in known]
 
 
-def _check_addresses(machines: list[Machine]) -> None:
+def check_addresses(machines: list[Machine]) -> None:
     """Two sites may use the same private addresses, but not the same ones on the WAN."""
     nodes = [machine for machine in machines if machine.role != "agent"]
     uses = Counter(("the WAN", node.wan_address or node.address) for node in nodes)

@@ -7,12 +7,14 @@ The map is changed here first and published to the fleet's directory afterwards.
 import contextlib
 import secrets
 import sqlite3
+import time
 from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from skerry.net.certificates import Authority, key_from_pem, key_to_pem
 from skerry.net.topology import Group, Identity
@@ -137,6 +139,8 @@ class Register:
         return msgspec.json.decode(row[0], type=Group)
 
     def put_group(self, group: Group) -> None:
+        # By the clock too, so that a register restored from its own backup still moves forward.
+        group = replace(group, version=max(group.version + 1, int(time.time() * 1000)))
         self.db.execute(
             "INSERT INTO groups VALUES (?, ?, 0) "
             "ON CONFLICT DO UPDATE SET body = excluded.body, published = 0",

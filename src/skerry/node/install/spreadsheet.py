@@ -29,6 +29,10 @@ _ZERO_DECIMALS = re.compile(r"[.,]0{1,2}$")
 Row = dict[str, str]
 
 
+def default_api(address: str) -> str:
+    return f"https://{address.rpartition(':')[0]}:{API_PORT}"
+
+
 def read_inventory(path: Path) -> Inventory:
     sites: dict[str, Site] = {}
     machines: dict[str, tuple[int, Machine]] = {}
@@ -122,14 +126,13 @@ def _machine(row: Row, site: Site | None) -> Machine:
         raise ValueError("a node needs an `address`")
     group = site.name if kind == "node" else site.region
     address = _with_port(row["address"])
-    default_api = f"https://{address.rpartition(':')[0]}:{API_PORT}"
     return Machine(
         name=f"{group}/{name.removeprefix(f'{group}/')}",
         role="site" if kind == "node" else "region",
         site=site.name,
         address=address,
         wan_address=_with_port(row["wan_address"]) if row["wan_address"] else "",
-        api=(row["api"].rstrip("/") or default_api) if kind == "node" else "",
+        api=(row["api"].rstrip("/") or default_api(address)) if kind == "node" else "",
         keeps_index=kind == "index_node",
     )
 

@@ -1,0 +1,319 @@
+"""`skerry group`: the replicas of one site or region."""
+
+import datetime
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+from msgspec.structs import asdict
+
+from skerry.cli.fleet import fleet_option
+from skerry.cli.output import echo_json, echo_table, json_option
+from skerry.cli.repairs import confirm, finish, groups_argument, wait_option, with_crew, yes_option
+from skerry.net.topology import group_of
+from skerry.node.health import health_of
+from skerry.node.install.inventory import Machine
+from skerry.node.install.spreadsheet import default_api
+from skerry.node.private_files import make_private_directory, write_private
+from skerry.node.repair import backups, replicas
+from skerry.node.repair.crew import Crew, Failures, explain
+from skerry.runtime.errors import Invalid, SkerryError
+from skerry.store.interface import Status
+from skerry.store.operations import download_backup, salvage_backup
+
+group_argument = click.argument("name", metavar="GROUP")
+node_argument = click.argument("name", metavar="GROUP/NODE")
+
+
+def place_options(command: Callable[..., None]) -> Callable[..., None]:
+    for option in (
+        click.option("--site", help="Where a region's node stands."),
+        click.option("--api", metavar="URL", help="A site's node: where it serves the API."),
+        click.option("--wan-address", metavar="HOST:PORT", help="As other sites reach it."),
+        click.option("--address", metavar="HOST:PORT", help="As its own site reaches it."),
+    ):
+        command = option(command)
+    return command
+
+
+@click.group()
+def group() -> None:
+    """Repair, resize, back up and restore the replicas of a site or a region.
+
+    \b
+    Examples:
+      skerry group status oslo
+      skerry group vouch oslo
+      skerry group replace oslo/node-2 --address 192.0.2.14:7400
+      skerry group backup --to backups
+    """
+
+
+@group.command()
+@fleet_option
+@json_option
+@group_argument
+def status(fleet_dir: Path, as_json: bool, name: str) -> None:
+    """Show each replica of GROUP. Fails unless all are well."""
+    statuses = with_crew(fleet_dir, lambda crew: crew.statuses(crew.group(name).name))
+    rows = [{"name": member} | asdict(health_of(found)) for member, found in statuses.items()]
+    if as_json:
+        echo_json(rows)
+    else:
+        columns = ("name", "replica", "term", "applied", "health", "detail")
+        echo_table(columns, ([row[column] for column in columns] for row in rows))
+    if any(row["health"] != "ok" for row in rows):
+        raise click.exceptions.Exit(1)
+
+
+@group.command()
+@fleet_option
+@json_option
+@yes_option
+@wait_option
+@group_argument
+@click.option("--accept-loss", is_flag=True, help="Go on even with a disk known to be damaged.")
+def vouch(
+    fleet_dir: Path, as_json: bool, yes: bool, patience_s: int, name: str, accept_loss: bool
+) -> None:
+    """Let GROUP serve again after a power cut that one replica did not survive.
+
+    A rebooted replica cannot tell whether its disk went back in time, so it waits for the others.
+    This is your word that none of the running replicas was restored from an image or a copy.
+
+    \b
+    Example:
+      skerry group vouch oslo
+    """
+    confirm(yes, f"Are the disks at {name} as they were when it stopped, and no older copies?")
+    vouched = with_crew(
+        fleet_dir, lambda crew: replicas.vouch(crew, name, accept_loss=accept_loss), patience_s
+    )
+    done = f"Vouched for {', '.join(vouched)}." if vouched else "Nothing needed vouching for."
+    finish(as_json, f"{done} {name} is serving.", vouched=vouched)
+
+
+@group.command("hand-over")
+@fleet_option
+@json_option
+@group_argument
+@click.option("--to", metavar="GROUP/NODE", help="The new leader.  [default: the most up to date]")
+def hand_over(fleet_dir: Path, as_json: bool, name: str, to: str | None) -> None:
+    """Have another replica lead GROUP.
+
+    \b
+    Example:
+      skerry group hand-over oslo --to oslo/node-2
+    """
+    leader = with_crew(fleet_dir, lambda crew: replicas.hand_over(crew, name, to))
+    finish(as_json, f"{leader} leads {name}.", leader=leader)
+
+
+@group.command()
+@fleet_option
+@json_option
+@yes_option
+@node_argument
+@place_options
+def replace(fleet_dir: Path, as_json: bool, yes: bool, name: str, **place: str | None) -> None:
+    """Give a dead replica's name and vote to a new machine, and revoke the old one.
+
+    Without --address, the new machine takes the old one's addresses.
+
+    \b
+    Example:
+      skerry group replace oslo/node-2 --address 192.0.2.14:7400
+      skerry fleet token oslo/node-2    # then enrol and start the new machine
+    """
+
+    async def work(crew: Crew) -> None:
+        old = replicas.node_named(crew, name)
+        kept = ("site", "keeps_index") if place["address"] else tuple(asdict(old))
+        machine = _machine(crew, name, {key: getattr(old, key) for key in kept}, place)
+        confirm(yes, f"Revoke the machine that is {name} now?")
+        await replicas.replace_machine(crew, machine)
+
+    with_crew(fleet_dir, work)
+    next_steps = f"{_enrol(name)} It copies the data by itself."
+    finish(as_json, f"The old {name} is revoked. {next_steps}", awaiting_enrolment=name)
+
+
+@group.command()
+@fleet_option
+@json_option
+@node_argument
+@place_options
+@click.option("--index", "keeps_index", is_flag=True, help="A region's node: keep the index too.")
+def add(fleet_dir: Path, as_json: bool, name: str, keeps_index: bool, **place: str | None) -> None:
+    """Register one more replica. It votes once it is promoted.
+
+    \b
+    Example, twice over to go from three replicas to five:
+      skerry group add oslo/node-4 --address 192.0.2.14:7400
+      skerry fleet token oslo/node-4    # then enrol and start the machine
+      skerry group promote oslo/node-4
+    """
+    if "/" not in name or not place["address"]:
+        raise click.UsageError("Name the node as GROUP/NODE, and give its --address.")
+    known = {"keeps_index": keeps_index}
+    with_crew(fleet_dir, lambda crew: replicas.add(crew, _machine(crew, name, known, place)))
+    next_steps = f"{_enrol(name)} Then: `skerry group promote {name}`."
+    finish(as_json, f"Added {name}. {next_steps}", awaiting_enrolment=name)
+
+
+@group.command()
+@fleet_option
+@json_option
+@wait_option
+@node_argument
+def promote(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
+    """Have an added replica copy its group's data, and then vote."""
+    _echo_voters(as_json, with_crew(fleet_dir, lambda c: replicas.promote(c, name), patience_s))
+
+
+@group.command()
+@fleet_option
+@json_option
+@yes_option
+@node_argument
+def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
+    """Take a replica out of its group, and revoke it.
+
+    \b
+    Example, twice over to go from five replicas to three:
+      skerry group remove oslo/node-5
+    """
+    confirm(yes, f"Remove {name} for good?")
+    _echo_voters(as_json, with_crew(fleet_dir, lambda crew: replicas.remove(crew, name)))
+
+
+@group.command()
+@fleet_option
+@json_option
+@group_argument
+def refresh(fleet_dir: Path, as_json: bool, name: str) -> None:
+    """Send the fleet map to GROUP, whose peers moved while it was away."""
+    failures = with_crew(fleet_dir, lambda crew: crew.brief(name, whole_map=True))
+    finish(as_json, f"Sent the fleet map to the nodes of {name} that answer.", failures)
+
+
+@group.command()
+@fleet_option
+@json_option
+@groups_argument
+@click.option(
+    "--to",
+    "directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="The directory for the files.",
+)
+@click.option(
+    "--from",
+    "survivor",
+    metavar="GROUP/NODE",
+    help="Take what this one replica holds, when its group has lost its majority.",
+)
+def backup(
+    fleet_dir: Path, as_json: bool, names: tuple[str, ...], directory: Path, survivor: str | None
+) -> None:
+    """Back up each GROUP, or all of them, while they serve.
+
+    A backup holds password hashes and users' data, so keep it private.
+
+    \b
+    Example:
+      skerry group backup oslo north --to backups
+    """
+    if survivor and names:
+        raise click.UsageError("--from names its own group, so give no other.")
+    files: dict[str, str] = {}
+    failures: Failures = {}
+
+    async def work(crew: Crew) -> None:
+        rpc = crew.rpc
+        for found in crew.groups(
+            [replicas.node_named(crew, survivor).group] if survivor else names
+        ):
+            stamp = datetime.datetime.now(datetime.UTC).strftime("%Y%m%dT%H%M%SZ")
+            path = make_private_directory(directory) / f"{found.name}.{stamp}.backup"
+            try:
+                if survivor:
+                    data = await salvage_backup(rpc.runtime, rpc, survivor)
+                else:
+                    data = await download_backup(rpc.runtime, rpc, found.name)
+            except SkerryError as error:
+                failures[found.name] = explain(error)
+            else:
+                write_private(path, data)
+                files[found.name] = str(path)
+                crew.tell(f"{found.name}: {len(data):,} bytes")
+
+    with_crew(fleet_dir, work)
+    finish(as_json, "\n".join(files.values()) or "No backup was taken.", failures, files=files)
+
+
+@group.command()
+@fleet_option
+@json_option
+@yes_option
+@wait_option
+@group_argument
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--discard-current", is_flag=True, help="Even if the group is serving.")
+def restore(
+    fleet_dir: Path,
+    as_json: bool,
+    yes: bool,
+    patience_s: int,
+    name: str,
+    file: Path,
+    discard_current: bool,
+) -> None:
+    """Put every replica of GROUP back to the backup in FILE.
+
+    All its nodes must be running, with or without data. Each keeps its present files in its data
+    directory, under before-restore-*.
+
+    \b
+    Example:
+      skerry group restore oslo backups/oslo.20270105T020000Z.backup
+    """
+    confirm(yes, f"Have {name} forget all that it did after {file.name} was taken?")
+    data = file.read_bytes()
+    with_crew(
+        fleet_dir,
+        lambda crew: backups.restore(crew, name, data, even_if_serving=discard_current),
+        patience_s,
+    )
+    next_steps = "`skerry doctor` names whatever the backup did not know."
+    finish(as_json, f"{name} is restored. {next_steps}", restored=name)
+
+
+def _machine(crew: Crew, name: str, known: dict[str, Any], given: dict[str, str | None]) -> Machine:
+    home = crew.group(group_of(name))
+    fields: dict[str, Any] = known | {key: value for key, value in given.items() if value}
+    fields |= {"name": name, "role": home.kind}
+    try:
+        if home.kind == "site":
+            fields.setdefault("site", home.name)
+            fields.setdefault("api", default_api(fields["address"]))
+        elif "site" not in fields:
+            raise click.UsageError("Say with --site where a region's node stands.")
+        return Machine(**fields)
+    except ValueError as error:
+        raise Invalid(f"{error}. Nothing was changed.") from None
+
+
+def _enrol(name: str) -> str:
+    return f"Next: `skerry fleet token {name}`, and enrol and start the machine."
+
+
+def _echo_voters(as_json: bool, leader: Status) -> None:
+    text = f"The voters are {', '.join(leader.voters)}."
+    if len(leader.voters) % 2 == 0:
+        text += (
+            " An even number survives no more failures than one fewer, so add or remove another."
+        )
+    finish(as_json, text, voters=leader.voters)

@@ -1,0 +1,220 @@
+"""`skerry host`."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+import click
+
+from skerry.cli.fleet import fleet_option
+from skerry.cli.output import echo_json, echo_table, json_option
+from skerry.cli.repairs import confirm, finish, wait_option, with_crew, yes_option
+from skerry.compute.host_admin import HostAdmin
+from skerry.compute.orders import Emptied, HostChange
+from skerry.models.hosts import Host
+from skerry.node.repair import removal
+from skerry.node.repair.crew import PATIENCE_S, Crew
+from skerry.runtime.errors import NotFound
+
+T = TypeVar("T")
+host_argument = click.argument("name", metavar="HOST")
+
+
+@click.group()
+def host() -> None:
+    """Take hosts out of service, and move their guests.
+
+    \b
+    For planned work:
+      skerry host drain oslo-host-01
+      skerry host enable oslo-host-01
+    For a dead host, once you are sure that it is off:
+      skerry host fence oslo-host-01
+      skerry host evacuate oslo-host-01
+    """
+
+
+@host.command("list")
+@fleet_option
+@json_option
+@click.argument("site", required=False)
+def list_(fleet_dir: Path, as_json: bool, site: str | None) -> None:
+    """Show the hosts of SITE, or of every site."""
+
+    async def work(crew: Crew) -> tuple[list[Host], list[str]]:
+        admin = HostAdmin(crew.operator.homes)
+        if site is None:
+            return await admin.everywhere(None)
+        return await admin.at_site(None, crew.group(site).name), []
+
+    hosts, silent = with_crew(fleet_dir, work)
+    _echo_hosts(as_json, hosts)
+    if silent:
+        raise click.ClickException(f"The hosts of {', '.join(silent)} are missing: no answer.")
+
+
+@host.command()
+@fleet_option
+@json_option
+@host_argument
+@click.option("--reason", help="Shown in the lists of hosts.")
+def disable(fleet_dir: Path, as_json: bool, name: str, reason: str | None) -> None:
+    """Place no more guests on HOST. Those that it has stay."""
+    _change(fleet_dir, as_json, name, HostChange(disabled=True, disabled_reason=reason))
+
+
+@host.command()
+@fleet_option
+@json_option
+@host_argument
+def enable(fleet_dir: Path, as_json: bool, name: str) -> None:
+    """Let a disabled or drained HOST take guests again."""
+    _change(fleet_dir, as_json, name, HostChange(disabled=False))
+
+
+@host.command()
+@fleet_option
+@json_option
+@yes_option
+@host_argument
+def fence(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
+    """Declare that HOST is off, so that its guests may start elsewhere.
+
+    Skerry cannot turn it off. If it still runs, an evacuated guest runs twice until the host's
+    agent reaches its site again.
+    """
+    confirm(yes, f"Is {name} powered off, or cut off from storage and the network?")
+    _change(fleet_dir, as_json, name, HostChange(fenced=True))
+
+
+@host.command()
+@fleet_option
+@json_option
+@host_argument
+def unfence(fleet_dir: Path, as_json: bool, name: str) -> None:
+    """Take back a repaired HOST. It first removes the guests that were evacuated."""
+    _change(fleet_dir, as_json, name, HostChange(fenced=False))
+
+
+@host.command()
+@fleet_option
+@json_option
+@wait_option
+@host_argument
+def drain(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
+    """Disable HOST, and move its guests to other hosts at its site. Each one reboots."""
+    _empty(fleet_dir, as_json, patience_s, name, lambda admin, found: admin.drain(None, found))
+
+
+@host.command()
+@fleet_option
+@json_option
+@wait_option
+@host_argument
+def evacuate(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
+    """Rebuild a fenced HOST's guests on other hosts at its site."""
+    _empty(fleet_dir, as_json, patience_s, name, lambda admin, found: admin.evacuate(None, found))
+
+
+@host.command()
+@fleet_option
+@json_option
+@yes_option
+@host_argument
+def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
+    """Forget an empty HOST, and revoke its agent if that runs no other."""
+    confirm(yes, f"Remove {name} for good?")
+
+    async def work(crew: Crew, admin: HostAdmin, found: Host) -> None:
+        await admin.remove(None, found)
+        # Or the agent would register its host again.
+        agents = [m for m in crew.register.machines() if [h.name for h in m.hosts] == [name]]
+        for agent in agents:
+            await removal.revoke(crew, [agent])
+            crew.register.remove_machine(agent.name)
+
+    _on_host(fleet_dir, name, work)
+    finish(as_json, f"Removed {name}.", removed=name)
+
+
+@host.command("remove-guest")
+@fleet_option
+@json_option
+@yes_option
+@host_argument
+@click.argument("server_id")
+def remove_guest(fleet_dir: Path, as_json: bool, yes: bool, name: str, server_id: str) -> None:
+    """Destroy a guest that no server accounts for, as after a restore."""
+    confirm(yes, f"Destroy the guest {server_id}?")
+    _on_host(
+        fleet_dir, name, lambda _, admin, found: admin.remove_unknown_guest(None, found, server_id)
+    )
+    finish(as_json, f"{name} has been told to destroy {server_id}.", removing=server_id)
+
+
+def _on_host(
+    fleet_dir: Path,
+    name: str,
+    work: Callable[[Crew, HostAdmin, Host], Awaitable[T]],
+    patience_s: float = PATIENCE_S,
+) -> T:
+    async def run(crew: Crew) -> T:
+        admin = HostAdmin(crew.operator.homes)
+        try:
+            found = await admin.find(None, name)
+        except NotFound:
+            raise NotFound(f"The fleet has no host {name}. See `skerry host list`.") from None
+        return await work(crew, admin, found.host)
+
+    return with_crew(fleet_dir, run, patience_s)
+
+
+def _change(fleet_dir: Path, as_json: bool, name: str, change: HostChange) -> None:
+    changed = _on_host(fleet_dir, name, lambda _, admin, found: admin.change(None, found, change))
+    _echo_hosts(as_json, [changed])
+
+
+def _empty(
+    fleet_dir: Path,
+    as_json: bool,
+    patience_s: int,
+    name: str,
+    begin: Callable[[HostAdmin, Host], Awaitable[Emptied]],
+) -> None:
+    async def work(crew: Crew, admin: HostAdmin, found: Host) -> Emptied:
+        begun = await begin(admin, found)
+        crew.tell(f"{len(begun.moving)} servers are leaving {name}")
+
+        async def obstacle() -> str | None:
+            here = {server_id for server_id, _ in (await admin.find(None, found.id)).servers}
+            left = here.intersection(begun.moving)
+            return f"{len(left)} of {len(begun.moving)} have not left." if left else None
+
+        await crew.until("the servers to move", obstacle)
+        return begun
+
+    emptied = _on_host(fleet_dir, name, work, patience_s)
+    text = f"{len(emptied.moving)} servers left {name}, and {len(emptied.staying)} stay."
+    finish(as_json, text, emptied.staying, moved=emptied.moving)
+
+
+def _echo_hosts(as_json: bool, hosts: list[Host]) -> None:
+    if as_json:
+        return echo_json([_row(each) for each in hosts])
+    columns = ("name", "site", "state", "guests", "vcpus_used", "vcpus", "reason")
+    echo_table(columns, ([row[column] for column in columns] for row in map(_row, hosts)))
+
+
+def _row(found: Host) -> dict[str, object]:
+    flags = {"fenced": found.fenced, "disabled": found.disabled, "down": not found.up}
+    return {
+        "name": found.name,
+        "site": found.site,
+        "state": ",".join(flag for flag, is_set in flags.items() if is_set) or "up",
+        "guests": found.guests,
+        "vcpus_used": found.used.vcpus,
+        "vcpus": found.capacity.vcpus,
+        "ram_mb_used": found.used.ram_mb,
+        "ram_mb": found.capacity.ram_mb,
+        "reason": found.disabled_reason,
+    }

@@ -1,0 +1,57 @@
+"""What the repair commands share: their options, their way into the fleet, and their endings."""
+
+import asyncio
+import sys
+from collections.abc import Awaitable, Callable, Mapping
+from pathlib import Path
+from typing import TypeVar
+
+import click
+
+from skerry.cli.output import echo_json, echo_table, progress
+from skerry.node.operator import operate
+from skerry.node.repair.crew import PATIENCE_S, Crew
+
+T = TypeVar("T")
+
+yes_option = click.option("--yes", is_flag=True, help="Do not ask for confirmation.")
+wait_option = click.option(
+    "--wait",
+    "patience_s",
+    type=click.IntRange(1, 86_400),
+    default=int(PATIENCE_S),
+    show_default=True,
+    metavar="SECONDS",
+    help="How long to wait for each step.",
+)
+groups_argument = click.argument("names", metavar="[GROUP]...", nargs=-1)
+
+
+def with_crew(
+    fleet_dir: Path, work: Callable[[Crew], Awaitable[T]], patience_s: float = PATIENCE_S
+) -> T:
+    async def run() -> T:
+        async with operate(fleet_dir) as operator:
+            return await work(Crew(operator, progress(), patience_s))
+
+    return asyncio.run(run())
+
+
+def confirm(yes: bool, question: str) -> None:
+    if yes:
+        return
+    if not sys.stdin.isatty():
+        raise click.UsageError(f"{question} Nothing was done. To say yes, give --yes.")
+    click.confirm(question, abort=True, err=True)
+
+
+def finish(as_json: bool, text: str, failures: Mapping[str, str] = {}, **facts: object) -> None:
+    """Say what was done. With failures, say why each failed and exit with 1."""
+    if as_json:
+        echo_json(facts | {"failures": failures})
+    else:
+        click.echo(text)
+        if failures:
+            echo_table(("not done", "cause"), sorted(failures.items()))
+    if failures:
+        raise click.exceptions.Exit(1)

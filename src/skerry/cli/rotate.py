@@ -1,0 +1,182 @@
+"""`skerry rotate` and `skerry revoke`."""
+
+import time
+from pathlib import Path
+
+import click
+
+from skerry.cli.fleet import fleet_option
+from skerry.cli.output import echo_json, echo_table, json_option
+from skerry.cli.repairs import confirm, finish, groups_argument, wait_option, with_crew, yes_option
+from skerry.net.certificates import AUTHORITY_DAYS, CERTIFICATE_DAYS
+from skerry.node.care.caretaker import WARN_BEFORE_EXPIRY_S
+from skerry.node.care.orders import Inspect, Report
+from skerry.node.install.register import Register
+from skerry.node.repair import certificates, removal, token_keys
+from skerry.node.repair.crew import Crew, Failures, listed
+from skerry.runtime.errors import Conflict
+
+_DAY_S = 86_400
+# Shorter than any cut that a site should outlast, but enough to rehearse an expiry.
+MIN_DAYS = 0.0001
+
+days_option = click.option(
+    "--days",
+    type=click.FloatRange(MIN_DAYS, AUTHORITY_DAYS),
+    default=CERTIFICATE_DAYS,
+    show_default=True,
+    help="How long the machines' new certificates last.",
+)
+
+
+@click.group()
+def rotate() -> None:
+    """Replace certificates and keys, with no restart.
+
+    \b
+    Examples:
+      skerry rotate status
+      skerry rotate certificates
+      skerry rotate token-keys oslo
+    """
+
+
+@rotate.command()
+@fleet_option
+@json_option
+@groups_argument
+def status(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
+    """Show each machine's version and certificate. Fails if one needs attention."""
+    reports, failures = with_crew(
+        fleet_dir, lambda crew: crew.order_all(crew.machines(crew.groups(names)), Inspect())
+    )
+    rows = [_row(name, report) for name, report in reports.items()]
+    rows += [{"name": name, "problem": cause} for name, cause in failures.items()]
+    rows.sort(key=lambda row: str(row["name"]))
+    if as_json:
+        echo_json(rows)
+    else:
+        columns = ("name", "version", "days_left", "authority", "token_key_days", "problem")
+        echo_table(columns, ([row.get(column) for column in columns] for row in rows))
+    if any(row["problem"] for row in rows):
+        raise click.exceptions.Exit(1)
+
+
+@rotate.command("certificates")
+@fleet_option
+@json_option
+@days_option
+@groups_argument
+def certificates_(fleet_dir: Path, as_json: bool, days: float, names: tuple[str, ...]) -> None:
+    """Give the machines of each GROUP, or of all, new keys and certificates.
+
+    Each old certificate is revoked once its machine has the new one. A machine that cannot be
+    reached keeps its own, so run this again for its group.
+    """
+    with Register(fleet_dir) as register:
+        certificates.renew_operator(register)
+
+    async def work(crew: Crew) -> tuple[list[str], Failures]:
+        machines = crew.machines(crew.groups(names))
+        failures = await certificates.renew(crew, machines, days)
+        return [machine.name for machine in machines if machine.name not in failures], failures
+
+    renewed, failures = with_crew(fleet_dir, work)
+    finish(as_json, f"Renewed {len(renewed)} certificates.", failures, renewed=renewed)
+
+
+@rotate.command()
+@fleet_option
+@json_option
+@days_option
+@click.option(
+    "--abandon-unreachable",
+    "abandon",
+    is_flag=True,
+    help="Go on without machines that do not answer. Each will need `skerry rejoin`.",
+)
+def authority(fleet_dir: Path, as_json: bool, days: float, abandon: bool) -> None:
+    """Replace the fleet's certificate authority, and every certificate.
+
+    If it stops part-way, the fleet works, and running it again goes on from there.
+    """
+    with Register(fleet_dir) as register:
+        certificates.renew_operator(register)
+    left = with_crew(fleet_dir, lambda c: certificates.rotate_authority(c, days, abandon=abandon))
+    text = "The fleet trusts only the new authority. Back up the operator's directory."
+    finish(as_json, f"{text} If `skerry fleet serve` is running, restart it.", left)
+
+
+@rotate.command("token-keys")
+@fleet_option
+@json_option
+@wait_option
+@groups_argument
+@click.option("--withdraw-old", is_flag=True, help="Void the tokens that the old keys signed.")
+def token_keys_(
+    fleet_dir: Path, as_json: bool, patience_s: int, names: tuple[str, ...], withdraw_old: bool
+) -> None:
+    """Have the nodes of each GROUP, or of all, sign tokens with new keys."""
+    failures = with_crew(
+        fleet_dir,
+        lambda crew: token_keys.rotate(crew, crew.groups(names), withdraw_old=withdraw_old),
+        patience_s,
+    )
+    fate = "are void" if withdraw_old else "stay good"
+    finish(as_json, f"Rotated the token keys. Tokens that the old ones signed {fate}.", failures)
+
+
+@click.command()
+@fleet_option
+@json_option
+@yes_option
+@click.argument("names", metavar="[MACHINE]...", nargs=-1)
+@click.option("--site", help="Every machine that stands at this site, a region's nodes included.")
+def revoke(
+    fleet_dir: Path, as_json: bool, yes: bool, names: tuple[str, ...], site: str | None
+) -> None:
+    """Bar nodes or agents from the fleet, and void the tokens that they signed.
+
+    A machine comes back with `skerry fleet token` and `skerry rejoin`, or is replaced.
+
+    \b
+    Examples:
+      skerry revoke oslo/node-2 oslo-host-07
+      skerry revoke --site oslo
+    """
+    if not (names or site):
+        raise click.UsageError("Name the machines, or give --site.")
+
+    async def work(crew: Crew) -> list[str]:
+        machines = [crew.register.machine(name) for name in dict.fromkeys(names)]
+        if site and crew.group(site).kind != "site":
+            raise click.UsageError(f"{site} is a region. Name its nodes.")
+        machines += [m for m in crew.register.machines() if m.site == site and m not in machines]
+        if stopped := removal.regions_stopped_by_revoking(crew, machines):
+            raise Conflict(
+                f"{listed(stopped)} would lose its majority, and could not spread the news. "
+                "Nothing was changed. Replace its nodes one at a time, with `skerry group replace`."
+            )
+        confirm(yes, f"Revoke {listed(machine.name for machine in machines)}?")
+        await removal.revoke(crew, machines)
+        return [machine.name for machine in machines]
+
+    revoked = with_crew(fleet_dir, work)
+    finish(as_json, f"Revoked {listed(revoked)}.", revoked=revoked)
+
+
+def _row(name: str, report: Report) -> dict[str, object]:
+    left_s = report.expires_at - time.time()
+    problem = None
+    if left_s < WARN_BEFORE_EXPIRY_S:
+        problem = "It expires soon: run `skerry rotate certificates`."
+    elif len(report.trusts) > 1:
+        problem = "It trusts two authorities: run `skerry rotate authority` to finish."
+    return {
+        "name": name,
+        "version": report.version,
+        "days_left": int(left_s // _DAY_S),
+        "authority": report.issuer,
+        "token_key_days": int(report.token_key_age_s // _DAY_S) if report.token_key else None,
+        "problem": problem,
+    }

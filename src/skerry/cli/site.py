@@ -1,0 +1,74 @@
+"""`skerry site`."""
+
+from pathlib import Path
+from typing import Any
+
+import click
+
+from skerry.cli.fleet import fleet_option
+from skerry.cli.output import echo_json, echo_table, json_option
+from skerry.cli.repairs import confirm, finish, with_crew, yes_option
+from skerry.compute.host_admin import HostAdmin
+from skerry.compute.orders import SettingsChange
+from skerry.node.repair import removal
+from skerry.node.repair.crew import Crew
+
+site_argument = click.argument("name", metavar="SITE")
+
+
+@click.group()
+def site() -> None:
+    """Change a site's settings, or retire it."""
+
+
+@site.command()
+@fleet_option
+@json_option
+@site_argument
+@click.option("--cpu-ratio", type=float, help="How far a host's cores may be overcommitted.")
+@click.option("--ram-ratio", type=float, help="How far its memory may.")
+@click.option("--disk-ratio", type=float, help="How far its disk may.")
+@click.option("--confirm-resize-after-s", type=int, help="0 leaves each resize to its tenant.")
+@click.option("--network", metavar="CIDR", help="Where guests' addresses come from.")
+def settings(fleet_dir: Path, as_json: bool, name: str, **given: Any) -> None:
+    """Show the settings of SITE, after changing those that are given.
+
+    \b
+    Example:
+      skerry site settings oslo --cpu-ratio 4
+    """
+
+    async def work(crew: Crew) -> dict[str, object]:
+        admin, change = HostAdmin(crew.operator.homes), SettingsChange(**given)
+        crew.group(name)
+        if change != SettingsChange():
+            await admin.configure(None, name, change)
+        found = await admin.settings(name)
+        values = {key: getattr(found, key) for key in SettingsChange.__struct_fields__}
+        return values | {"network": await admin.network(name)}
+
+    values = with_crew(fleet_dir, work)
+    if as_json:
+        echo_json(values)
+    else:
+        echo_table(("setting", "value"), values.items())
+
+
+@site.command()
+@fleet_option
+@json_option
+@yes_option
+@site_argument
+def retire(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
+    """Declare that SITE is gone for good. This cannot be undone.
+
+    Its quota rights return to their projects, its servers leave every listing, and its machines
+    and its name are barred from the fleet.
+
+    \b
+    Example:
+      skerry site retire oslo
+    """
+    confirm(yes, f"Is {name} gone for good, with every guest that it ran?")
+    with_crew(fleet_dir, lambda crew: removal.retire(crew, name))
+    finish(as_json, f"{name} is retired.", retired=name)

@@ -1,0 +1,118 @@
+"""How orders and changes to its site's members reach an agent, which listens on no port.
+
+The agent keeps one long poll open at its site's leader. An order that is lost with a poll is
+simply sent again, since all of them are safe to repeat.
+"""
+
+import asyncio
+import logging
+
+from msgspec import Struct
+
+from skerry.mapper import Homes
+from skerry.net.rpc import Method, Rpc, operators
+from skerry.net.topology import Group, Identity
+from skerry.node.care.caretaker import CHECK_TIMEOUT_S, Caretaker
+from skerry.node.care.orders import Learn, Order, Report, Restart
+from skerry.runtime.errors import Elsewhere, PackedError, SkerryError
+
+HOLD_S = 60.0
+CALL_TIMEOUT_S = 3.0
+RETRY_S = 1.0
+
+log = logging.getLogger(__name__)
+
+
+class Mail(Struct, frozen=True):
+    node: str
+    site: Group | None = None
+    order: Order | None = None
+    ticket: int = 0
+
+
+class Answer(Struct, frozen=True):
+    ticket: int
+    report: Report | None
+    error: PackedError | None
+
+
+# The request is the version of its site that the agent knows.
+POLL = Method[int, Mail]("care.poll", int, Mail)
+ANSWER = Method[Answer, None]("care.answer", Answer, None)
+FOR_AGENT = Method[tuple[str, Order], Report]("care.for_agent", tuple[str, Order], Report)
+
+
+class AgentDesk:
+    """A site node's end."""
+
+    def __init__(self, homes: Homes) -> None:
+        self._homes, self._rpc = homes, homes.rpc
+        self._polls: dict[str, asyncio.Future[Mail]] = {}
+        self._answers: dict[tuple[str, int], asyncio.Future[Answer]] = {}
+        homes.rpc.serve(POLL, self._poll, self._is_own_agent)
+        homes.rpc.serve(ANSWER, self._answer, self._is_own_agent)
+        homes.rpc.serve(FOR_AGENT, self._pass_on, operators)
+        homes.topology.watch(self._announce)
+
+    def _is_own_agent(self, peer: Identity) -> bool:
+        return peer.role == "agent" and peer.site == self._rpc.group
+
+    async def _poll(self, agent: Identity, version: int) -> Mail:
+        rpc, site = self._rpc, self._homes.topology.group(self._rpc.group)
+        if site.version > version:
+            return Mail(rpc.name, site)
+        # The agent talks to the leader anyway, so a poll there needs no connection of its own.
+        if not self._homes.is_leader:
+            raise Elsewhere(f"{rpc.name} does not lead its site.", self._homes.leader)
+        self._polls[agent.name] = mail = asyncio.get_running_loop().create_future()
+        try:
+            await asyncio.wait([mail], timeout=HOLD_S)
+        finally:
+            if self._polls.get(agent.name) is mail:
+                del self._polls[agent.name]
+        return mail.result() if mail.done() else Mail(rpc.name)
+
+    def _announce(self, group: Group) -> None:
+        while group.name == self._rpc.group and self._polls:
+            self._polls.popitem()[1].set_result(Mail(self._rpc.name, group))
+
+    async def _pass_on(self, _: Identity, request: tuple[str, Order]) -> Report:
+        (agent, order), ticket = request, self._rpc.runtime.random.getrandbits(62)
+        if poll := self._polls.pop(agent, None):
+            answer: asyncio.Future[Answer] = asyncio.get_running_loop().create_future()
+            self._answers[agent, ticket] = answer
+            poll.set_result(Mail(self._rpc.name, None, order, ticket))
+            patience_s = CHECK_TIMEOUT_S if isinstance(order, Restart) else CALL_TIMEOUT_S
+            try:
+                await asyncio.wait([answer], timeout=patience_s)
+            finally:
+                del self._answers[agent, ticket]
+            if answer.done() and (error := answer.result().error):
+                raise error.unpack()
+            if answer.done() and (report := answer.result().report):
+                return report
+        raise Elsewhere(f"{agent[:100]} is not connected to its site.")
+
+    async def _answer(self, agent: Identity, answer: Answer) -> None:
+        waiting = self._answers.get((agent.name, answer.ticket))
+        if waiting and not waiting.done():
+            waiting.set_result(answer)
+
+
+async def take_orders(rpc: Rpc, caretaker: Caretaker) -> None:
+    """An agent's end."""
+    while True:
+        try:
+            version = rpc.topology.group(rpc.site).version
+            mail = await rpc.call_group(rpc.site, POLL, version, HOLD_S + CALL_TIMEOUT_S)
+            if mail.site:
+                await caretaker.obey(Learn([mail.site]))
+            if mail.order is not None:
+                try:
+                    answer = Answer(mail.ticket, await caretaker.obey(mail.order), None)
+                except SkerryError as error:
+                    answer = Answer(mail.ticket, None, PackedError.of(error))
+                await rpc.call(mail.node, ANSWER, answer, CALL_TIMEOUT_S)
+        except SkerryError as error:
+            log.debug("no orders from %s: %s", rpc.site, error)
+            await asyncio.sleep(RETRY_S * rpc.runtime.random.uniform(0.5, 1.5))

@@ -1,0 +1,260 @@
+"""Carries out an operator's orders on this machine. Private keys are made here, and never leave."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import ssl
+import sys
+from importlib import metadata
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from msgspec.structs import replace
+
+from skerry.net.certificates import identity_in, key_from_pem
+from skerry.net.rpc import Rpc, operators
+from skerry.net.tls import TlsNetwork
+from skerry.node.care import fleet_map, keyring, orders, restoring
+from skerry.node.care.keyring import next_to
+from skerry.node.care.orders import CARE, Order, Report
+from skerry.node.config import NodeConfig, ProcessConfig
+from skerry.node.install.web_certificates import new_web_key
+from skerry.node.private_files import write_private
+from skerry.node.wiring import Node
+from skerry.runtime.errors import Conflict, Invalid, SkerryError
+
+# Long enough for the order's answer to leave.
+ACT_AFTER_S = 0.3
+HAND_OVER_TIMEOUT_S = 2.0
+CHECK_TIMEOUT_S = 30.0
+WARN_BEFORE_EXPIRY_S = 60 * 86_400
+CHECK_EXPIRY_EVERY_S = 3600.0
+_FLEET_API_ISSUER = "Skerry API "
+# The code that is running, which an installation over it does not change.
+VERSION = metadata.version("skerry")
+
+log = logging.getLogger(__name__)
+
+
+class Caretaker:
+    def __init__(self, rpc: Rpc, network: TlsNetwork, config: ProcessConfig, path: Path) -> None:
+        self._rpc, self._runtime, self._network = rpc, rpc.runtime, network
+        self._config = config
+        command = "node" if rpc.group else "agent"
+        self._command = [sys.executable, "-P", "-m", "skerry", command, "run", str(path.absolute())]
+        self._life = rpc.runtime.random.getrandbits(62)
+        self._turn = asyncio.Lock()
+        self._is_leaving = False
+        rpc.runtime.gauges["certificate_seconds_left"] = self._seconds_left
+        rpc.runtime.spawn(self._watch_expiry(), "watch the certificate's expiry")
+
+    async def obey(self, order: Order) -> Report:
+        async with self._turn:
+            try:
+                await self._carry_out(order)
+                return await self._runtime.offload(self._report)
+            except OSError as error:
+                raise Conflict(f"{self._rpc.name} cannot use its files: {error}.") from None
+
+    async def _carry_out(self, order: Order) -> None:
+        offload, tls = self._runtime.offload, self._config.tls
+        match order:
+            case orders.Inspect():
+                pass
+            case orders.Learn(groups):
+                for group in groups:
+                    self._rpc.topology.put(group)
+                await offload(fleet_map.remember, self._config, groups)
+            case orders.Trust(authorities):
+                await self._trust(authorities)
+            case orders.MakeKeys():
+                await offload(keyring.make_next_key, tls.key)
+            case orders.UseCertificates():
+                self._check_fit(order.tls)
+                await offload(keyring.use_certificate, tls.certificate, tls.key, order.tls)
+                self._network.reload()
+                log.info("uses a new certificate")
+            case orders.Restart(life):
+                if life == self._life and not self._is_leaving:
+                    await self._check_installation()
+                    self._leave()
+            case _:
+                raise Invalid(f"{self._rpc.name} is an agent, and that order is for a node.")
+
+    async def _trust(self, authorities: bytes) -> None:
+        path = self._config.tls.authorities
+        wanted = keyring.read_certificates(authorities)
+        if not _is_issued_by(self._network.certificate, wanted):
+            raise Conflict(f"{self._rpc.name} would stop trusting its own certificate's authority.")
+        had = keyring.read_certificates(path.read_bytes())
+        await self._runtime.offload(write_private, path, authorities)
+        self._network.reload()
+        if any(authority not in wanted for authority in had):
+            # A connection outlives the trust that let it in.
+            asyncio.get_running_loop().call_later(ACT_AFTER_S, self._rpc.close)
+
+    def _check_fit(self, pem: bytes) -> None:
+        """A certificate that does not work would cut this machine off from the remedy."""
+        certificate, own = keyring.read_certificates(pem)[0], self._rpc.identity
+        authorities = keyring.read_certificates(self._config.tls.authorities.read_bytes())
+        begins, ends = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+        if replace(identity_in(certificate), generation=own.generation) != own:
+            raise Invalid(f"That certificate is not for {own.name}.")
+        if not _is_issued_by(certificate, authorities):
+            raise Conflict(f"{own.name} does not trust that certificate's authority yet.")
+        if not begins.timestamp() <= self._runtime.clock.wall() < ends.timestamp():
+            raise Conflict(f"That certificate is not valid now, by the clock of {own.name}.")
+
+    async def _check_installation(self) -> None:
+        check = await asyncio.create_subprocess_exec(
+            *self._command,
+            "--check",
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        try:
+            _, said = await asyncio.wait_for(check.communicate(), CHECK_TIMEOUT_S)
+        except TimeoutError:
+            check.kill()
+            said = b"checking its configuration took too long"
+        if check.returncode != 0:
+            cause = said.decode(errors="replace").strip().rpartition("\n")[2]
+            raise Conflict(f"{self._rpc.name} would not start again, so it keeps running: {cause}")
+
+    def _leave(self) -> None:
+        """Become a new process with the same id, which needs nothing from a service manager."""
+
+        async def leave() -> None:
+            await asyncio.sleep(ACT_AFTER_S)
+            await self.prepare_to_leave()
+            log.info("restarting")
+            logging.shutdown()
+            os.execv(self._command[0], self._command)
+
+        self._is_leaving = True
+        self._runtime.spawn(leave(), "restart")
+
+    async def prepare_to_leave(self) -> None:
+        pass
+
+    def _report(self) -> Report:
+        certificate, tls = self._network.certificate, self._config.tls
+        return Report(
+            version=VERSION,
+            life=self._life,
+            generation=self._network.identity.generation,
+            expires_at=certificate.not_valid_after_utc.timestamp(),
+            issuer=keyring.common_name(certificate.issuer),
+            trusts=keyring.authority_names(tls.authorities.read_bytes()),
+            map_version=sum(group.version for group in self._rpc.topology.groups()),
+            next_tls_key=keyring.raw_public_key(next_to(tls.key)),
+        )
+
+    def _seconds_left(self) -> float:
+        expires_at = self._network.certificate.not_valid_after_utc.timestamp()
+        return expires_at - self._runtime.clock.wall()
+
+    async def _watch_expiry(self) -> None:
+        while True:
+            if (left_s := self._seconds_left()) <= 0:
+                log.error(
+                    "its certificate has expired, so no peer accepts a new connection: "
+                    "run `skerry rejoin` on this machine"
+                )
+            elif left_s < WARN_BEFORE_EXPIRY_S:
+                days = left_s // 86_400
+                log.warning(
+                    "its certificate expires in %d days: `skerry rotate certificates`", days
+                )
+            await asyncio.sleep(
+                left_s + 1 if 0 < left_s < CHECK_EXPIRY_EVERY_S else CHECK_EXPIRY_EVERY_S
+            )
+
+
+class NodeCaretaker(Caretaker):
+    """A node also has a key for tokens, a replica, and perhaps a certificate for HTTPS."""
+
+    def __init__(
+        self,
+        node: Node,
+        network: TlsNetwork,
+        config: NodeConfig,
+        path: Path,
+        api_context: ssl.SSLContext | None,
+    ) -> None:
+        super().__init__(node.homes.rpc, network, config, path)
+        self._node, self._token_key, self._api_context = node, config.token_key, api_context
+        self._api_files = fleet_api_files(config)
+        self._rpc.serve(CARE, lambda _, order: self.obey(order), operators)
+
+    async def _carry_out(self, order: Order) -> None:
+        offload, data_dir = self._runtime.offload, self._config.data_dir
+        match order:
+            case orders.MakeKeys() if self._api_files:
+                await super()._carry_out(order)
+                if not (next_key := next_to(self._api_files[1])).exists():
+                    await offload(write_private, next_key, new_web_key()[0])
+            case orders.UseCertificates(_, api) if api and self._api_files and self._api_context:
+                await super()._carry_out(order)
+                await offload(keyring.use_certificate, *self._api_files, api)
+                self._api_context.load_cert_chain(*self._api_files)
+            case orders.MakeTokenKey():
+                await offload(keyring.make_next_key, self._token_key)
+            case orders.UseTokenKey(public_key):
+                self._use_token_key(public_key)
+            case orders.Upload(offset, data):
+                await offload(restoring.receive, data_dir, offset, data)
+            case orders.Restore(life, sha256, only_check):
+                if life == self._life and not self._is_leaving:
+                    await offload(restoring.check_upload, data_dir, self._rpc.group, sha256)
+                    if only_check:
+                        return await self._check_installation()
+                    await offload(restoring.commit_upload, data_dir)
+                    self._leave()
+            case _:
+                await super()._carry_out(order)
+
+    def _use_token_key(self, public_key: bytes) -> None:
+        key, member = self._token_key, self._rpc.topology.member(self._rpc.name)
+        if member is None or public_key not in member.token_keys:
+            raise Conflict(f"That key is not in the fleet map at {self._rpc.name} yet.")
+        if keyring.raw_public_key(next_to(key)) == public_key:
+            next_to(key).touch()  # Its age counts from its first use.
+            next_to(key).replace(key)
+        if keyring.raw_public_key(key) != public_key:
+            raise Conflict(f"{self._rpc.name} does not have that key. Run the command again.")
+        self._node.tokens.rotate(key_from_pem(key.read_bytes()))
+
+    async def prepare_to_leave(self) -> None:
+        with contextlib.suppress(TimeoutError, SkerryError):
+            await asyncio.wait_for(self._node.homes.replica.hand_over(), HAND_OVER_TIMEOUT_S)
+
+    def _report(self) -> Report:
+        api_key = self._api_files[1] if self._api_files else None
+        return replace(
+            super()._report(),
+            next_api_key=keyring.pem_public_key(next_to(api_key)) if api_key else None,
+            token_key=keyring.raw_public_key(self._token_key),
+            token_key_age_s=self._runtime.clock.wall() - self._token_key.stat().st_mtime,
+            next_token_key=keyring.raw_public_key(next_to(self._token_key)),
+        )
+
+
+def fleet_api_files(config: ProcessConfig) -> tuple[Path, Path] | None:
+    """The HTTPS certificate and key, unless they are from an authority other than the fleet's."""
+    api = config.api if isinstance(config, NodeConfig) else None
+    if api is None or api.certificate is None or api.key is None:
+        return None
+    issuer = keyring.read_certificates(api.certificate.read_bytes())[0].issuer
+    is_fleets = keyring.common_name(issuer).startswith(_FLEET_API_ISSUER)
+    return (api.certificate, api.key) if is_fleets else None
+
+
+def _is_issued_by(certificate: x509.Certificate, authorities: list[x509.Certificate]) -> bool:
+    for authority in authorities:
+        with contextlib.suppress(ValueError, TypeError, InvalidSignature):
+            certificate.verify_directly_issued_by(authority)
+            return True
+    return False

@@ -1,0 +1,96 @@
+"""What an operator can have a node or an agent do to itself. Every order is safe to repeat."""
+
+from msgspec import Struct
+
+from skerry.net.rpc import Method
+from skerry.net.topology import Group
+
+
+class _Order(Struct, frozen=True, tag=True):
+    pass
+
+
+class Inspect(_Order, frozen=True):
+    pass
+
+
+class Learn(_Order, frozen=True):
+    """Part of the fleet map, for a machine that the directory cannot reach or has misled."""
+
+    groups: list[Group]
+
+
+class Trust(_Order, frozen=True):
+    authorities: bytes
+
+
+class MakeKeys(_Order, frozen=True):
+    """Make the next keys, if there are none. The report has their public halves."""
+
+
+class UseCertificates(_Order, frozen=True):
+    tls: bytes
+    api: bytes | None
+
+
+class MakeTokenKey(_Order, frozen=True):
+    pass
+
+
+class UseTokenKey(_Order, frozen=True):
+    public_key: bytes
+
+
+class Restart(_Order, frozen=True):
+    """Only the process with that `life` obeys, so a repeat does not restart its successor."""
+
+    life: int
+
+
+class Upload(_Order, frozen=True):
+    offset: int
+    data: bytes
+
+
+class Restore(_Order, frozen=True):
+    """Restart from the uploaded backup. With `only_check`, say whether that would work."""
+
+    life: int
+    sha256: bytes
+    only_check: bool
+
+
+Order = (
+    Inspect
+    | Learn
+    | Trust
+    | MakeKeys
+    | UseCertificates
+    | MakeTokenKey
+    | UseTokenKey
+    | Restart
+    | Upload
+    | Restore
+)
+
+
+class Report(Struct, frozen=True, kw_only=True):
+    """A machine's state after an order. Keys are public ones, and times are Unix seconds."""
+
+    version: str
+    life: int
+    generation: int
+    expires_at: float
+    issuer: str
+    trusts: list[str]
+    # The sum of its groups' versions, which tells whether it has every change to the map.
+    map_version: int
+    next_tls_key: bytes | None = None
+    # Only if the fleet's own authority issued its HTTPS certificate.
+    next_api_key: bytes | None = None
+    token_key: bytes | None = None
+    token_key_age_s: float = 0.0
+    next_token_key: bytes | None = None
+
+
+CARE = Method[Order, Report]("care.order", Order, Report)

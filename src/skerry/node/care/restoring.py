@@ -1,0 +1,78 @@
+"""A backup on its way into a node's data directory.
+
+It is uploaded and checked while the node runs, and takes effect at the next start. That step can
+be repeated after a crash, and it keeps the replica that it replaces.
+"""
+
+import hashlib
+import logging
+import os
+import tempfile
+from pathlib import Path
+
+from skerry.net.topology import Group
+from skerry.runtime import Runtime
+from skerry.runtime.disk import BootMemory, DirectoryDisk
+from skerry.runtime.errors import Conflict, Invalid
+from skerry.store import restore_replica
+from skerry.store.snapshot import read_snapshot
+
+UPLOAD = "backup.upload"
+PENDING = "backup.pending"
+KEPT_PREFIX = "before-restore-"
+
+log = logging.getLogger(__name__)
+
+
+def receive(data_dir: Path, offset: int, data: bytes) -> None:
+    with open(os.open(data_dir / UPLOAD, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+        if not 0 <= offset <= file.seek(0, os.SEEK_END):
+            raise Conflict("Part of the backup is missing. Run the command again.")
+        file.seek(offset)
+        file.write(data)
+        file.truncate()
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def check_upload(data_dir: Path, group: str, sha256: bytes) -> None:
+    backup = (data_dir / UPLOAD).read_bytes()
+    if hashlib.sha256(backup).digest() != sha256:
+        raise Conflict("The uploaded backup is not the one that was sent. Run the command again.")
+    check_backup(backup, group)
+
+
+def check_backup(backup: bytes, group: str) -> None:
+    if (found := read_snapshot(backup).head.group) != group:
+        raise Invalid(f"This is a backup of {found}, not of {group}. Nothing was changed.")
+
+
+def commit_upload(data_dir: Path) -> None:
+    (data_dir / UPLOAD).replace(data_dir / PENDING)
+    _sync(data_dir)
+
+
+async def restore_if_pending(
+    runtime: Runtime, data_dir: Path, boot_memory: BootMemory, group: Group
+) -> None:
+    pending = data_dir / PENDING
+    if not pending.exists():
+        return
+    kept = Path(tempfile.mkdtemp(prefix=KEPT_PREFIX, dir=data_dir))
+    for file in [*data_dir.glob("log-*"), *data_dir.glob("snapshot-*")]:
+        file.replace(kept / file.name)
+    voters = [member.name for member in group.members]
+    disk = DirectoryDisk(data_dir)
+    await restore_replica(disk, boot_memory, group.name, voters, runtime, pending.read_bytes())
+    pending.unlink()
+    # Were the file to come back after a power cut, the next start would restore again.
+    _sync(data_dir)
+    log.warning("restored from a backup; the replica that it replaces is in %s", kept)
+
+
+def _sync(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,76 @@
+"""Taking a group's backup while it serves, and putting one back over the network."""
+
+import hashlib
+
+from skerry.node.care.orders import Inspect, Restore, Upload
+from skerry.node.care.restoring import check_backup
+from skerry.node.install.inventory import Machine
+from skerry.node.repair.crew import Crew, Failures, listed
+from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
+from skerry.store.interface import Status
+
+UPLOAD_BYTES = 128 << 10
+
+
+async def restore(crew: Crew, name: str, backup: bytes, *, even_if_serving: bool) -> None:
+    """No replica is touched until all of them hold the backup and have checked it."""
+    group, digest = crew.group(name), hashlib.sha256(backup).digest()
+    check_backup(backup, name)
+    statuses = (await crew.statuses(name)).values()
+    if not even_if_serving and any(isinstance(s, Status) and s.can_serve for s in statuses):
+        raise Conflict(
+            f"{name} is serving, and a restore drops all that it has done since the backup. "
+            "Nothing was changed. If that is what you want, give --discard-current."
+        )
+    nodes = [crew.register.machine(member.name) for member in group.members]
+
+    async def stage(node: Machine) -> int:
+        for offset in range(0, len(backup), UPLOAD_BYTES):
+            report = await crew.order(node, Upload(offset, backup[offset : offset + UPLOAD_BYTES]))
+        await crew.order(node, Restore(report.life, digest, only_check=True))
+        crew.tell(f"{node.name} has checked the backup")
+        return report.life
+
+    # The backup's own copy of the map may name members and keys that are long gone.
+    _require_all(await crew.brief(name, whole_map=True))
+    lives, failures = await crew.each(nodes, stage)
+    _require_all(failures)
+    _, failures = await crew.each(
+        nodes, lambda node: crew.order(node, Restore(lives[node.name], digest, only_check=False))
+    )
+    if failures:
+        raise OutcomeUnknown(
+            f"{listed(failures)} may not have been restored with the others: "
+            f"{next(iter(failures.values()))} Run the command again, with --discard-current."
+        )
+
+    async def restarted() -> str | None:
+        reports, failures = await crew.order_all(nodes, Inspect())
+        late = [*failures, *(n for n, report in reports.items() if report.life == lives[n])]
+        return f"{listed(late)} has not started yet." if late else None
+
+    await crew.until("the restore", restarted)
+    await crew.until_well(name)
+    if group.kind == "region":
+        await _publish_whole_map(crew)
+
+
+async def _publish_whole_map(crew: Crew) -> None:
+    """Or the restored directory could bring back a revoked certificate or a retired site."""
+    with crew.register.transaction():
+        for group in crew.register.groups():
+            crew.save(group)
+
+    async def published() -> None:
+        await crew.operator.publish()
+
+    await crew.until("the directory", published)
+
+
+def _require_all(failures: Failures) -> None:
+    if failures:
+        raise Unavailable(
+            f"A restore needs every replica running, and {listed(failures)} is not ready: "
+            f"{next(iter(failures.values()))} No data was changed. For a lost machine, run "
+            "`skerry group replace`, enrol and start the new one, and try again."
+        )

@@ -1,0 +1,132 @@
+"""Replacing certificates, and the authority that issues them, while the fleet serves.
+
+Nothing is withdrawn until whoever relies on it has its successor. So a machine that cannot be
+reached keeps working on what it has, and the command is simply run again later.
+"""
+
+from urllib.parse import urlsplit
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec.structs import replace
+
+from skerry.net.certificates import Authority, identity_in, key_from_pem, key_to_pem
+from skerry.net.topology import Group, Identity
+from skerry.node.care import keyring
+from skerry.node.care.orders import Inspect, MakeKeys, Report, Trust, UseCertificates
+from skerry.node.install.inventory import Machine
+from skerry.node.install.register import Register
+from skerry.node.private_files import write_private
+from skerry.node.repair.crew import Crew, Failures, listed
+from skerry.runtime.errors import Conflict, Unavailable
+
+# Present from the start of an authority's rotation to its end. It holds the new one's certificate.
+ROTATION_FILE = "authority-rotation"
+
+
+def renew_operator(register: Register) -> None:
+    """It needs no contact with the fleet, so it also mends a certificate that has expired."""
+    tls = register.tls
+    identity = identity_in(keyring.read_certificates(tls.certificate.read_bytes())[0])
+    key = key_from_pem(tls.key.read_bytes()).public_key()
+    write_private(tls.certificate, register.authority.issue(identity, key))
+
+
+async def renew(crew: Crew, machines: list[Machine], days: float) -> Failures:
+    """Give each a new key and certificate, and then revoke its old one."""
+    homes = dict.fromkeys(machine.home for machine in machines)
+    with crew.register.transaction():
+        generations = {name: crew.save(crew.group(name)).version for name in homes}
+
+    async def renew_one(machine: Machine) -> Report:
+        keys = await crew.order(machine, MakeKeys())
+        identity = Identity(machine.role, machine.site, machine.name, generations[machine.home])
+        return await crew.order(machine, _issue(crew.register, machine, identity, keys, days))
+
+    renewed, failures = await crew.each(machines, renew_one)
+    crew.tell(f"{len(renewed)} of {len(machines)} machines have a new certificate")
+    with crew.register.transaction():
+        for name, generation in generations.items():
+            group = crew.group(name)
+            names = [machine.name for machine in crew.machines([group])]
+            done = [each for each in names if each in renewed]
+            crew.save(_with_floor(group, generation, done, is_everyone=done == names))
+    await crew.publish()
+    return failures
+
+
+async def rotate_authority(crew: Crew, days: float, *, abandon: bool) -> Failures:
+    """Trust both, issue under the new, then trust only that. Returns who was left behind."""
+    register = crew.register
+    new = _next_authority(register)
+    crew.reload_own_certificates()
+    (new_name,) = keyring.authority_names(new)
+    machines, left = crew.machines(crew.groups()), Failures()
+
+    def go_on_without(failures: Failures, step: str) -> None:
+        if failures and not abandon:
+            raise Unavailable(
+                f"{listed(failures)} did not {step}: {next(iter(failures.values()))} The fleet "
+                "works as it is. Run the command again when they can be reached, or give "
+                "--abandon-unreachable and run `skerry rejoin` on each of them later."
+            )
+        left.update(failures)
+        machines[:] = [machine for machine in machines if machine.name not in left]
+
+    both = Trust(register.tls.authorities.read_bytes())
+    go_on_without((await crew.order_all(machines, both))[1], "take the new authority")
+    crew.tell(f"{len(machines)} machines trust {new_name}")
+
+    _promote(register, new)
+    renew_operator(register)
+    crew.reload_own_certificates()
+    reports, failures = await crew.order_all(machines, Inspect())
+    go_on_without(failures, "answer")
+    due = [machine for machine in machines if reports[machine.name].issuer != new_name]
+    go_on_without(await renew(crew, due, days), "take a new certificate")
+
+    go_on_without((await crew.order_all(machines, Trust(new)))[1], "drop the old authority")
+    write_private(register.tls.authorities, new)
+    (register.path / ROTATION_FILE).unlink()
+    return left
+
+
+def _next_authority(register: Register) -> bytes:
+    marker, authorities = register.path / ROTATION_FILE, register.tls.authorities
+    if not marker.exists():
+        authority = Authority.create()
+        write_private(keyring.next_to(register.path / "authority.key"), key_to_pem(authority.key))
+        write_private(marker, authority.certificate_pem)
+    new = marker.read_bytes()
+    if new not in authorities.read_bytes():
+        write_private(authorities, authorities.read_bytes() + new)
+    return new
+
+
+def _promote(register: Register, new: bytes) -> None:
+    certificate, key = register.path / "authority.crt", register.path / "authority.key"
+    keyring.settle(certificate, key)
+    keyring.use_certificate(certificate, key, new)
+    register.authority = Authority(key_from_pem(key.read_bytes()), new)
+
+
+def _issue(
+    register: Register, machine: Machine, identity: Identity, keys: Report, days: float
+) -> UseCertificates:
+    host, api = urlsplit(machine.api).hostname, None
+    try:
+        key = Ed25519PublicKey.from_public_bytes(keys.next_tls_key or b"")
+        if host and keys.next_api_key:
+            api = register.web_authority.issue(machine.name, host, keys.next_api_key)
+    except ValueError as error:
+        raise Conflict(f"{machine.name} offered a key that cannot be used: {error}.") from None
+    return UseCertificates(register.authority.issue(identity, key, days), api)
+
+
+def _with_floor(group: Group, floor: int, names: list[str], *, is_everyone: bool) -> Group:
+    """One floor for the whole group keeps the map from growing with its hosts."""
+    floors = dict(group.revoked)
+    if is_everyone:
+        later = tuple((name, own) for name, own in floors.items() if own > floor)
+        return replace(group, valid_from=max(floor, group.valid_from), revoked=later)
+    floors |= {name: max(floor, floors.get(name, 0)) for name in names}
+    return replace(group, revoked=tuple(floors.items()))

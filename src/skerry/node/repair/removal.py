@@ -1,0 +1,60 @@
+"""Putting machines out of the fleet: until they enrol again, or with their site for good."""
+
+from msgspec.structs import replace
+
+from skerry.node.install.inventory import Machine
+from skerry.node.repair.crew import Crew, listed
+from skerry.runtime.errors import Conflict, Invalid
+from skerry.store.interface import Status
+
+
+async def revoke(crew: Crew, machines: list[Machine]) -> None:
+    """Their certificates, and the tokens that they signed, stop working."""
+    with crew.register.transaction():
+        for machine in machines:
+            crew.save(crew.group(machine.home).revoking(machine.name))
+            crew.register.put_machine(machine)
+    # A group's own nodes first: they trust one another most, and may be cut off from the regions.
+    for group in dict.fromkeys(machine.home for machine in machines):
+        for name, cause in (await crew.brief(group)).items():
+            crew.tell(f"{name} will learn of it from the directory: {cause}")
+    await crew.publish()
+
+
+def regions_stopped_by_revoking(crew: Crew, machines: list[Machine]) -> list[str]:
+    names = {machine.name for machine in machines}
+    return [
+        group.name
+        for group in crew.operator.topology.regions()
+        if 2 * sum(member.name in names for member in group.members) >= len(group.members)
+    ]
+
+
+async def retire(crew: Crew, name: str) -> None:
+    site = crew.register.group(name)
+    if site.kind != "site":
+        raise Invalid(f"{name} is a region, and only a site can be retired.")
+    if not site.retired:
+        await _require_gone(crew, name)
+        with crew.register.transaction():
+            crew.save(replace(crew.register.group(name), retired=True))
+            for machine in crew.register.machines():
+                if machine.site == name:
+                    crew.register.remove_machine(machine.name)
+    await crew.publish()
+
+
+async def _require_gone(crew: Crew, name: str) -> None:
+    """Its rights go to other sites, so a site that still ran could spend them a second time."""
+    guests = [m.name for m in crew.register.machines() if m.role == "region" and m.site == name]
+    if guests:
+        raise Conflict(
+            f"{listed(guests)} stands at {name}. Nothing was changed. Move it first, with "
+            "`skerry group replace NODE --site OTHER --address HOST:PORT`."
+        )
+    statuses = await crew.statuses(name)
+    if alive := [member for member, status in statuses.items() if isinstance(status, Status)]:
+        raise Conflict(
+            f"{name} is not gone: {listed(alive)} answered. Nothing was changed. Stop its nodes "
+            f"first, or if they are out of your hands, run `skerry revoke --site {name}`."
+        )

@@ -1,0 +1,171 @@
+"""Changes to a group's replicas, and the operator's word on their disks."""
+
+from msgspec.structs import replace
+
+from skerry.net.topology import Group, Member, group_of
+from skerry.node.install.inventory import Machine
+from skerry.node.install.new_groups import check_addresses
+from skerry.node.repair.crew import Crew, first_unwell, listed
+from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
+from skerry.store.interface import Status
+from skerry.store.operations import (
+    CHANGE_MEMBERS,
+    FIND_LEADER,
+    HAND_OVER,
+    MAX_VOTERS,
+    VOUCH,
+    MemberChange,
+    Vouch,
+)
+
+MIN_VOTERS = 3
+CALL_TIMEOUT_S = 10.0
+
+
+async def vouch(crew: Crew, name: str, *, accept_loss: bool) -> list[str]:
+    """Returns the members that were vouched for, once the group serves."""
+    crew.group(name)
+    statuses = await crew.statuses(name)
+    heard = [status for status in statuses.values() if isinstance(status, Status)]
+    if any(status.can_serve for status in heard):
+        return []
+    voters = max(heard, key=lambda status: status.commit).voters if heard else ()
+    if heard and not voters:
+        raise Conflict(
+            f"No replica of {name} that answers has any data. See `skerry group restore`."
+        )
+    if 2 * sum(status.name in voters for status in heard) <= len(voters):
+        raise Unavailable(
+            f"Only {len(heard)} of the {len(statuses)} replicas of {name} answer, and vouching "
+            "needs a majority. Nothing was changed. Start the others; if they are lost, see "
+            "`skerry group backup --from` and `skerry group restore`."
+        )
+    waiting = [status for status in heard if status.recovering]
+    if not accept_loss and (damaged := [status.name for status in waiting if status.is_damaged]):
+        raise Conflict(
+            f"The disk of {listed(damaged)} is empty, damaged or rolled back, so going on may lose "
+            "acknowledged writes. Nothing was changed. Bring back the other replicas, or give "
+            "--accept-loss."
+        )
+    for status in waiting:
+        await crew.rpc.call(status.name, VOUCH, Vouch(accept_loss), CALL_TIMEOUT_S)
+    await crew.until_well(name, [status.name for status in heard])
+    return [status.name for status in waiting]
+
+
+async def hand_over(crew: Crew, name: str, to: str | None) -> str:
+    """Returns the new leader."""
+    if to is not None and to not in [member.name for member in crew.group(name).members]:
+        raise NotFound(f"{name} has no replica {to}. See `skerry group status {name}`.")
+    await crew.rpc.call_group(crew.group(name).name, HAND_OVER, to, CALL_TIMEOUT_S)
+    return (await _leader(crew, name)).name
+
+
+async def add(crew: Crew, machine: Machine) -> None:
+    """Make room in the map for a replica. It counts for nothing until it is promoted."""
+    with crew.register.transaction():
+        group = crew.group(machine.group)
+        if any(member.name == machine.name for member in group.members):
+            raise Conflict(f"{machine.name} exists. To move it, see `skerry group replace`.")
+        if len(group.members) >= MAX_VOTERS:
+            raise Conflict(f"A group has at most {MAX_VOTERS} replicas. Remove one first.")
+        _place(crew, group, machine, machine.keeps_index)
+    await _spread(crew, group.name)
+
+
+async def promote(crew: Crew, name: str) -> Status:
+    """Let an added replica copy the group's state, and then vote."""
+    group = crew.group(node_named(crew, name).group).name
+    if name not in [machine.name for machine in crew.machines([crew.group(group)])]:
+        raise Conflict(f"{name} has not enrolled. Make its token with `skerry fleet token {name}`.")
+    await crew.brief(group)
+    await _change(crew, MemberChange("add_learner", name))
+
+    async def obstacle() -> str | None:
+        if unwell := first_unwell(await crew.operator.statuses([name])):
+            return unwell
+        try:
+            await _change(crew, MemberChange("promote", name))
+        except Conflict as error:
+            if not error.details.get("catching_up"):
+                raise
+            return "it is copying the group's state."
+        return None
+
+    await crew.until(name, obstacle)
+    return await _leader(crew, group)
+
+
+async def remove(crew: Crew, name: str) -> Status:
+    group = crew.group(node_named(crew, name).group)
+    voters = (await _leader(crew, group.name)).voters
+    if name in voters and len(voters) <= MIN_VOTERS:
+        raise Conflict(
+            f"{group.name} would have fewer than {MIN_VOTERS} voters. Nothing was changed. "
+            "Add one first, or see `skerry group replace`."
+        )
+    if [member.name for member in group.members if member.keeps_index] == [name]:
+        raise Conflict(
+            f"Only {name} keeps the index of {group.name}. Add a node with --index first."
+        )
+    await _change(crew, MemberChange("remove", name))
+    with crew.register.transaction():
+        group = crew.group(group.name).revoking(name)
+        crew.save(replace(group, members=tuple(m for m in group.members if m.name != name)))
+        crew.register.remove_machine(name)
+    await _spread(crew, group.name)
+    return await _leader(crew, group.name)
+
+
+async def replace_machine(crew: Crew, machine: Machine) -> None:
+    """Give a replica's name and vote to a new machine, which recovers like any empty disk."""
+    status = (await crew.operator.statuses([machine.name]))[machine.name]
+    if isinstance(status, Status) and status.can_serve:
+        others = await crew.statuses(machine.group)
+        del others[machine.name]
+        if unwell := first_unwell(others):
+            raise Conflict(
+                f"{machine.name} is serving, and its group needs it. Nothing was changed. First "
+                f"mend this: {unwell}"
+            )
+    with crew.register.transaction():
+        group = crew.group(machine.group).revoking(machine.name)
+        keeps_index = any(m.keeps_index for m in group.members if m.name == machine.name)
+        _place(crew, group, machine, keeps_index)
+    await _spread(crew, group.name)
+
+
+def node_named(crew: Crew, name: str) -> Machine:
+    machine = crew.register.machine(name)
+    if not machine.group:
+        raise Invalid(f"{name} is a host's agent, and not a replica. See `skerry host --help`.")
+    return machine
+
+
+def _place(crew: Crew, group: Group, machine: Machine, keeps_index: bool) -> None:
+    if crew.group(machine.site).kind != "site":
+        raise Invalid(f"{machine.site} is a region. Name the site where the machine stands.")
+    if group.kind == "site" and (machine.site != group.name or keeps_index):
+        raise Invalid("--site and --index are only for a region's node.")
+    if group.kind == "region" and machine.api:
+        raise Invalid("--api is only for a site's node.")
+    check_addresses([m for m in crew.register.machines() if m.name != machine.name] + [machine])
+    wan = machine.wan_address or machine.address
+    member = Member(machine.name, machine.site, machine.address, wan, keeps_index)
+    members = {old.name: old for old in group.members} | {member.name: member}
+    crew.register.put_machine(machine)
+    crew.save(replace(group, members=tuple(members.values())))
+
+
+async def _spread(crew: Crew, group: str) -> None:
+    for name, cause in (await crew.brief(group)).items():
+        crew.tell(f"could not tell {name}: {cause} When it is back: `skerry group refresh {group}`")
+    await crew.publish()
+
+
+async def _change(crew: Crew, change: MemberChange) -> None:
+    await crew.rpc.call_group(group_of(change.member), CHANGE_MEMBERS, change, CALL_TIMEOUT_S)
+
+
+async def _leader(crew: Crew, group: str) -> Status:
+    return await crew.rpc.call_group(group, FIND_LEADER, None, CALL_TIMEOUT_S)

@@ -1,0 +1,76 @@
+"""A rolling restart, which is also how a newly installed version takes over.
+
+A group loses one replica at a time, and only while all its others are well. The first group goes
+alone, and nothing more is begun after a failure, so a bad version stops at one node.
+"""
+
+import asyncio
+
+from skerry.net.topology import Group
+from skerry.node.care.orders import Inspect, Restart
+from skerry.node.install.inventory import Machine
+from skerry.node.repair.crew import Crew, Failures, explain, first_unwell
+from skerry.runtime.errors import SkerryError
+from skerry.store.interface import Status
+
+
+class RollingRestart:
+    def __init__(self, crew: Crew) -> None:
+        self._crew = crew
+        # Each restarted machine's version of Skerry.
+        self.versions: dict[str, str] = {}
+        # Groups that were unwell and agents that were out of reach before anything was done.
+        self.skipped: Failures = {}
+        self.failures: Failures = {}
+
+    async def run(self, groups: list[Group], at_once: int) -> None:
+        # Sites first: a bad version costs least there.
+        waiting = sorted(groups, key=lambda group: (group.kind == "site", -group.number))
+        while waiting and not (self.versions or self.failures):
+            await self._restart_group(waiting.pop())
+
+        async def work() -> None:
+            while waiting and not self.failures:
+                await self._restart_group(waiting.pop())
+
+        await asyncio.gather(*(work() for _ in range(at_once)))
+
+    async def _restart_group(self, group: Group) -> None:
+        crew = self._crew
+        statuses = await crew.statuses(group.name)
+        if unwell := first_unwell(statuses):
+            self.skipped[group.name] = unwell
+            return
+        leaders = [n for n, s in statuses.items() if isinstance(s, Status) and s.role == "leader"]
+        # The leader last, so that the group changes leader only once.
+        machines = sorted(crew.machines([group]), key=lambda m: (not m.group, m.name in leaders))
+        for machine in machines:
+            if self.failures:
+                return
+            try:
+                await self._restart(machine)
+            except SkerryError as error:
+                self.failures[machine.name] = explain(error)
+
+    async def _restart(self, machine: Machine) -> None:
+        crew = self._crew
+        try:
+            life = (await crew.order(machine, Inspect())).life
+        except SkerryError as error:
+            if machine.group:
+                raise
+            self.skipped[machine.name] = explain(error)
+            return
+        await crew.order(machine, Restart(life))
+
+        async def restarted() -> str | None:
+            report = await crew.order(machine, Inspect())
+            if report.life == life:
+                return "it is stopping."
+            self.versions[machine.name] = report.version
+            return None
+
+        await crew.until(machine.name, restarted)
+        if machine.group:
+            await crew.until_well(machine.group)
+        crew.tell(f"restarted {machine.name}, on version {self.versions[machine.name]}")

@@ -1,0 +1,30 @@
+import os
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from skerry.lab import launch
+from tests.lab.real_fleet import RealFleet
+from tests.operations.desk import Desk
+
+
+@pytest.fixture
+def make_desk(tmp_path: Path) -> Iterator[Callable[..., Desk]]:
+    """Starts a lab of the test's own. Takes the fields of skerry.lab.settings.Settings."""
+    with ExitStack() as stack:
+
+        def make(**settings: Any) -> Desk:
+            settings = {"sites": 3, "hosts": 3} | settings
+            lab = launch.up(tmp_path / "lab", owner=os.getpid(), **settings)
+            stack.callback(lab.down)
+            return Desk(RealFleet(lab), stack)
+
+        yield make
+
+
+@pytest.fixture
+def desk(make_desk: Callable[..., Desk]) -> Desk:
+    return make_desk()
