@@ -49,6 +49,8 @@ class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
     band: Band = Band()
     is_draining: bool = False
     """The project is over its limit, so whatever is freed goes back."""
+    pinned: Size = NOTHING
+    """At a site, on the edge from a pool: the use that counted against it at the last notice."""
 
 
 @model("quota_rights", home="site", key=("project_id",))

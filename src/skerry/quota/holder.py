@@ -10,7 +10,7 @@ from collections.abc import Callable
 from functools import partial
 
 from skerry.mapper import Parked, Postponed, replace
-from skerry.models.quota import NOTHING, Rights, Source
+from skerry.models.quota import NOTHING, Band, Rights, Source
 from skerry.models.size import Size
 from skerry.quota import edges
 from skerry.quota import rights as held
@@ -33,6 +33,7 @@ from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded
 
 _NOW = -math.inf
+_NO_BAND = Band()
 
 
 class Holder:
@@ -70,7 +71,7 @@ class Holder:
         launches = self._policy.launches(rights, now_ms) + count
         rights = replace(rights, used=rights.used + size, launches=launches, launched_at_ms=now_ms)
         books.put(rights)
-        self._watch(rights, idle - size)
+        self._watch(rights, books.restored_at)
         return count
 
     def release(self, books: Books, project_id: str, size: Size) -> None:
@@ -85,7 +86,7 @@ class Holder:
         if draining:
             self._wake_at(project_id, _NOW)
         else:
-            self._watch(rights, held.idle(rights, restored_at))
+            self._watch(rights, restored_at)
 
     def charge(self, books: Books, project_id: str, size: Size) -> None:
         rights = held.read_rights(books, project_id)
@@ -97,17 +98,20 @@ class Holder:
             return
         project_id = note.project_id
         rights = held.read_rights(step.books, project_id)
-        before = held.source_of(rights, note.sender).edge
-        if edge := edges.merged(before, note.edge):
+        rights = held.pinned(rights, step.books.restored_at)
+        before = held.source_of(rights, note.sender)
+        if edge := edges.merged(before.edge, note.edge):
             chores = self._chores_of(project_id)
             chores.notices[note.sender] = note
             if not is_pool(note.sender):
-                chores.granted += edge.granted - before.granted
-            source = Source(edge, note.band, note.is_draining)
+                chores.granted += edge.granted - before.edge.granted
+            source = Source(edge, note.band, note.is_draining, before.pinned)
             rights = held.with_source(rights, note.sender, source)
             for pool in note.closed:
-                void = Source(edges.closed(held.source_of(rights, pool).edge))
-                rights = held.with_source(rights, pool, void)
+                # A site that knows of the retirement drops that pool's notes without this record.
+                if pool in rights.sources or not self._tree.is_retired(pool):
+                    void = Source(edges.closed(held.source_of(rights, pool).edge))
+                    rights = held.with_source(rights, pool, void)
             step.books.put(rights)
         if line := self._lines.get(project_id):
             self._hear_verdicts(line, note)
@@ -143,8 +147,7 @@ class Holder:
             )
         rights = review(step, self.name, rights, chores, self._tree, self._policy)
         if line is None:
-            idle = held.idle(rights, step.books.restored_at)
-            patience_s = self._patience(rights, idle)
+            patience_s = self._patience(rights, step.books.restored_at)
             # Having just spoken, it waits for an answer or for the next launch or delete.
             self._drifts.note(project_id, None if chores.is_drifting else patience_s, step.now)
             step.wakes[self.name, project_id] = self._drifts.due(project_id)
@@ -165,21 +168,26 @@ class Holder:
                 del waiters[ticket]
                 idle = edges.beyond(idle, NOTHING if waiter.refusal else waiter.want.size)
 
-    def _watch(self, rights: Rights, idle: Size) -> None:
+    def _watch(self, rights: Rights, restored_at: int) -> None:
         """After a launch or a delete, see to it that whoever should hear of it does."""
         project_id = rights.project_id
         if project_id in self._lines:
             if self._running is None:
                 self._wake_at(project_id, _NOW)
             return
-        patience_s = self._patience(rights, idle)
+        patience_s = self._patience(rights, restored_at)
         if self._drifts.note(project_id, patience_s, self._runtime.clock.monotonic()):
             self._wake_at(project_id, self._drifts.due(project_id))
 
-    def _patience(self, rights: Rights, idle: Size) -> float | None:
-        if pool_to_repay(rights, idle):
+    def _patience(self, rights: Rights, restored_at: int) -> float | None:
+        idle, band, direct = held.idle_by_lender(rights, restored_at), _NO_BAND, NOTHING
+        for lender, source in rights.sources.items():
+            if not is_pool(lender):
+                band, direct = source.band, idle[lender]
+        patience_s = self._policy.site_patience(rights, direct, band)
+        if patience_s != 0 and pool_to_repay(rights, idle):
             return self._policy.repay_patience_s
-        return self._policy.site_patience(rights, idle, held.band(rights))
+        return patience_s
 
     def _postponed(self, project_id: str, want: Want) -> Exception:
         line = self._lines.get(project_id)

@@ -9,6 +9,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 FLAVOR_ODDS = {1: 0.35, 2: 0.35, 4: 0.18, 8: 0.09, 16: 0.03}
+MEAN_CORES = 3
 BURST_SHARE = 0.1
 LARGEST_BURST = 24
 # The odds that 0, 1 or 2 earlier servers still hold part of a site's rights.

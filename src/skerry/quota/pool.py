@@ -134,14 +134,14 @@ class _Sitting:
     def _deal(self, share: Size, is_trim: bool) -> None:
         """Bring each site's standing share up to this, or down if the rights are needed."""
         loans, dealt = self._loans, NOTHING
-        known, band = loans.every(), self._policy.band_for_share(share)
+        known, band = loans.every(), Band(target=share)
         sites = self._tree.sites_near(self._name)
         own = edges.beyond(self._pool.source.band.low, share * len(sites))
         is_short = is_trim or not self._reserve.covers(own)
         for site in sites if share else list(known):
             loan = known.get(site) or loans.of(site)
             lacking = edges.beyond(share, loan.edge.balance)
-            is_due = not loan.band.target.covers(share) or not loan.edge.balance.covers(band.low)
+            is_due = lacking or not loan.band.target.covers(share)
             if is_due and self._reserve.covers(lacking):
                 loans.grant(site, lacking)
                 loans.aim(site, band)

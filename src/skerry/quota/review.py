@@ -32,7 +32,8 @@ def review(
     books, restored_at = step.books, step.books.restored_at
     ledger = tree.ledger_of(stored.project_id)
     rights = _obey(stored, restored_at, chores)
-    idle, owed = held.idle(rights, restored_at), held.owed(rights, restored_at)
+    idle, owed = held.idle_by_lender(rights, restored_at), held.owed(rights, restored_at)
+    direct = idle.get(ledger, NOTHING)
     demand = policy.demand(rights, books.now_ms)
     drifting = ""
     if chores.is_drifting:
@@ -45,9 +46,9 @@ def review(
         if has_returned or not edges.is_sure(source.edge, restored_at):
             chores.to_tell[lender] = None
     if ledger in chores.to_tell:
-        rights = replace(rights, told_idle=idle, told_demand=demand)
+        rights = replace(rights, told_idle=direct, told_demand=demand)
     elif chores.granted:
-        rights = replace(rights, told_idle=idle.at_most(rights.told_idle + chores.granted))
+        rights = replace(rights, told_idle=direct.at_most(rights.told_idle + chores.granted))
 
     for lender in chores.to_tell:
         source, notice = held.source_of(rights, lender), chores.notices.get(lender)
@@ -61,8 +62,7 @@ def review(
             site,
             lender,
             edge,
-            # After a recall, whatever is still idle is about to go back to the other lender.
-            idle=NOTHING if answers else idle,
+            idle=idle.get(lender, NOTHING),
             owed=owed if lender == ledger else NOTHING,
             wants=chores.wants if lender == chores.wanted_from else (),
             demand=demand if lender == ledger else 0.0,
@@ -76,9 +76,12 @@ def review(
     return rights
 
 
-def pool_to_repay(rights: Rights, idle: Size) -> str | None:
-    pools = filter(is_pool, rights.sources)
-    return next((pool for pool in pools if held.spare_for(rights, idle, pool)), None)
+def pool_to_repay(rights: Rights, idle: dict[str, Size]) -> str | None:
+    """The pool from which the site has more idle rights than its standing share, if any."""
+    for lender, source in rights.sources.items():
+        if is_pool(lender) and not source.band.target.covers(idle[lender]):
+            return lender
+    return None
 
 
 def _obey(rights: Rights, restored_at: int, chores: Chores) -> Rights:
@@ -88,11 +91,7 @@ def _obey(rights: Rights, restored_at: int, chores: Chores) -> Rights:
         if source.is_draining or (notice and notice.is_recall):
             rights = held.give_back(rights, restored_at, lender)
         elif notice and notice.is_trim and not chores.wants:
-            idle = held.idle(rights, restored_at)
-            excess = edges.beyond(idle, notice.band.target)
-            if is_pool(lender):
-                excess = held.spare_for(rights, idle, lender)
-            rights = held.give_back(rights, restored_at, lender, excess)
+            rights = held.give_back(rights, restored_at, lender, keep=notice.band.target)
         if notice and (notice.is_recall or notice.is_trim):
             chores.to_tell[lender] = None
     return rights

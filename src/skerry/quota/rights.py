@@ -1,14 +1,16 @@
 """A site's rights to one project's quota.
 
-A launch commits only if `used` stays within the balances that the site is sure of, and the site
-returns only what lies beyond `used`.
+A launch commits only if `used` stays within the balances that the site is sure of. Each right in
+use counts against one edge, and an edge gets back only its own idle rights. If idle rights could go
+back over either edge, they could dodge both lenders' recalls, and a 403 would be false.
 """
 
 from skerry.mapper import replace
-from skerry.models.quota import NOTHING, Band, Rights, Source
+from skerry.models.quota import NOTHING, Rights, Source
 from skerry.models.size import Size
 from skerry.quota import edges
 from skerry.quota.step import Books
+from skerry.quota.tree import is_pool
 
 _NO_SOURCE = Source()
 
@@ -29,6 +31,31 @@ def idle(rights: Rights, restored_at: int) -> Size:
     return edges.beyond(_held(rights, restored_at), rights.used)
 
 
+def idle_by_lender(rights: Rights, restored_at: int) -> dict[str, Size]:
+    """Pinned use stays on the pool's edge; the rest takes the ledger's rights first."""
+    found, unplaced = {}, rights.used
+    for lender, source in rights.sources.items():
+        free = _balance(source, restored_at)
+        if source.pinned:
+            pinned = source.pinned.at_most(free).at_most(unplaced)
+            free, unplaced = free - pinned, unplaced - pinned
+        found[lender] = free
+    for lender in sorted(found, key=is_pool):
+        placed = unplaced.at_most(found[lender])
+        found[lender], unplaced = found[lender] - placed, unplaced - placed
+    return found
+
+
+def pinned(rights: Rights, restored_at: int) -> Rights:
+    """Record which use is on the pool's edge, before a change of balances could move it."""
+    for lender, free in idle_by_lender(rights, restored_at).items():
+        if is_pool(lender):
+            source = rights.sources[lender]
+            in_use = _balance(source, restored_at) - free
+            rights = with_source(rights, lender, replace(source, pinned=in_use))
+    return rights
+
+
 def is_sure(rights: Rights, restored_at: int) -> bool:
     """Whether it is sure of every edge over which it remembers a grant."""
     granting = (source.edge for source in rights.sources.values() if source.edge.granted)
@@ -41,33 +68,20 @@ def owed(rights: Rights, restored_at: int) -> Size:
     return edges.beyond(rights.used, _held(rights, restored_at))
 
 
-def band(rights: Rights) -> Band:
-    """The ledger's, or until it has given one, the pool's standing share."""
-    bands = (source.band for source in rights.sources.values())
-    return max(bands, key=lambda band: band.target.cores, default=_NO_SOURCE.band)
-
-
-def spare_for(rights: Rights, idle: Size, pool: str) -> Size:
-    """What the site has borrowed beyond its share, and no longer needs."""
-    source = rights.sources[pool]
-    borrowed = edges.beyond(source.edge.balance, source.band.target)
-    return borrowed and borrowed.at_most(edges.beyond(idle, band(rights).target))
-
-
-def give_back(rights: Rights, restored_at: int, lender: str, most: Size | None = None) -> Rights:
-    """Return idle rights to one lender, as far as they came from it."""
-    source = source_of(rights, lender)
-    amount = idle(rights, restored_at).at_most(source.edge.balance)
-    if most is not None:
-        amount = amount.at_most(most)
-    if not amount or not edges.is_sure(source.edge, restored_at):
+def give_back(rights: Rights, restored_at: int, lender: str, keep: Size = NOTHING) -> Rights:
+    amount = edges.beyond(idle_by_lender(rights, restored_at)[lender], keep)
+    if not amount:
         return rights
+    source = rights.sources[lender]
     return with_source(rights, lender, replace(source, edge=edges.returning(source.edge, amount)))
+
+
+def _balance(source: Source, restored_at: int) -> Size:
+    return source.edge.balance if edges.is_sure(source.edge, restored_at) else NOTHING
 
 
 def _held(rights: Rights, restored_at: int) -> Size:
     total = NOTHING
     for source in rights.sources.values():
-        if edges.is_sure(source.edge, restored_at):
-            total += source.edge.balance
+        total += _balance(source, restored_at)
     return total

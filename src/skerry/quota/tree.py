@@ -68,7 +68,7 @@ class Tree:
         return holder == site.name and lender == pool_at(hub) and hub in self.sites_near(holder)
 
     def _region(self, region: str) -> tuple[list[str], tuple[str, ...]]:
-        """Its live sites, oldest first, and the pools of the hubs that it has lost."""
+        """Its live sites, oldest first, and the pools that its retired sites may have had."""
         if region not in self._members:
             groups = (g for g in self._topology.groups() if g.kind == "site" and g.region == region)
             live: list[str] = []
@@ -76,7 +76,7 @@ class Tree:
             for site in sorted(groups, key=lambda group: group.number):
                 if not site.retired:
                     live.append(site.name)
-                elif not live:
+                else:
                     lost.append(pool_at(site.name))
             self._members[region] = live, tuple(lost)
         return self._members[region]

@@ -1,0 +1,164 @@
+"""Races between notes, played one note at a time on the protocol alone."""
+
+from collections import Counter
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from simulation.fleet import Layout
+from skerry.mapper import Postponed, replace
+from skerry.models.quota import Band, Edge, Ledger, Loan
+from skerry.models.size import Size
+from skerry.net.topology import Topology
+from skerry.quota import rights as held
+from skerry.quota.holder import Holder
+from skerry.quota.ledger import Ledgers
+from skerry.quota.notes import Notice, Report, Want, is_well_formed
+from skerry.quota.policy import Policy
+from skerry.quota.step import Step
+from skerry.quota.tree import Tree
+
+LEDGER, POOL, SITE, OTHER = "region-01", "site-001/pool", "site-002", "site-003"
+TREE = Tree(Topology(Layout(sites=3).groups()), lambda _: LEDGER)
+
+
+def cores(count):
+    return Size(cores=count)
+
+
+class Books:
+    revision, restored_at, now_ms = 1, 0, 0
+
+    def __init__(self):
+        self.rows = {}
+
+    def get(self, kind, *key):
+        return self.rows.get((kind, *key))
+
+    def put(self, record):
+        self.rows[type(record), *record.schema.primary.values(record)] = record
+        return record
+
+    def loans(self, _):
+        return [row for row in self.rows.values() if isinstance(row, Loan)]
+
+
+class Site:
+    def __init__(self):
+        clock = SimpleNamespace(monotonic=lambda: 0.0)
+        runtime = SimpleNamespace(counts=Counter(), random=Random(1), clock=clock)
+        self.books, self.holder = Books(), Holder(SITE, TREE, Policy(), runtime, lambda *_: None)
+
+    def hear(self, lender, stamp, granted, **fields):
+        step = Step(self.books, 0.0)
+        edge = Edge(granted=cores(granted), stamp=stamp)
+        self.holder.receive(step, Notice("p", lender, SITE, edge, **fields))
+        return step.notes
+
+    def spend(self, count):
+        self.holder.spend(self.books, "p", cores(count), 1, 1)
+
+    @property
+    def idle(self):
+        return held.idle(held.read_rights(self.books, "p"), 0).cores
+
+
+class Region:
+    def __init__(self, limit):
+        self.books, self.ledgers = Books(), Ledgers(LEDGER, TREE, Policy(uses_pools=False))
+        self.books.put(Ledger(project_id="p", limit=cores(limit), enforced=cores(limit)))
+
+    def hear(self, site, edge, **fields):
+        step = Step(self.books, 0.0)
+        self.ledgers.receive(step, Report("p", site, LEDGER, edge, **fields))
+        return {notice.receiver: notice for notice in step.notes}
+
+
+def test_repeated_grant_counts_once():
+    site = Site()
+    site.hear(LEDGER, stamp=1, granted=4)
+    site.hear(LEDGER, stamp=1, granted=4)
+    assert site.idle == 4
+
+
+def test_delayed_grant_cannot_slip_past_a_recall():
+    site = Site()
+    [answer] = site.hear(LEDGER, stamp=2, granted=4, is_recall=True)
+    site.hear(LEDGER, stamp=1, granted=4)
+    assert (answer.answers, answer.edge.returned) == (2, cores(4))
+    with pytest.raises(Postponed):
+        site.spend(1)
+
+
+def test_overtaken_notice_does_not_end_a_drain():
+    site = Site()
+    site.hear(LEDGER, stamp=1, granted=4)
+    site.spend(4)
+    site.hear(LEDGER, stamp=3, granted=4, is_recall=True, is_draining=True)
+    site.hear(LEDGER, stamp=2, granted=4)
+    site.holder.release(site.books, "p", cores(4))
+    assert site.idle == 0
+
+
+def test_idle_rights_cannot_dodge_both_recalls_by_changing_edge():
+    site = Site()
+    site.hear(POOL, stamp=1, granted=1)
+    site.spend(1)
+    site.hear(POOL, stamp=2, granted=1, is_recall=True)
+    site.hear(LEDGER, stamp=1, granted=1)
+    # The pool has answered for itself already, so the ledger would not hear of a return to it.
+    [to_pool] = site.hear(POOL, stamp=3, granted=1, is_trim=True)
+    [to_ledger] = site.hear(LEDGER, stamp=2, granted=1, is_recall=True)
+    assert (to_pool.edge.returned, to_ledger.edge.returned) == (cores(0), cores(1))
+
+
+def test_repeated_ask_is_granted_once():
+    region, wants = Region(limit=10), (Want(7, cores(4)),)
+    region.hear(SITE, Edge(stamp=1), wants=wants)
+    assert region.hear(SITE, Edge(stamp=2), wants=wants)[SITE].edge.granted == cores(4)
+
+
+def test_want_that_arrives_during_a_poll_is_not_refused_by_it():
+    region = Region(limit=4)
+    granted = region.hear(SITE, Edge(stamp=1), wants=(Want(1, cores(4)),))[SITE].edge.granted
+    early, late = Want(2, cores(1)), Want(3, cores(1))
+    recalls = region.hear(OTHER, Edge(stamp=1), wants=(early,))
+    region.hear(OTHER, Edge(stamp=2), wants=(early, late), answers=recalls[OTHER].edge.stamp)
+    notices = region.hear(SITE, Edge(granted, stamp=2), answers=recalls[SITE].edge.stamp)
+    assert [verdict.ticket for verdict in notices[OTHER].verdicts] == [early.ticket]
+    assert notices[SITE].is_recall
+
+
+def test_balance_that_a_restored_site_remembers_is_not_granted_again():
+    region = Region(limit=4)
+    region.hear(SITE, Edge(stamp=1), wants=(Want(1, cores(4)),))
+    region.hear(SITE, Edge(cores(4), cores(4), stamp=2))
+    notice = region.hear(SITE, Edge(cores(4), stamp=2**32), is_unsure=True)[SITE]
+    assert not notice.edge.balance
+
+
+REPORT = Report("p", SITE, LEDGER, Edge())
+
+
+@pytest.mark.parametrize(
+    "note",
+    [
+        replace(REPORT, edge=Edge(cores(1), cores(2))),
+        replace(REPORT, owed=cores(-1)),
+        replace(REPORT, demand=float("nan")),
+        replace(REPORT, wants=(Want(1, cores(-4)),)),
+        replace(REPORT, wants=(Want(1, cores(1), least=3, most=2),)),
+        replace(REPORT, edge=Edge(stamp=2**63)),
+        Notice("p", LEDGER, SITE, Edge(), Band(target=cores(-1))),
+    ],
+)
+def test_nonsense_is_dropped(note):
+    assert is_well_formed(REPORT)
+    assert not is_well_formed(note)
+
+
+@pytest.mark.parametrize("lender", [OTHER, "region-02", "site-009/pool"])
+def test_only_the_ledger_and_a_pool_in_the_region_may_grant(lender):
+    assert TREE.has_edge_for(Notice("p", POOL, SITE, Edge()))
+    assert not TREE.has_edge_for(Notice("p", lender, SITE, Edge()))
