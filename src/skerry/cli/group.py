@@ -11,8 +11,8 @@ from msgspec.structs import asdict
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import confirm, finish, groups_argument, wait_option, with_crew, yes_option
+from skerry.monitoring.health import health_of
 from skerry.net.topology import group_of
-from skerry.node.health import health_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.spreadsheet import default_api
 from skerry.node.private_files import make_private_directory, write_private

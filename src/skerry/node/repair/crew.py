@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
+from skerry.monitoring.health import health_of
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Group
 from skerry.node.care.agents import FOR_AGENT
 from skerry.node.care.caretaker import CHECK_TIMEOUT_S
 from skerry.node.care.orders import CARE, Learn, Order, Report, Restart, Restore
-from skerry.node.health import health_of
 from skerry.node.install.inventory import Machine
 from skerry.node.operator import CALLS_AT_ONCE, Operator
 from skerry.runtime.errors import Conflict, OutcomeUnknown, SkerryError, Unavailable
