@@ -16,7 +16,15 @@ from skerry.lab.chaos.accounts import PLENTY, open_account
 from skerry.lab.chaos.ending import Ending
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.history import NO_SITE, History, Tally
-from skerry.lab.chaos.recorder import LARGEST_PAGE, Access, Account, Order, Recorder, Vm
+from skerry.lab.chaos.recorder import (
+    LARGEST_BATCH,
+    LARGEST_PAGE,
+    Access,
+    Account,
+    Order,
+    Recorder,
+    Vm,
+)
 
 MAX_TASKS = 50_000
 RECENT_VMS = 50
@@ -30,7 +38,6 @@ RIVAL_LIFE_S = 4.0
 LIMIT_CHANGE_EVERY_S = 5.0
 CROWD_EVERY_S = 12.0
 CROWD_STAYS_S = 4.0
-LARGEST_BATCH = 500
 # The bench's tenants have the numbers below this.
 FIRST_OWN_TENANT = 1_000_000
 

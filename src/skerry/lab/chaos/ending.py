@@ -9,10 +9,17 @@ from skerry.lab.bench.workload import FLAVOR_CORES, RAM_MB_PER_CORE
 from skerry.lab.chaos.accounts import DISK_GB_PER_CORE, RETRY_S, apply_limits
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.history import NO_SITE, Launch, Row, Tally
-from skerry.lab.chaos.recorder import LARGEST_PAGE, Access, Account, Order, Recorder, Vm
+from skerry.lab.chaos.recorder import (
+    LARGEST_BATCH,
+    LARGEST_PAGE,
+    Access,
+    Account,
+    Order,
+    Recorder,
+    Vm,
+)
 
 MAX_REFILLED_QUOTAS = 100
-LARGEST_BATCH = 500
 # Deletes spend most of their time between polls.
 DELETES_A_LANE = 8
 

@@ -247,6 +247,7 @@ async def inflict(
                 async with busy[site]:
                     if witness.now() > until:
                         return
+                    await levers.require_no_crash()
                     await witness.settle_in(site)
                     target, began = run.sites[site].name, witness.now()
                     say(f"{began:6.1f} s  {kind.replace('_', ' ')}, seen from {target}")
@@ -262,3 +263,4 @@ async def inflict(
         for number in range(math.ceil(len(run.sites) / SITES_A_LOCAL_DECK)):
             local = [kind for kind in LOCAL if kind in kinds]
             decks.create_task(deal(f"local {number}", local, LOCAL_REST_S))
+    await levers.wait_until_healthy([])

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import shutil
+import signal
 import tempfile
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from pathlib import Path
@@ -95,6 +96,11 @@ class Levers:
                     f"ended: {ill[0]['detail']}"
                 )
             await asyncio.sleep(LOOK_EVERY_S)
+
+    async def require_no_crash(self) -> None:
+        """Starting a process again would hide that it had ended by itself."""
+        processes = await asyncio.to_thread(self._lab.processes)
+        self._lab.require_alive([p for p in processes if p.exit_code != -signal.SIGKILL])
 
     def undo_all(self) -> None:
         """For a run that ends in the middle of a fault."""

@@ -35,6 +35,7 @@ C = TypeVar("C", bound=Call)
 SHUN_S = 2.0
 MESSAGE_BYTES = 400
 LARGEST_PAGE = 1000
+LARGEST_BATCH = 500
 
 
 def flavor_id(cores: int) -> str:

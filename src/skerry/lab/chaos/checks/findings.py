@@ -1,6 +1,7 @@
 """What the checks found, and how much they had to look at."""
 
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 MAX_EXAMPLES = 5
@@ -14,6 +15,7 @@ PROMISES = {
     "hosts": "no host is exceeded",
     "leaks": "nothing leaks",
     "linearizability": "each VM's history is linearizable",
+    "home reads": "a VM's home never shows it with an age",
     "listings": "each listing is true as of its age",
     "service": "a site with a majority keeps serving",
     "resumption": "writes resume within 1 s of a leader's death",
@@ -39,6 +41,13 @@ class Findings:
         self.counts += other.counts
         for promise, examples in other.examples.items():
             self._keep(promise, examples)
+
+    def table(self) -> Iterator[str]:
+        yield f"{'promise':<50}{'checked':>12}{'broken':>8}"
+        for promise, words in PROMISES.items():
+            yield f"{words:<50}{self.checked[promise]:>12,}{self.broken[promise]:>8,}"
+        yield ""
+        yield from (f"{what:<50}{count:>12,}" for what, count in sorted(self.counts.items()))
 
     def _keep(self, promise: str, examples: list[str]) -> None:
         self.examples[promise] = (self.examples.get(promise, []) + examples)[:MAX_EXAMPLES]

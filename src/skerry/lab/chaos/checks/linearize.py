@@ -50,17 +50,17 @@ class _Search:
         if read := step.read:
             self._reads[bit] = read
             self.possible = {(s, done | bit if read(s) else done) for s, done in self.possible}
+            self._explore([possible for possible in self.possible if possible[1] & bit])
         elif step.write:
             self._writes[bit] = step.write
-        self._explore()
+            self._explore(list(self.possible))
 
     def end(self, bit: int) -> None:
         self._writes.pop(bit, None)
         self._reads.pop(bit, None)
         self.possible = {(state, done ^ bit) for state, done in self.possible if done & bit}
 
-    def _explore(self) -> None:
-        waiting = list(self.possible)
+    def _explore(self, waiting: list[Possibility]) -> None:
         while waiting and len(self.possible) <= MAX_POSSIBILITIES:
             for found in self._next(*waiting.pop()):
                 if found not in self.possible:

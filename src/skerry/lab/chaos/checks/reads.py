@@ -64,9 +64,11 @@ class Reads:
                 sightings.append((row, last_from, last_to))
 
     def _check_age(self, read: Read) -> None:
-        is_at_home = read.home == read.site
-        if is_at_home and read.server and (read.age_ms or read.unavailable):
-            self._findings.violation("linearizability", f"{describe(read)} is old, at the home")
+        if read.server and read.home == read.site:
+            self._findings.checked["home reads"] += 1
+            if read.age_ms or read.unavailable:
+                evidence = f"{describe(read)} shows {read.server} with an age of {read.age_ms} ms"
+                self._findings.violation("home reads", evidence)
         if read.bound_ms > BOUND_MS or (
             read.age_ms > read.bound_ms and not (read.server and read.unavailable)
         ):

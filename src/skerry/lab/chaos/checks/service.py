@@ -44,6 +44,10 @@ class Spans:
         place = bisect_right(self._ends, call.sent)
         return place < len(self.spans) and self.spans[place][0] <= call.answered
 
+    def cover(self, call: Call) -> bool:
+        place = bisect_right(self._ends, call.answered)
+        return place < len(self.spans) and self.spans[place][0] <= call.sent
+
 
 class Service:
     def __init__(self, run: Run, findings: Findings) -> None:
@@ -85,7 +89,7 @@ class Service:
         is_local = call.home == call.site and not needs_rights
         if isinstance(call, Read) and not call.server and call.home < 0:
             is_local = not call.wants_complete
-        if call.is_done and self._cut[call.site].touch(call):
+        if call.is_done and self._cut[call.site].cover(call):
             findings.counts[f"served at a cut site: {type(call).__name__.lower()}"] += 1
         if is_local or not self._split.touch(call):
             findings.checked["service"] += 1

@@ -22,7 +22,17 @@ from skerry.lab.chaos.checks.quota import Limits, check_excess, check_refusals
 from skerry.lab.chaos.checks.reads import Reads
 from skerry.lab.chaos.checks.servers import Server, gather_servers
 from skerry.lab.chaos.checks.service import Service, check_resumption
-from skerry.lab.chaos.history import Census, Change, History, Launch, Limit, Part, Run, Tally
+from skerry.lab.chaos.history import (
+    Census,
+    Change,
+    Episode,
+    History,
+    Launch,
+    Limit,
+    Part,
+    Run,
+    Tally,
+)
 
 
 @dataclass
@@ -42,11 +52,6 @@ class Verdict:
     def is_clean(self) -> bool:
         return not self.findings.broken
 
-    def resumption_s(self, fault: str) -> list[float]:
-        """After each "kill" or "pause" of a leader."""
-        episodes = [episode for episode in self.run.episodes if fault in episode.kind]
-        return sorted(e.resumed_s for e in episodes if e.resumed_s is not None)
-
     def as_json(self) -> dict[str, Any]:
         return {
             "seed": self.run.seed,
@@ -63,17 +68,8 @@ class Verdict:
         for promise, examples in findings.examples.items():
             yield f"Broken: {PROMISES[promise]}"
             yield from (f"  - {textwrap.indent(text, '      ').lstrip()}" for text in examples)
-        yield f"{'promise':<50}{'checked':>12}{'broken':>8}"
-        for promise, words in PROMISES.items():
-            yield f"{words:<50}{findings.checked[promise]:>12,}{findings.broken[promise]:>8,}"
-        yield ""
-        yield from (f"{what:<50}{count:>12,}" for what, count in sorted(findings.counts.items()))
-        for fault in ("kill", "pause"):
-            if times := self.resumption_s(fault):
-                yield (
-                    f"Writes resumed after a leader's {fault} in {statistics.median(times):.2f} s "
-                    f"(median of {len(times)}), at worst {times[-1]:.2f} s."
-                )
+        yield from findings.table()
+        yield from resumption_lines(self.run.episodes)
         if not self.run.knows_faults:
             yield "Faults came from outside, so failed and slow calls are counted but not judged."
         result = "no violation" if self.is_clean else f"{findings.broken.total():,} VIOLATIONS"
@@ -81,6 +77,15 @@ class Verdict:
             f"Seed {self.run.seed}: {result} in {findings.checked['answers']:,} calls and "
             f"{len(self.run.episodes)} faults. The history is in {self.history}."
         )
+
+
+def resumption_lines(episodes: list[Episode]) -> Iterator[str]:
+    for fault in ("kill", "pause"):
+        if times := [e.resumed_s for e in episodes if fault in e.kind and e.resumed_s is not None]:
+            yield (
+                f"Writes resumed after a leader's {fault} in {statistics.median(times):.2f} s "
+                f"(median of {len(times)}), at worst {max(times):.2f} s."
+            )
 
 
 def check_history(path: Path) -> Verdict:

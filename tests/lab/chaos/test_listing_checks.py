@@ -1,0 +1,82 @@
+import pytest
+
+from tests.lab.chaos.stories import row
+
+
+def test_a_listing_may_miss_only_what_is_younger_than_its_age(story):
+    story.launch(1, "a")
+    story.listing(1.5)
+    assert not story.broken
+    story.listing(1.7)
+    assert story.broken == {"listings"}
+
+
+def test_a_row_may_be_only_as_old_as_its_age(story):
+    story.launch(1, "a")
+    story.change(2, "a", "rename", 200, text="new")
+    story.listing(2.5, row("a"))
+    assert not story.broken
+    story.listing(2.7, row("a"))
+    assert story.broken == {"linearizability"}
+
+
+def test_a_deleted_vm_leaves_the_listings(story):
+    story.launch(1, "a")
+    story.change(2, "a", "delete", 204)
+    story.miss(3, "a")
+    story.listing(3.5, row("a", task="deleting"))
+    assert not story.broken
+    story.listing(3.7, row("a", task="deleting"))
+    assert story.broken == {"linearizability"}
+
+
+def test_a_page_answers_only_for_its_own_range(story):
+    for id in "abcd":
+        story.launch(1, id)
+    story.listing(3, row("d"), row("c"), has_more=True)
+    story.listing(3, row("b"), row("a"), after="c")
+    assert not story.broken
+    story.listing(3, row("d"), row("b"), has_more=True)
+    assert story.broken == {"listings"}
+
+
+@pytest.mark.parametrize(
+    ("rows", "fields"),
+    [
+        ([row("a")], {"age_ms": 5001}),
+        ([row("a")], {"age_ms": 5001, "bound_ms": 6000}),
+        ([row("a"), row("a")], {}),
+        ([row("a")], {"tenant": 1}),
+        ([row("a")], {"home": 2}),
+        ([row("a")], {"unavailable": [0]}),
+        ([row("a", "UNKNOWN")], {}),
+        ([row("a", "UNKNOWN")], {"unavailable": [0], "wants_complete": True}),
+    ],
+)
+def test_a_listing_keeps_its_bound_and_its_form(story, rows, fields):
+    story.out("site-0", "cut", 2, 99)
+    story.launch(1, "a")
+    story.listing(9, row("a", "UNKNOWN"), unavailable=[0], row_ages_ms=[7000])
+    assert not story.broken
+    story.listing(10, *rows, **fields)
+    assert story.broken == {"listings"}
+
+
+def test_an_unknown_row_has_to_state_its_true_age(story):
+    story.out("site-0", "cut", 2, 99)
+    story.launch(1, "a")
+    story.change(3, "a", "rename", 200, text="new")
+    story.listing(20, row("a", "UNKNOWN"), unavailable=[0], row_ages_ms=[18_000])
+    assert not story.broken
+    story.listing(21, row("a", "UNKNOWN"), unavailable=[0], row_ages_ms=[6000])
+    assert story.broken == {"linearizability"}
+
+
+def test_a_cut_sites_vms_stay_listed_wherever_an_index_is_reached(story):
+    story.out("site-0", "cut", 50, 99)
+    story.launch(1, "a")
+    story.listing(2, row("a"))
+    story.listing(60, unavailable=[0, 2])
+    assert not story.broken
+    story.listing(60, unavailable=[0])
+    assert story.broken == {"listings"}

@@ -1,0 +1,62 @@
+import shutil
+
+import pytest
+from click.testing import CliRunner
+
+from skerry.cli.chaos import chaos
+from skerry.lab.chaos.checks.verdict import check_history
+from skerry.lab.chaos.run import Plan, run_chaos, under_load
+from tests.lab.waiting import eventually
+
+SMALL = {"hosts": 4, "host_size": (64, 262144, 1000)}
+
+
+@pytest.mark.slow
+def test_a_fleet_keeps_its_promises_through_faults(make_real_fleet, tmp_path):
+    lab = make_real_fleet(loss=1.0, **SMALL).lab
+    faults = ("pause_leader", "forgetful_majority", "cut")
+    verdict = run_chaos(lab.folder.path, tmp_path, Plan(seed=1, seconds=25, faults=faults))
+    assert verdict.is_clean, str(verdict)
+    assert "cut" in {episode.kind for episode in verdict.run.episodes}
+    assert verdict.findings.counts["served at a cut site: change"] > 0
+    assert check_history(tmp_path).findings == verdict.findings
+
+
+@pytest.mark.slow
+def test_a_real_loss_of_writes_is_caught(make_real_fleet, tmp_path):
+    """No replica can know that every disk of its site went back across a reboot."""
+    fleet = make_real_fleet(**SMALL)
+    lab = fleet.lab
+    nodes = [node["name"] for node in lab.cluster["sites"][0]["nodes"]]
+    record = lab.folder.data_dir("site-001/agent") / "guests.jsonl"
+
+    def roll_back_every_disk() -> None:
+        lab.pause(*nodes)
+        for node in nodes:
+            shutil.copytree(lab.folder.data_dir(node), tmp_path / node)
+        lab.resume(*nodes)
+        boots = record.read_text().count("spawning")
+        eventually(lambda: record.read_text().count("spawning") > boots + 30)
+        lab.kill(*nodes)
+        for node in nodes:
+            shutil.rmtree(lab.folder.data_dir(node))
+            shutil.copytree(tmp_path / node, lab.folder.data_dir(node))
+        lab.start(*nodes, rebooted=True)
+        fleet.wait_until_healthy()
+
+    verdict = under_load(lab.folder.path, roll_back_every_disk, refills_hosts=False)
+    assert verdict.findings.broken["durability"] > 0, str(verdict)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "complaint"),
+    [
+        (["--watch", "--fault", "cut"], "injects no faults"),
+        (["--parts", "2"], "with --watch"),
+        (["--fault", "flood"], "is not one of"),
+    ],
+)
+def test_options_that_contradict_each_other_are_refused(arguments, complaint):
+    result = CliRunner().invoke(chaos, arguments)
+    assert result.exit_code == 2
+    assert complaint in result.output
