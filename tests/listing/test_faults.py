@@ -121,6 +121,19 @@ def test_site_without_a_quorum_lists_its_own_servers_from_the_index(make_fleet):
     fleet.tenant.at("site-003").list().expect(503)
 
 
+def test_server_launched_just_before_its_site_lost_quorum_is_listed_there(make_fleet):
+    fleet = make_fleet()
+    leader, followers = fleet.leader("site-003"), fleet.followers("site-003")
+    fleet.tenant.at(leader).boot(name="old")
+    fleet.world.run_for(2)
+    for node in fleet.nodes("site-003"):
+        node.program.listing._publisher.publish = lambda copies: None
+    fleet.tenant.at(leader).launch(name="new").expect(202)
+    for node in followers:
+        node.pause()
+    assert listed(fleet, leader) == ({"old": "UNKNOWN", "new": "UNKNOWN"}, ["site-003"])
+
+
 def test_sites_turn_to_another_region_and_come_back(fleet):
     for node in index_nodes(fleet, "region-01"):
         node.kill()

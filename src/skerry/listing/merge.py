@@ -13,7 +13,7 @@ from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Note
 from skerry.listing.protocol import Ages
 from skerry.listing.query import BOUND_MS, Freshness, Listed, ListQuery
-from skerry.listing.search import Found
+from skerry.listing.search import NO_SITE, Found
 from skerry.models.servers import Server
 from skerry.net.topology import Topology
 
@@ -94,6 +94,8 @@ class Dating:
 
     def __init__(self, ages: Ages, asked_at: float, now: float) -> None:
         self.revisions = ages.revisions
+        # Unavailable whatever its age.
+        self.doubted_site = NO_SITE
         self._ages, self._asked_at, self._held = ages, asked_at, int.from_bytes(ages.held)
         self.move_to(now)
 
@@ -116,7 +118,9 @@ class Dating:
         by_group = {group: self.site_age_ms(int(group, 16) - 0x8000) for group in set(groups)}
         by_group[f"{0x8000 + exact_site:04x}"] = 0
         ages = [by_group[group] for group in groups]
-        listed = list(map(Listed, servers, ages, [age_ms > BOUND_MS for age_ms in ages]))
+        doubted = f"{0x8000 + self.doubted_site:04x}"
+        flags = [by_group[group] > BOUND_MS or group == doubted for group in groups]
+        listed = list(map(Listed, servers, ages, flags))
         if NEVER_MS in by_group.values():
             noted_at = {note.server_id: note.noted_at for note in notes}
             for row in listed:
@@ -127,6 +131,8 @@ class Dating:
     def freshness(self, sites: int, topology: Topology) -> Freshness:
         """Of the sites whose bits are set in `sites`."""
         elapsed_ms, stale, others = self._elapsed_ms, sites & ~self._held, sites & self._held
+        if others >> self.doubted_site & 1:
+            others, stale = others ^ 1 << self.doubted_site, stale | 1 << self.doubted_site
         ages = []
         for site, age_ms in self._ages.by_site.items():
             if others & (bit := 1 << site):

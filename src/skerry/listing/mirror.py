@@ -27,14 +27,18 @@ class Mirror:
         """Make it hold all that was acknowledged before this call, or raise Unavailable."""
         began_at = self._clock.monotonic()
         await self._homes.sync(timeout_s)
-        if not self._catch_up():
-            async with self._loading:
-                if not self._catch_up():
-                    await self._load()
+        await self.catch_up()
         self.copy.as_of = max(self.copy.as_of, began_at)
         self.index.hold(self.copy)
 
-    def _catch_up(self) -> bool:
+    async def catch_up(self) -> None:
+        """Make it hold what this replica has applied, which may be stale."""
+        if not self._follow_feed():
+            async with self._loading:
+                if not self._follow_feed():
+                    await self._load()
+
+    def _follow_feed(self) -> bool:
         changed = self._changed_since(self.copy.revision) if self._is_loaded else None
         if changed is None:
             self._is_loaded = False

@@ -204,7 +204,7 @@ class SiteListing:
     ) -> Page | None:
         """A page of `sites`. None if `exact_site`, which is this one, or all of them are silent."""
         notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
-        about = sorted({note.site for note in notes})
+        about = sorted({self._number, *(note.site for note in notes)})
         if sites.bit_count() == 1:
             about = [sites.bit_length() - 1]
         sites &= ~(1 << exact_site)
@@ -217,6 +217,11 @@ class SiteListing:
         if asked is None and exact_site == NO_SITE:
             return None
         indexed, dating, notes = self._read_answer(asked, notes)
+        if sites >> self._number & 1:
+            # A client counts on seeing at its own site what it just did there. Without a quorum
+            # that cannot be promised, so the site is named, and this replica adds what it can.
+            dating.doubted_site = self._number
+            notes += await self._applied_after(dating.revisions.get(self._number), query)
         servers = merge.overlay(indexed.servers, notes, dating.revisions, query, filters, after)
         sources = [indexed]
         if exact_site != NO_SITE:
@@ -229,6 +234,17 @@ class SiteListing:
         dating.move_to(self._clock.monotonic())
         listed = dating.listed(servers, notes, exact_site)
         return Page(listed, dating.freshness(sites, self._topology), next_marker)
+
+    async def _applied_after(self, revision: int | None, query: ListQuery) -> list[Note]:
+        if revision is None:
+            return []
+        await self._mirror.catch_up()
+        now = self._clock.monotonic()
+        return [
+            Note(server.id, self._number, server.project_id, server, now)
+            for server in map(rows.unpack, self._mirror.copy.since(revision).rows)
+            if query.project_id in (None, server.project_id)
+        ]
 
     def _read_answer(
         self, asked: Asked | None, notes: list[Note]
