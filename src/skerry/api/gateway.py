@@ -6,8 +6,10 @@ from typing import Any
 from skerry.api.admission import Admission
 from skerry.api.errors import error_response, fault_response
 from skerry.api.messages import MAX_BODY_BYTES, Request, Response
-from skerry.api.routing import Access, Routes
+from skerry.api.recorder import Recorder
+from skerry.api.routing import Access, Route, Routes
 from skerry.directory import Caller, Tokens
+from skerry.monitoring.service import Monitoring
 from skerry.runtime import Runtime
 from skerry.runtime.errors import (
     Forbidden,
@@ -24,12 +26,15 @@ _ENOUGH = {"READER": {"reader", "member"}, "MEMBER": {"member"}, "ADMIN": set[st
 
 
 class Gateway:
-    def __init__(self, runtime: Runtime, tokens: Tokens, routes: Routes) -> None:
+    def __init__(
+        self, runtime: Runtime, tokens: Tokens, routes: Routes, monitoring: Monitoring
+    ) -> None:
         self.routes = routes
         self._runtime, self._tokens = runtime, tokens
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
         self._admission = Admission(runtime.clock)
+        self._recorder = Recorder(runtime, tokens, monitoring)
 
     async def handle(self, request: Request) -> Response:
         digits = self._runtime.random.randbytes(15).hex()
@@ -38,11 +43,17 @@ class Gateway:
         )
         task = asyncio.current_task()
         assert task is not None
-        self._deadlines[task] = self._runtime.clock.monotonic() + DEADLINE_S
+        now, route = self._runtime.clock.monotonic, None
+        began_at = now()
+        self._deadlines[task] = began_at + DEADLINE_S
+        self._runtime.request_ids[task] = request.id
         if not self._is_watching:
             self._cancel_late_requests()
         try:
-            response = await self._serve(request)
+            if len(request.body) > MAX_BODY_BYTES:
+                raise TooLarge(f"A request body may have at most {MAX_BODY_BYTES} bytes.")
+            route, request.params = self.routes.match(request.method, request.path)
+            response = await self._serve(request, route)
         except asyncio.CancelledError:
             if task in self._deadlines or task.uncancel():
                 raise
@@ -54,6 +65,8 @@ class Gateway:
             response = fault_response(500, f"Unexpected failure in {request.id}.", request.path)
         finally:
             self._deadlines.pop(task, None)
+            del self._runtime.request_ids[task]
+        self._recorder.record(request, route, response, now() - began_at)
         response.headers |= request.reply_headers
         response.headers["X-OpenStack-Request-Id"] = request.id
         return response
@@ -71,11 +84,9 @@ class Gateway:
             del self._deadlines[task]
             task.cancel()
 
-    async def _serve(self, request: Request) -> Response:
-        if len(request.body) > MAX_BODY_BYTES:
-            raise TooLarge(f"A request body may have at most {MAX_BODY_BYTES} bytes.")
-        route, request.params = self.routes.match(request.method, request.path)
-        project_id = ""
+    async def _serve(self, request: Request, route: Route) -> Response:
+        # Each public route queues alone, so that a storm of logins fails no health check.
+        project_id = route.pattern
         if route.access is not Access.PUBLIC:
             token = request.headers.get("x-auth-token")
             if not token:

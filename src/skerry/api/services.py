@@ -6,6 +6,7 @@ from skerry.compute.service import Compute
 from skerry.directory import Directory, Tokens
 from skerry.listing import SiteListing
 from skerry.mapper import Homes
+from skerry.monitoring.service import Monitoring
 from skerry.quota import SiteQuota
 
 
@@ -17,3 +18,4 @@ class Services:
     quota: SiteQuota
     listing: SiteListing
     compute: Compute
+    monitoring: Monitoring

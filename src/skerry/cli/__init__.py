@@ -10,6 +10,8 @@ COMMANDS = {
     "lab": ("skerry.cli.lab:lab", "Run a whole fleet on this machine, and break it."),
     "bench": ("skerry.cli.bench:bench", "Load a lab, check every answer, and report latencies."),
     "fleet": ("skerry.cli.fleet:fleet", "Create a fleet, and add sites and machines to it."),
+    "doctor": ("skerry.cli.doctor:doctor", "Name what is wrong with a fleet, and what to do."),
+    "audit": ("skerry.cli.audit:audit", "Show who changed what."),
     "enrol": ("skerry.cli.enrol:enrol", "Join this machine to a fleet, with a token."),
     "group": ("skerry.cli.group:group", "Repair, resize, back up and restore a site or a region."),
     "host": ("skerry.cli.host:host", "Disable, drain, fence and evacuate hosts."),

@@ -73,6 +73,8 @@ class Rpc:
         # The group that this process is a member of; empty for an agent or an operator.
         self.group = group_of(self.name) if any_node(self.identity) else ""
         self._group_prefix = self.group + "/"
+        # May wrap the work for each call from outside the group, to record it.
+        self.witness: Callable[[Identity, str, Any, Awaitable[Any]], Awaitable[Any]] | None = None
         self._calls: dict[str, _Handler] = {}
         self._messages: dict[str, _Handler] = {}
         self._dialer = Dialer(runtime, network, topology, self._dispatch)
@@ -273,7 +275,10 @@ class Rpc:
 
     async def _run(self, handler: _Handler, peer: Identity, request: Any) -> Any:
         try:
-            return await handler.run(peer, request)
+            work = handler.run(peer, request)
+            if self.witness and not peer.name.startswith(self._group_prefix):
+                work = self.witness(peer, handler.method.name, request, work)
+            return await work
         except SkerryError:
             raise
         except Exception as error:

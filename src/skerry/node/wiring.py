@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.api import compute as compute_api
-from skerry.api import fleet, identity, image
+from skerry.api import console, fleet, identity, image
 from skerry.api import network as network_api
 from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
@@ -15,6 +15,7 @@ from skerry.compute.service import Compute
 from skerry.directory import Directory, Tokens
 from skerry.listing import RegionListing, SiteListing
 from skerry.mapper import Homes
+from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology
@@ -32,6 +33,7 @@ class Node:
     homes: Homes
     tokens: Tokens
     directory: Directory
+    monitoring: Monitoring
 
 
 @dataclass(frozen=True)
@@ -67,22 +69,24 @@ async def start_node(
     homes = Homes(rpc, store)
     tokens = Tokens(homes, signing_key)
     directory = Directory(homes, tokens, password_cost=password_cost)
+    monitoring = Monitoring(homes, tokens)
+    shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode
     if network.identity.role == "region":
         index = RegionListing(homes, tokens) if member.keeps_index else None
         serve_pins(homes, tokens)
-        node = RegionNode(store, homes, tokens, directory, RegionQuota(homes, tokens), index)
+        node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:
         quota, listing = SiteQuota(homes, tokens), SiteListing(homes, tokens)
         compute = Compute(homes, tokens, directory, quota, listing)
-        api = _gateway(Services(homes, tokens, directory, quota, listing, compute))
-        node = SiteNode(store, homes, tokens, directory, quota, listing, compute, api)
+        api = _gateway(Services(homes, tokens, directory, quota, listing, compute, monitoring))
+        node = SiteNode(*shared, quota, listing, compute, api)
     await rpc.listen(listen or member.lan)
     return node
 
 
 def _gateway(services: Services) -> Gateway:
     routes = Routes()
-    for package in (identity, image, compute_api, network_api, fleet):
+    for package in (identity, image, compute_api, network_api, fleet, console):
         package.add_routes(routes, services)
-    return Gateway(services.homes.runtime, services.tokens, routes)
+    return Gateway(services.homes.runtime, services.tokens, routes, services.monitoring)

@@ -37,6 +37,8 @@ class Runtime:
     crash: Callable[[BaseException], None]
     counts: Counter[str] = field(default_factory=Counter)
     gauges: dict[str, Callable[[], float]] = field(default_factory=dict)
+    # The id of the API request that a task is serving, which its writes take to other groups.
+    request_ids: dict[asyncio.Task[Any] | None, str] = field(default_factory=dict)
     _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)
 
     def spawn(self, work: Coroutine[Any, Any, T], name: str) -> asyncio.Task[T]:

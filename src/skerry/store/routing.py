@@ -53,6 +53,8 @@ class ReadRequest(msgspec.Struct, array_like=True, gc=False):
 class WriteRequest(ReadRequest, gc=False):
     id: RequestId
     stamp_ms: int
+    # The API request behind it, for the home's audit trail and log.
+    origin: Annotated[str, msgspec.Meta(max_length=64)] = ""
 
 
 READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome)
@@ -106,6 +108,7 @@ class RoutingStore:
                 if replica and group == rpc.group and not replica.is_unfit:
                     outcome = await self._write_here(replica, rpc.identity, request, deadline)
                 else:
+                    request.origin = runtime.request_ids.get(asyncio.current_task(), "")
                     outcome = await rpc.call_group(group, WRITE, request, left_s, HEDGE_AFTER_S)
             except Overloaded as error:
                 if not isinstance(present_ms := error.details.get("stamp_ms"), int):

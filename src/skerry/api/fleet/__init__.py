@@ -3,9 +3,13 @@
 from functools import partial
 
 from skerry.api.fleet.healthz import check_health
+from skerry.api.fleet.metrics import MetricsRoutes
+from skerry.api.fleet.resources import FleetRoutes
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
 
 
 def add_routes(routes: Routes, services: Services) -> None:
     routes.add("GET", "/healthz", partial(check_health, services.homes), Access.PUBLIC)
+    MetricsRoutes(services).add_to(routes)
+    FleetRoutes(services).add_to(routes)

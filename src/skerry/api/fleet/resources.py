@@ -1,0 +1,119 @@
+"""/fleet/v1: the fleet as an operator sees it, in JSON."""
+
+from typing import Any
+
+import msgspec
+from msgspec.structs import asdict
+
+from skerry.api.messages import Request, Response, json_response
+from skerry.api.routing import Access, Routes
+from skerry.api.services import Services
+from skerry.models.hosts import Host
+from skerry.monitoring.audit.search import Search, search_groups
+from skerry.monitoring.health import health_of
+from skerry.monitoring.overview import Overviews, Standing, ask_group
+from skerry.monitoring.reports import Ask, NodeReport, Room
+from skerry.monitoring.troubles import group_troubles
+from skerry.net.topology import Group
+from skerry.runtime.errors import Invalid, NotFound
+
+ROOT = "/fleet/v1"
+
+
+class FleetRoutes:
+    def __init__(self, services: Services) -> None:
+        self._services, self._homes = services, services.homes
+        self._overviews = Overviews(services.homes, services.listing)
+
+    def add_to(self, routes: Routes) -> None:
+        routes.add("GET", ROOT, self._overview, Access.ADMIN)
+        routes.add("GET", f"{ROOT}/groups/{{name}}", self._group, Access.ADMIN)
+        routes.add("GET", f"{ROOT}/groups/{{name}}/audit", self._audit, Access.ADMIN)
+        routes.add("GET", f"{ROOT}/quotas/{{project_id}}", self._quota, Access.READER)
+
+    async def _overview(self, request: Request) -> Response:
+        overview = await self._overviews.overview(request.caller)
+        regions, sites = (
+            [_standing(s) for s in part] for part in (overview.regions, overview.sites)
+        )
+        return json_response(asdict(overview) | {"regions": regions, "sites": sites})
+
+    async def _group(self, request: Request) -> Response:
+        group = self._named_group(request)
+        report = await ask_group(self._homes, group.name, Ask(request.caller.token, True))
+        sites = {member.name: member.site for member in group.members}
+        replicas = [_replica(name, sites.get(name), node) for name, node in report.members.items()]
+        body = {"name": group.name, "kind": group.kind, "region": group.region}
+        return json_response(
+            {
+                **body,
+                "troubles": list(group_troubles(group.name, report)),
+                "replicas": replicas,
+                "room": _room(report.room),
+                "hosts": [_host(host) for host in report.hosts],
+            }
+        )
+
+    async def _audit(self, request: Request) -> Response:
+        group = self._named_group(request)
+        try:
+            search = msgspec.convert(request.args, Search, strict=False)
+        except msgspec.ValidationError as error:
+            raise Invalid(f"Invalid query: {error}.") from None
+        token = request.caller.token
+        return json_response(await search_groups(self._homes, token, [group.name], search))
+
+    async def _quota(self, request: Request) -> Response:
+        usage = await self._services.quota.show(request.caller, request.params["project_id"])
+        holdings = [
+            {"holder": h.holder, "used": asdict(h.used), "idle": asdict(h.idle)}
+            | {"is_unavailable": h.is_unavailable}
+            for h in usage.holdings
+        ]
+        return json_response(
+            {
+                "limit": asdict(usage.limits.requested),
+                "enforced": asdict(usage.limits.enforced),
+                "blocked_by": usage.limits.blocked_by,
+                "used": asdict(usage.used),
+                "unassigned": asdict(usage.unassigned),
+                "holdings": holdings,
+            }
+        )
+
+    def _named_group(self, request: Request) -> Group:
+        name = request.params["name"]
+        group = self._homes.topology.find(name)
+        if group is None or group.retired:
+            raise NotFound(f"There is no site or region {name[:100]!r}.")
+        return group
+
+
+def _standing(standing: Standing) -> dict[str, Any]:
+    return asdict(standing) | {"room": _room(standing.room)}
+
+
+def _room(room: Room | None) -> dict[str, Any] | None:
+    if room is None:
+        return None
+    return asdict(room) | {"capacity": asdict(room.capacity), "used": asdict(room.used)}
+
+
+def _replica(name: str, site: str | None, node: NodeReport | str) -> dict[str, Any]:
+    known = {"name": name, "site": site}
+    if isinstance(node, str):
+        return known | {"health": "unreachable", "detail": node}
+    left = {"certificate_seconds_left": node.certificate_seconds_left}
+    return known | asdict(health_of(node.status)) | left
+
+
+def _host(host: Host) -> dict[str, Any]:
+    states = {"fenced": host.fenced, "down": not host.up, "disabled": host.disabled}
+    return {
+        "name": host.name,
+        "state": next((state for state, holds in states.items() if holds), "up"),
+        "disabled_reason": host.disabled_reason,
+        "guests": host.guests,
+        "capacity": asdict(host.capacity),
+        "used": asdict(host.used),
+    }

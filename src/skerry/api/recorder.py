@@ -1,0 +1,72 @@
+"""What is kept of each request: a count, an audit entry for a change, and rarely a log line."""
+
+import logging
+
+from skerry.api.messages import Request, Response
+from skerry.api.routing import Access, Route
+from skerry.directory import Tokens
+from skerry.monitoring.audit.entries import ApiChange
+from skerry.monitoring.service import Monitoring
+from skerry.runtime import Runtime
+from skerry.runtime.errors import SkerryError
+
+SLOW_S = 2.0
+MAX_LOGGED_BYTES = 512
+
+
+class Recorder:
+    def __init__(self, runtime: Runtime, tokens: Tokens, monitoring: Monitoring) -> None:
+        self._wall, self._tokens = runtime.clock.wall, tokens
+        self._count, self._trail = monitoring.meter.count, monitoring.trail
+        self._log = monitoring.request_log
+
+    def record(
+        self, request: Request, route: Route | None, response: Response, took_s: float
+    ) -> None:
+        status = response.status
+        if route is None:
+            # What a client invents must not become a label.
+            self._count("other", "none", status, False, took_s)
+        else:
+            waited = "Skerry-Waited-For-Rights" in request.reply_headers
+            self._count(route.method, route.pattern, status, waited, took_s)
+            # Shed requests did nothing, and a flood of them would push out the entries that matter.
+            if route.method != "GET" and status != 429:
+                self._audit(request, route, response)
+        if status >= 500 or took_s > SLOW_S or self._log.is_verbose:
+            self._write_log(request, response, took_s)
+
+    def _audit(self, request: Request, route: Route, response: Response) -> None:
+        caller, body, reply = request.authenticated, request.body, response.body
+        if caller is None:
+            if route.access is not Access.PUBLIC:
+                return
+            # A login, or a change of password.
+            body = reply = b""
+            if token := response.headers.get("X-Subject-Token"):
+                try:
+                    caller = self._tokens.check(token)
+                except SkerryError:
+                    caller = None
+        method, path, status = request.method, request.path, response.status
+        change = ApiChange(self._wall(), request.id, caller, method, path, status, body, reply)
+        size = len(body) + len(reply) + len(path)
+        self._trail.add("admins" if caller and caller.is_admin else "tenants", change, size)
+
+    def _write_log(self, request: Request, response: Response, took_s: float) -> None:
+        status, caller = response.status, request.authenticated
+        fields = {
+            "method": request.method,
+            "path": request.path[:MAX_LOGGED_BYTES],
+            "status": status,
+            "took_ms": round(took_s * 1000, 1),
+            "project_id": caller.project_id if caller else None,
+        }
+        if status >= 500:
+            # Only the server's own failures are quoted: a refusal may repeat a user's input.
+            fields["reply"] = response.body[:MAX_LOGGED_BYTES].decode(errors="replace")
+            self._log.write(logging.WARNING, request.id, "a request failed", fields)
+        elif took_s > SLOW_S:
+            self._log.write(logging.INFO, request.id, "a request was slow", fields)
+        else:
+            self._log.write(logging.DEBUG, request.id, "a request was answered", fields)

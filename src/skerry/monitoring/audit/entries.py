@@ -1,0 +1,153 @@
+"""An audit entry, and the little of a request that goes into one.
+
+A value is kept only if its field is named here, so a secret in a field that is added later, or
+that a client invents, stays out.
+"""
+
+import datetime
+from itertools import islice
+from typing import Any, NamedTuple
+
+import msgspec
+
+from skerry.directory import Caller
+
+HIDDEN = "*"
+MAX_FIELDS = 24
+MAX_TEXT = 255
+MAX_DEPTH = 5
+# fmt: off
+_SHOWN = frozenset({
+    "availability_zone", "cores", "disk", "enabled", "flavorRef", "force", "forced_down", "host",
+    "id", "imageRef", "instances", "key_name", "max_count", "min_count", "name", "policy", "ram",
+    "state", "status", "tenant", "type", "vcpus", "visibility",
+})
+# fmt: on
+# Users choose the keys inside these, so a name from the list above proves nothing there.
+_FREE_FORM = frozenset({"meta", "metadata", "extra_specs"})
+
+
+class Entry(msgspec.Struct, kw_only=True, omit_defaults=True, gc=False):
+    time: str
+    node: str
+    request_id: str | None = None
+    user_id: str | None = None
+    user: str | None = None
+    project_id: str | None = None
+    # The certificate that asked, when the request did not come through this node's API.
+    peer: str | None = None
+    action: str
+    # An HTTP status, or "done", "refused" or "unknown".
+    outcome: str
+    created: str | None = None
+    detail: Any = None
+
+
+class ApiChange(NamedTuple):
+    """What the gateway hands over. It becomes an entry later, off the request's path."""
+
+    at: float
+    request_id: str
+    caller: Caller | None
+    method: str
+    path: str
+    status: int
+    body: bytes
+    reply: bytes
+
+
+class PeerChange(NamedTuple):
+    at: float
+    request_id: str | None
+    peer: str
+    action: str
+    outcome: str
+    argument: Any
+
+
+class _Made(msgspec.Struct):
+    id: str | int | None = None
+
+
+_decode_made = msgspec.json.Decoder(dict[str, _Made]).decode
+_decode_flat = msgspec.json.Decoder(_Made).decode
+
+
+def timestamp(at: float) -> str:
+    """These sort as text."""
+    return datetime.datetime.fromtimestamp(at, datetime.UTC).isoformat(timespec="milliseconds")
+
+
+def api_entry(node: str, change: ApiChange, user: str | None) -> Entry:
+    caller = change.caller
+    is_creation = change.method == "POST" and change.status < 300 and change.reply
+    return Entry(
+        time=timestamp(change.at),
+        node=node,
+        request_id=change.request_id,
+        user_id=caller.user_id if caller else None,
+        user=user,
+        project_id=(caller.project_id or None) if caller else None,
+        action=f"{change.method} {change.path[: 2 * MAX_TEXT]}",
+        outcome=str(change.status),
+        created=_created(change.reply) if is_creation else None,
+        detail=_body_outline(change.body) if change.body else None,
+    )
+
+
+def peer_entry(node: str, change: PeerChange) -> Entry:
+    return Entry(
+        time=timestamp(change.at),
+        node=node,
+        request_id=change.request_id,
+        peer=change.peer,
+        action=change.action[:MAX_TEXT],
+        outcome=change.outcome,
+        detail=change.argument,
+    )
+
+
+def argument_outline(value: Any, depth: int = 0) -> Any:
+    """An operator's argument has no token, and holds keys, hashes and records only as bytes."""
+    if isinstance(value, list | tuple) and depth < MAX_DEPTH:
+        return [argument_outline(item, depth + 1) for item in value[:MAX_FIELDS]]
+    if isinstance(value, dict) and depth < MAX_DEPTH:
+        fields = islice(value.items(), MAX_FIELDS)
+        return {str(key)[:MAX_TEXT]: argument_outline(item, depth + 1) for key, item in fields}
+    return _plain(value)
+
+
+def _body_outline(body: bytes) -> Any:
+    try:
+        fields = msgspec.json.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
+    return _outline(fields, is_top=True) if isinstance(fields, dict) else None
+
+
+def _outline(fields: dict[str, Any], is_top: bool) -> dict[str, Any]:
+    outline: dict[str, Any] = {}
+    for key, value in islice(fields.items(), MAX_FIELDS):
+        if is_top and isinstance(value, dict) and key not in _FREE_FORM:
+            outline[key[:MAX_TEXT]] = _outline(value, is_top=False)
+        else:
+            outline[key[:MAX_TEXT]] = _plain(value) if key in _SHOWN or value is None else HIDDEN
+    return outline
+
+
+def _plain(value: Any) -> Any:
+    if isinstance(value, str):
+        return value[:MAX_TEXT]
+    is_number = isinstance(value, int | float) and abs(value) < 2**63
+    return value if value is None or is_number else HIDDEN
+
+
+def _created(reply: bytes) -> str | None:
+    try:
+        made = next(iter(_decode_made(reply).values()), _Made())
+    except msgspec.DecodeError:
+        try:
+            made = _decode_flat(reply)
+        except msgspec.DecodeError:
+            return None
+    return None if made.id is None else str(made.id)

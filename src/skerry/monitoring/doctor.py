@@ -1,0 +1,155 @@
+"""Examines a fleet with an operator's certificate. It changes no record."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
+
+from msgspec import Struct
+
+from skerry.compute.host_admin import HostAdmin
+from skerry.listing.protocol import SUMMARIES
+from skerry.mapper import Homes
+from skerry.models.quota import NOTHING
+from skerry.monitoring.books import INSPECT, Inspection, Stranded
+from skerry.monitoring.reports import GROUP_REPORT, Ask
+from skerry.monitoring.troubles import Trouble, group_troubles, has_leader, is_stale, stale_listing
+from skerry.net.topology import Group
+from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
+
+GROUPS_AT_ONCE = 128
+TIMEOUT_S = 5.0
+HEDGE_AFTER_S = 1.5
+# The cross-check's other kinds mean that records contradict each other.
+_ROUTINE_FINDINGS = {"down", "fenced", "unchecked", "unknown_guest", "overcommit"}
+
+
+class Diagnosis(Struct, frozen=True):
+    groups: int
+    replicas: int
+    hosts: int
+    sites_cross_checked: int
+    troubles: list[Trouble]
+    stranded: list[Stranded]
+
+
+async def diagnose(
+    homes: Homes,
+    groups: list[Group],
+    cross_check: bool = True,
+    progress: Callable[[str], None] = lambda _: None,
+) -> Diagnosis:
+    return await _Examination(homes, groups, progress).run(cross_check)
+
+
+class _Examination:
+    def __init__(self, homes: Homes, groups: list[Group], progress: Callable[[str], None]) -> None:
+        self._homes, self._groups, self._progress = homes, groups, progress
+        self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
+        self._troubles: list[Trouble] = []
+        self._stranded: list[Stranded] = []
+        # The groups that cannot decide anything now.
+        self._silent: set[str] = set()
+        self._replicas = self._hosts = self._cross_checked = 0
+        self._stale: dict[str, Trouble] = {}
+
+    async def run(self, cross_check: bool) -> Diagnosis:
+        self._progress(f"Asking {len(self._groups)} groups about their replicas")
+        await self._for_each(self._groups, self._hear, "its replicas")
+        topology, silent = self._homes.topology, self._silent
+        serving = [group for group in self._groups if group.name not in silent]
+        regions = [region for region in topology.regions() if region.name not in silent]
+        self._progress("Reading listing feeds and quota ledgers")
+        # Whoever lent to a silent site is a region, or the hub of that site's own region.
+        near_silent = {topology.group(name).region for name in silent}
+        hubs = {site.region: site for site in reversed(topology.sites())}
+        lenders = {g.name: g for g in regions + serving}
+        lenders |= {s.name: s for r, s in hubs.items() if r in near_silent and s.name not in silent}
+        wanted = {group.name for group in self._groups}
+        await asyncio.gather(
+            self._for_each(regions, partial(self._read_index, wanted), "its listing index"),
+            self._for_each(lenders.values(), self._inspect_books, "its quota books"),
+        )
+        if cross_check:
+            sites = [group for group in serving if group.kind == "site"]
+            self._progress(f"Comparing claims, quota and guests at {len(sites)} sites")
+            await self._for_each(sites, self._cross_check, "its claims and guests")
+        troubles = [*self._troubles, *self._stale.values(), *_sum_up(self._stranded)]
+        troubles.sort(key=lambda t: (t.severity, t.subject, t.kind, t.message))
+        self._stranded.sort(key=lambda s: (s.site, -s.held.cores, s.project_id))
+        counts = (len(self._groups), self._replicas, self._hosts, self._cross_checked)
+        return Diagnosis(*counts, troubles, self._stranded)
+
+    async def _for_each(
+        self, groups: Iterable[Group], check: Callable[[Group], Awaitable[None]], what: str
+    ) -> None:
+        async def run(group: Group) -> None:
+            async with self._turns:
+                try:
+                    await check(group)
+                except SkerryError as error:
+                    message = f"Cannot check {what}: {error}"
+                    self._troubles.append(Trouble("warning", "unchecked", group.name, message))
+
+        await asyncio.gather(*map(run, groups))
+
+    async def _hear(self, group: Group) -> None:
+        name, rpc = group.name, self._homes.rpc
+        try:
+            report = await rpc.call_group(name, GROUP_REPORT, Ask(None), TIMEOUT_S, HEDGE_AFTER_S)
+        except (OutcomeUnknown, Unavailable):
+            self._silent.add(name)
+            message = f"None of its {len(group.members)} nodes answers."
+            self._troubles.append(Trouble("critical", "unreachable", name, message))
+            return
+        self._troubles += group_troubles(name, report)
+        self._replicas += sum(not isinstance(node, str) for node in report.members.values())
+        self._hosts += report.room.hosts if report.room else 0
+        if not has_leader(report):
+            self._silent.add(name)
+
+    async def _read_index(self, wanted: set[str], region: Group) -> None:
+        """Every index node, as a feed can lag on one path alone."""
+        known_bad = {trouble.subject for trouble in self._troubles}
+        for member in region.members:
+            if not member.keeps_index or {member.name, member.site} & (known_bad | self._silent):
+                continue
+            for summary in await self._homes.rpc.call(member.name, SUMMARIES, "", TIMEOUT_S):
+                if summary.site in wanted and is_stale(summary.age_ms):
+                    trouble = stale_listing(summary.site, summary.age_ms, member.name)
+                    self._stale.setdefault(summary.site, trouble)
+
+    async def _inspect_books(self, lender: Group) -> None:
+        after: str | None = ""
+        while after is not None:
+            asked = Inspection(frozenset(self._silent), after)
+            page = await self._homes.read(lender.name, INSPECT, asked, TIMEOUT_S)
+            self._troubles += page.troubles
+            self._stranded += page.stranded
+            after = page.next_after
+
+    async def _cross_check(self, site: Group) -> None:
+        for found in await HostAdmin(self._homes).cross_check(None, site.name):
+            is_named = found.subject.startswith(site.name)
+            subject = found.subject if is_named else f"{site.name}: {found.subject}"
+            is_routine = found.kind in _ROUTINE_FINDINGS
+            self._troubles.append(
+                Trouble("warning" if is_routine else "critical", found.kind, subject, found.message)
+            )
+        self._cross_checked += 1
+
+
+def _sum_up(stranded: list[Stranded]) -> list[Trouble]:
+    by_site = defaultdict(list)
+    for rights in stranded:
+        by_site[rights.site].append(rights)
+    troubles = []
+    for site, rows in by_site.items():
+        held, idle = sum((r.held for r in rows), NOTHING), sum((r.idle for r in rows), NOTHING)
+        projects = len({row.project_id for row in rows})
+        message = (
+            f"It holds rights to {held.cores} cores, about {idle.cores} of them idle, "
+            f"for {projects} project{'s' * (projects != 1)}."
+        )
+        troubles.append(Trouble("warning", "stranded_rights", site, message))
+    return troubles

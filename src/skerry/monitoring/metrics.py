@@ -1,0 +1,126 @@
+"""A node's figures. Counting is a dictionary look-up; all other work waits for a scrape."""
+
+import resource
+import time
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import accumulate
+from typing import Literal
+
+from msgspec import Struct
+
+from skerry.compute.admin_calls import nodes_and_operators
+from skerry.mapper import Homes
+from skerry.models.hosts import Host
+from skerry.monitoring.access import Onlookers
+from skerry.monitoring.reports import Room
+from skerry.net.rpc import Method
+from skerry.net.topology import Identity
+
+# The launch targets of 3, 10 and 50 ms are bounds, so a share above one is exact.
+BOUNDS_S = (0.001, 0.003, 0.01, 0.025, 0.05, 0.1, 0.3, 0.6, 1.0, 2.5, 5.0, 10.0)
+LAUNCH = ("POST", "/compute/v2.1/servers", 202)
+# An alert cannot see a counter rise from nothing, so these are reported from the start.
+ALWAYS_COUNTED = (
+    "audit_entries_lost",
+    "internal_errors",
+    "quota_far_waits",
+    "quota_spends",
+    "quota_waits",
+    "store_terms_led",
+)
+
+Labels = dict[str, str]
+
+
+class Family(Struct, frozen=True, array_like=True):
+    name: str
+    kind: Literal["counter", "gauge", "histogram"]
+    # The suffix of each sample's name, its labels and its value.
+    samples: list[tuple[str, Labels, float]]
+
+
+METRICS = Method[str | None, list[Family]]("monitoring.metrics", str | None, list[Family])
+
+
+class Meter:
+    def __init__(self, homes: Homes, onlookers: Onlookers) -> None:
+        self._homes, self._onlookers = homes, onlookers
+        # For each kind of request: a count for each bucket, and last the sum of the times.
+        self._tallies: dict[tuple[str, str, int, bool], list[float]] = defaultdict(
+            lambda: [0] * (len(BOUNDS_S) + 2)
+        )
+        self._started_at = homes.runtime.clock.wall()
+        homes.rpc.serve(METRICS, self._serve, nodes_and_operators)
+
+    def count(self, method: str, route: str, status: int, waited: bool, took_s: float) -> None:
+        tally = self._tallies[method, route, status, waited]
+        tally[bisect_left(BOUNDS_S, took_s)] += 1
+        tally[-1] += took_s
+
+    async def _serve(self, peer: Identity, token: str | None) -> list[Family]:
+        await self._onlookers.require_scraper(peer, token)
+        runtime = self._homes.runtime
+        counts = dict.fromkeys(ALWAYS_COUNTED, 0.0) | dict(runtime.counts)
+        counts["process_cpu_seconds"] = time.process_time()
+        gauges = {name: read() for name, read in runtime.gauges.items()} | dict(self._gauges())
+        families = [Family(name, "counter", [("_total", {}, n)]) for name, n in counts.items()]
+        for name, value in gauges.items():
+            if name.endswith("_ms"):
+                name, value = name.removesuffix("_ms") + "_seconds", value / 1000
+            families.append(Family(name, "gauge", [("", {}, float(value))]))
+        if self._homes.rpc.identity.role == "site":
+            families += self._requests()
+        return sorted(families, key=lambda family: family.name)
+
+    def _gauges(self) -> Iterator[tuple[str, float]]:
+        homes, status = self._homes, self._homes.replica.status()
+        yield "store_can_serve", status.can_serve
+        yield "store_is_leader", homes.is_leader
+        yield "store_recovering", status.recovering is not None
+        yield "store_disk_trouble", status.disk_trouble is not None
+        yield "store_term", status.term
+        yield "store_voters", len(status.voters)
+        yield "store_applied_revision", status.applied
+        yield "process_start_time_seconds", self._started_at
+        yield "process_peak_memory_bytes", resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+        # Only the leader reports what its replicas share, so that a sum over nodes is right.
+        if homes.rpc.identity.role == "site" and homes.is_leader:
+            room = Room.of(homes.local.query(Host).all())
+            yield "hosts", room.hosts
+            yield "hosts_down", room.hosts_down
+            yield "guests", room.guests
+            for name, shape in (("capacity", room.capacity), ("used", room.used)):
+                yield f"{name}_vcpus", shape.vcpus
+                yield f"{name}_ram_bytes", shape.ram_mb << 20
+                yield f"{name}_disk_bytes", shape.disk_gb << 30
+
+    def _requests(self) -> list[Family]:
+        totals: Counter[tuple[str, str, int]] = Counter()
+        by_kind: dict[str, list[list[float]]] = {"read": [], "change": []}
+        by_wait: dict[str, list[list[float]]] = {"false": [], "true": []}
+        for (method, route, status, waited), tally in self._tallies.items():
+            totals[method, route, status] += int(sum(tally[:-1]))
+            by_kind["read" if method == "GET" else "change"].append(tally)
+            if (method, route, status) == LAUNCH:
+                by_wait["true" if waited else "false"].append(tally)
+        samples: list[tuple[str, Labels, float]] = [
+            ("_total", {"method": method, "route": route, "status": str(status)}, count)
+            for (method, route, status), count in sorted(totals.items())
+        ]
+        return [
+            Family("requests", "counter", samples),
+            _histogram("request_seconds", "kind", by_kind),
+            _histogram("launch_seconds", "waited_for_rights", by_wait),
+        ]
+
+
+def _histogram(name: str, label: str, parts: dict[str, list[list[float]]]) -> Family:
+    samples: list[tuple[str, Labels, float]] = []
+    for value, tallies in parts.items():
+        *counts, total_s = (sum(tally[i] for tally in tallies) for i in range(len(BOUNDS_S) + 2))
+        for bound, count in zip((*map(str, BOUNDS_S), "+Inf"), accumulate(counts), strict=True):
+            samples.append(("_bucket", {label: value, "le": bound}, count))
+        samples += [("_count", {label: value}, sum(counts)), ("_sum", {label: value}, total_s)]
+    return Family(name, "histogram", samples)

@@ -1,0 +1,191 @@
+"""The whole fleet at a glance, for one call to each region and one to the nearest index.
+
+A region asks its own sites over connections that it already has. An endpoint that is cut off still
+shows its own site, and what it last saw of the others.
+"""
+
+import asyncio
+from typing import Literal
+
+from msgspec import Struct
+
+from skerry.directory import Caller
+from skerry.listing import SiteListing
+from skerry.listing.query import BOUND_MS
+from skerry.mapper import Homes, replace
+from skerry.monitoring.access import Onlookers
+from skerry.monitoring.polls import Latest, Polls
+from skerry.monitoring.reports import GROUP_REPORT, Ask, GroupReport, Room
+from skerry.monitoring.troubles import Trouble, group_troubles, has_leader, is_stale, stale_listing
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Group, Identity
+from skerry.runtime.errors import Invalid, OutcomeUnknown, Unavailable
+
+# Each level waits a little longer than the one below it takes with a silent party.
+GROUP_WAIT_S, GROUP_TIMEOUT_S, GROUP_HEDGE_S = 0.7, 3.0, 0.6
+SURVEY_WAIT_S, SURVEY_TIMEOUT_S, SURVEY_HEDGE_S = 2.0, 4.0, 1.5
+MAX_TROUBLES_A_GROUP = 8
+
+State = Literal["ok", "degraded", "down", "unreachable", "unknown"]
+
+
+class Glance(Struct, frozen=True):
+    """What was last seen of a group, `age_ms` ago. `fault` says why it is not newer."""
+
+    has_leader: bool = False
+    troubles: tuple[Trouble, ...] = ()
+    room: Room | None = None
+    age_ms: int | None = None
+    fault: str | None = None
+
+
+class Standing(Struct, frozen=True):
+    name: str
+    region: str
+    state: State
+    troubles: list[Trouble]
+    room: Room | None
+    report_age_ms: int | None
+    # A site as the nearest listing index has it.
+    listing_age_ms: int | None = None
+    servers: int | None = None
+
+
+class Overview(Struct, frozen=True):
+    node: str
+    site: str
+    is_cut_off: bool
+    bound_ms: int
+    regions: list[Standing]
+    sites: list[Standing]
+
+
+class Survey(Struct, frozen=True):
+    token: str
+    region: str
+
+
+SURVEY = Method[Survey, dict[str, Glance]]("monitoring.survey", Survey, dict[str, Glance])
+
+
+async def ask_group(homes: Homes, group: str, ask: Ask) -> GroupReport:
+    try:
+        return await homes.rpc.call_group(group, GROUP_REPORT, ask, GROUP_TIMEOUT_S, GROUP_HEDGE_S)
+    except (OutcomeUnknown, Unavailable):
+        raise Unavailable(f"No node of {group} answers.") from None
+
+
+class _Glances:
+    def __init__(self, homes: Homes) -> None:
+        self._homes, self._polls = homes, Polls[GroupReport](homes.runtime, GROUP_WAIT_S)
+
+    async def at(self, groups: list[str], token: str) -> dict[str, Glance]:
+        ask = Ask(token)
+        latest = await self._polls.look(groups, lambda group: ask_group(self._homes, group, ask))
+        return {group: _glance(group, latest[group]) for group in groups}
+
+
+class RegionSurveyor:
+    def __init__(self, homes: Homes, onlookers: Onlookers) -> None:
+        self._topology, self._onlookers, self._glances = homes.topology, onlookers, _Glances(homes)
+        homes.rpc.serve(SURVEY, self._survey, any_node)
+
+    async def _survey(self, peer: Identity, survey: Survey) -> dict[str, Glance]:
+        await self._onlookers.require_admin(peer, survey.token)
+        groups = [g.name for g in self._topology.groups() if _is_in(g, survey.region)]
+        if not groups:
+            raise Invalid(f"There is no region {survey.region[:100]!r}.")
+        return await self._glances.at(groups, survey.token)
+
+
+class Overviews:
+    def __init__(self, homes: Homes, listing: SiteListing) -> None:
+        self._homes, self._topology, self._listing = homes, homes.topology, listing
+        self._glances = _Glances(homes)
+        self._surveys = Polls[dict[str, Glance]](homes.runtime, SURVEY_WAIT_S)
+        self._summaries = Polls[dict[str, tuple[int | None, int]]](homes.runtime, SURVEY_WAIT_S)
+
+    async def overview(self, caller: Caller) -> Overview:
+        caller.require("admin")
+        topology, here = self._topology, self._homes.site
+        regions = [region.name for region in topology.regions()]
+        own, surveys, summaries = await asyncio.gather(
+            self._glances.at([here], caller.token),
+            self._surveys.look(regions, lambda region: self._survey(caller, region)),
+            self._summaries.look(["index"], lambda _: self._summarise(caller)),
+        )
+        listed = summaries["index"]
+
+        def standing(group: Group) -> Standing:
+            glance = own.get(group.name) or _from_survey(group.name, surveys.get(group.region))
+            if group.kind == "region" or listed.value is None:
+                return _standing(group, glance, None)
+            age_ms, servers = listed.value.get(group.name, (None, 0))
+            # An age is reported as it was measured, unless the index has fallen silent since.
+            if age_ms is not None and listed.fault:
+                age_ms += listed.age_ms
+            return _standing(group, glance, (age_ms, servers))
+
+        sites = [standing(site) for site in topology.sites()]
+        others = [site.state for site in sites if site.name != here]
+        is_cut_off = bool(others) and all(state == "unreachable" for state in others)
+        in_regions = [standing(region) for region in topology.regions()]
+        return Overview(self._homes.rpc.name, here, is_cut_off, BOUND_MS, in_regions, sites)
+
+    async def _survey(self, caller: Caller, region: str) -> dict[str, Glance]:
+        """A region whose own nodes are all silent is surveyed by its neighbour."""
+        survey, topology = Survey(caller.token, region), self._topology
+        for surveyor in topology.nearest(region, topology.regions())[:2]:
+            try:
+                return await self._homes.rpc.call_group(
+                    surveyor.name, SURVEY, survey, SURVEY_TIMEOUT_S, SURVEY_HEDGE_S
+                )
+            except (OutcomeUnknown, Unavailable):
+                continue
+        raise Unavailable(f"{self._homes.site} cannot reach {region}.")
+
+    async def _summarise(self, caller: Caller) -> dict[str, tuple[int | None, int]]:
+        return {s.site: (s.age_ms, s.servers) for s in await self._listing.summaries(caller)}
+
+
+def _is_in(group: Group, region: str) -> bool:
+    return group.region == region and not group.retired
+
+
+def _glance(group: str, latest: Latest[GroupReport]) -> Glance:
+    report = latest.value
+    if report is None:
+        return Glance(fault=latest.fault)
+    troubles = tuple(group_troubles(group, report))[:MAX_TROUBLES_A_GROUP]
+    return Glance(has_leader(report), troubles, report.room, latest.age_ms, latest.fault)
+
+
+def _from_survey(group: str, survey: Latest[dict[str, Glance]] | None) -> Glance:
+    glance = survey.value.get(group) if survey and survey.value else None
+    if survey is None or glance is None:
+        return Glance(fault=(survey and survey.fault) or "Its region does not know it yet.")
+    age_ms = None if glance.age_ms is None else glance.age_ms + survey.age_ms
+    return replace(glance, age_ms=age_ms, fault=survey.fault or glance.fault)
+
+
+def _standing(group: Group, glance: Glance, listed: tuple[int | None, int] | None) -> Standing:
+    name, room, troubles = group.name, glance.room, list(glance.troubles)
+    age_ms, servers = listed or (None, None)
+    state: State
+    if glance.fault and not is_stale(age_ms):
+        # Its rows still arrive, so it is more likely slow than cut.
+        state, troubles = "unknown", []
+    elif glance.fault:
+        state, troubles = "unreachable", [Trouble("critical", "unreachable", name, glance.fault)]
+    elif not glance.has_leader:
+        state = "down"
+    else:
+        if room and room.hosts_down:
+            message = f"{room.hosts_down} of its {room.hosts} hosts are down."
+            troubles.append(Trouble("warning", "down", name, message))
+        if listed and is_stale(age_ms):
+            troubles.append(stale_listing(name, age_ms, "The nearest listing index"))
+        state = "degraded" if troubles else "ok"
+    if age_ms is None:
+        servers = None
+    return Standing(name, group.region, state, troubles, room, glance.age_ms, age_ms, servers)

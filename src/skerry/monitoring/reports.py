@@ -1,0 +1,96 @@
+"""What a node and a group say of themselves when asked. Nothing here is sent unasked."""
+
+import asyncio
+
+from msgspec import Struct
+
+from skerry.compute.admin_calls import nodes_and_operators
+from skerry.mapper import Homes
+from skerry.models.hosts import Host
+from skerry.models.servers import Shape
+from skerry.monitoring.access import Onlookers
+from skerry.net.rpc import Method
+from skerry.net.topology import Identity
+from skerry.runtime.errors import SkerryError
+from skerry.store.interface import Status
+
+# A region's members are at different sites, and may need a new connection and a resent packet.
+MEMBER_TIMEOUT_S = {"site": 0.5, "region": 1.5}
+
+
+class NodeReport(Struct, frozen=True, omit_defaults=True):
+    status: Status
+    certificate_seconds_left: float | None = None
+    feed_silence_s: float = 0.0
+    is_rebuilding_index: bool = False
+
+
+class Room(Struct, frozen=True):
+    hosts: int
+    hosts_down: int
+    guests: int
+    capacity: Shape
+    used: Shape
+
+    @classmethod
+    def of(cls, hosts: list[Host]) -> "Room":
+        return cls(
+            hosts=len(hosts),
+            hosts_down=sum(not host.up and not host.fenced for host in hosts),
+            guests=sum(host.guests for host in hosts),
+            capacity=sum((host.capacity for host in hosts), Shape()),
+            used=sum((host.used for host in hosts), Shape()),
+        )
+
+
+class GroupReport(Struct, frozen=True, omit_defaults=True):
+    """One member's view, which needs no majority: a group is most wanted when it has none."""
+
+    # For each member, its report or why it gave none.
+    members: dict[str, NodeReport | str]
+    room: Room | None = None
+    hosts: tuple[Host, ...] = ()
+
+
+class Ask(Struct, frozen=True):
+    token: str | None
+    with_hosts: bool = False
+
+
+NODE_REPORT = Method[None, NodeReport]("monitoring.node", None, NodeReport)
+GROUP_REPORT = Method[Ask, GroupReport]("monitoring.group", Ask, GroupReport)
+
+
+class Reporter:
+    def __init__(self, homes: Homes, onlookers: Onlookers) -> None:
+        self._homes, self._rpc, self._onlookers = homes, homes.rpc, onlookers
+        homes.rpc.serve(NODE_REPORT, self._node_report, homes.rpc.own_group)
+        homes.rpc.serve(GROUP_REPORT, self._group_report, nodes_and_operators)
+
+    async def _node_report(self, _peer: Identity, _: None) -> NodeReport:
+        gauges = self._homes.runtime.gauges
+        certificate = gauges.get("certificate_seconds_left")
+        index_is_ready = gauges.get("listing_index_ready")
+        return NodeReport(
+            self._homes.replica.status(),
+            certificate() if certificate else None,
+            gauges["directory_feed_silence_seconds"](),
+            index_is_ready is not None and not index_is_ready(),
+        )
+
+    async def _group_report(self, peer: Identity, ask: Ask) -> GroupReport:
+        await self._onlookers.require_admin(peer, ask.token)
+        group = self._homes.topology.group(self._homes.group)
+
+        async def hear(member: str) -> tuple[str, NodeReport | str]:
+            try:
+                timeout_s = MEMBER_TIMEOUT_S[group.kind]
+                return member, await self._rpc.call(member, NODE_REPORT, None, timeout_s)
+            except SkerryError as error:
+                return member, error.message
+
+        members = dict(await asyncio.gather(*(hear(member.name) for member in group.members)))
+        if group.kind == "region":
+            return GroupReport(members)
+        hosts = self._homes.local.query(Host).all()
+        return GroupReport(members, Room.of(hosts), tuple(hosts) if ask.with_hosts else ())

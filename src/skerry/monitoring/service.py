@@ -1,0 +1,27 @@
+"""Monitoring as one node holds it. While nobody looks and nothing changes, it does nothing."""
+
+from skerry.directory import Tokens
+from skerry.mapper import Homes
+from skerry.monitoring.access import Onlookers
+from skerry.monitoring.audit.search import Searches
+from skerry.monitoring.audit.trail import Trail
+from skerry.monitoring.audit.witness import Witness
+from skerry.monitoring.books import serve_books
+from skerry.monitoring.metrics import Meter
+from skerry.monitoring.overview import RegionSurveyor
+from skerry.monitoring.reports import Reporter
+from skerry.monitoring.request_log import RequestLog
+
+
+class Monitoring:
+    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+        self.onlookers = onlookers = Onlookers(homes, tokens)
+        self.meter = Meter(homes, onlookers)
+        self.trail = Trail(homes)
+        self.request_log = RequestLog(homes.runtime)
+        Witness(homes, self.trail, self.request_log)
+        Searches(homes, onlookers, self.trail)
+        Reporter(homes, onlookers)
+        serve_books(homes)
+        if homes.rpc.identity.role == "region":
+            RegionSurveyor(homes, onlookers)

@@ -1,0 +1,94 @@
+"""The rules that turn a group's report into what is wrong with it, for doctor and console alike."""
+
+from collections.abc import Iterator
+from typing import Literal
+
+from msgspec import Struct
+
+from skerry.listing.query import BOUND_MS
+from skerry.monitoring.health import health_of
+from skerry.monitoring.reports import GroupReport, NodeReport
+
+MAX_FEED_SILENCE_S = 5.0
+MAX_REPLICA_LAG = 10_000
+RENEW_WITHIN_S = 60 * 86_400
+DAY_S = 86_400
+
+Severity = Literal["critical", "warning"]
+# What to do about each kind. The kinds from "down" on come from a site's cross-check.
+ADVICE = {
+    "unreachable": "Check its power and its WAN link. A site that is only cut serves its clients.",
+    "no_leader": "Start its stopped nodes. After a power cut, see `skerry group vouch`.",
+    "replica": "Start it, or mend its disk or link. If it is lost, see `skerry group replace`.",
+    "replica_lag": "Check its disk and its link.",
+    "certificate": "Run `skerry rotate certificates`.",
+    "directory_feed": "It may not know of new users and revocations. Check its link to the region.",
+    "listing_feed": "Other sites list its servers as UNKNOWN. Check its link to the region.",
+    "index": "Listings use another index node meanwhile. A rebuild ends by itself.",
+    "stranded_rights": "They return when it does. If it is gone for good: `skerry site retire`.",
+    "pending_limit": "The limit takes effect once those sites are reached or retired.",
+    "unchecked": "Run the doctor again once it answers.",
+    "down": "Start its agent. If the host is dead, see `skerry host evacuate`.",
+    "fenced": "See `skerry host evacuate`.",
+    "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",
+    "missing_guest": "Rebuild or delete the server.",
+    "overcommit": "Move servers off the host, or raise the site's overcommit ratios.",
+}
+BROKEN_BOOKS = "This should never happen. Take a backup of the group, and report it as a bug."
+
+
+class Trouble(Struct, frozen=True):
+    severity: Severity
+    kind: str
+    subject: str
+    message: str
+
+
+def has_leader(report: GroupReport) -> bool:
+    """A member that follows a leader counts, as the leader itself may be slow to report."""
+    return any(node.status.can_serve for node in _heard(report))
+
+
+def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
+    is_led = has_leader(report)
+    if not is_led:
+        heard = f"{len(_heard(report))} of its {len(report.members)} replicas answer"
+        yield Trouble("critical", "no_leader", group, f"It has no leader, and {heard}.")
+    commit = max((node.status.commit for node in _heard(report)), default=0)
+    for name, node in report.members.items():
+        if isinstance(node, str):
+            yield Trouble("warning", "replica", name, node)
+            continue
+        health = health_of(node.status)
+        if health.detail or (is_led and health.health != "ok"):
+            message = f"{health.health.capitalize()}: {health.detail or 'it cannot serve.'}"
+            yield Trouble("warning", "replica", name, message)
+        elif (lag := commit - node.status.applied) > MAX_REPLICA_LAG:
+            yield Trouble("warning", "replica_lag", name, f"It is {lag} entries behind.")
+        if node.feed_silence_s > MAX_FEED_SILENCE_S:
+            message = f"Its directory feed has been silent for {node.feed_silence_s:.0f} s."
+            yield Trouble("warning", "directory_feed", group, message)
+        if node.is_rebuilding_index:
+            yield Trouble("warning", "index", name, "It is rebuilding its listing index.")
+        yield from _certificate(name, node.certificate_seconds_left)
+
+
+def is_stale(listing_age_ms: int | None) -> bool:
+    return listing_age_ms is None or listing_age_ms > BOUND_MS
+
+
+def stale_listing(site: str, age_ms: int | None, index: str) -> Trouble:
+    age = "has no rows of it" if age_ms is None else f"last heard it {age_ms / 1000:.0f} s ago"
+    return Trouble("warning", "listing_feed", site, f"{index} {age}.")
+
+
+def _certificate(name: str, left_s: float | None) -> Iterator[Trouble]:
+    if left_s is not None and left_s <= 0:
+        yield Trouble("critical", "certificate", name, "Its certificate has expired.")
+    elif left_s is not None and left_s < RENEW_WITHIN_S:
+        message = f"Its certificate expires in {left_s / DAY_S:.0f} days."
+        yield Trouble("warning", "certificate", name, message)
+
+
+def _heard(report: GroupReport) -> list[NodeReport]:
+    return [node for node in report.members.values() if isinstance(node, NodeReport)]
