@@ -116,6 +116,7 @@ async def _node(
     node = await start_node(
         runtime, network, disk, boot_memory, topology, signing_key, config.listen
     )
+    node.monitoring.trail.keep_in(config.data_dir / "audit")
     caretaker = NodeCaretaker(node, network, config, path, api_context)
     if isinstance(node, SiteNode):
         AgentDesk(node.homes)
