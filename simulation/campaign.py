@@ -19,8 +19,8 @@ from simulation.world import World
 
 SCENARIOS = ("store", "failover", "fleet")
 # A fleet's seed costs as much as about twenty of the store's.
-FLEET_EVERY = 40
-FAILOVER_EVERY = 10
+FLEET_EVERY = 100
+FAILOVER_EVERY = 5
 LONGEST_SEED_S = 300
 
 

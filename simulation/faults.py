@@ -57,14 +57,14 @@ class Storm:
         self._kinds += [kind for kind in favoured if chance.random() < 0.35]
         self._undos: dict[Callable[[], None], None] = {}
         self._backups: dict[Process, list[DiskImage]] = {}
-        self._raging = False
+        self.is_raging = False
 
     def rage(self) -> None:
-        self._raging = True
+        self.is_raging = True
         self._strike()
 
     def calm(self) -> None:
-        self._raging = False
+        self.is_raging = False
         for undo in list(self._undos):
             self._undo(undo)
 
@@ -100,7 +100,12 @@ class Storm:
         process.pause()
         self.later(process.resume)
 
-    def sever(self, pairs: list[tuple[Process, Process]]) -> None:
+    def sever(
+        self,
+        pairs: list[tuple[Process, Process]],
+        longest_s: float = LONGEST_FAULT_S,
+        shortest_s: float = SHORTEST_FAULT_S,
+    ) -> None:
         internet = self.world.internet
         names = [(one.name, other.name) for one, other in pairs if one is not other]
         self.note("block %s", " ".join(f"{one}>{other}" for one, other in names))
@@ -111,10 +116,15 @@ class Storm:
             internet.blocked.difference_update(names)
             internet.retransmit()
 
-        self.later(mend)
+        self.later(mend, longest_s, shortest_s)
 
-    def forget(self, damage: Callable[[Process], None], what: str) -> None:
-        target, process = self.victim()
+    def forget(
+        self,
+        damage: Callable[[Process], None],
+        what: str,
+        victim: tuple[Target, Process] | None = None,
+    ) -> None:
+        target, process = victim or self.victim()
         for earlier in list(target.forgetful):
             if target.is_recovered(earlier):
                 del target.forgetful[earlier]
@@ -139,7 +149,7 @@ class Storm:
             undo()
 
     def _strike(self) -> None:
-        if not self._raging:
+        if not self.is_raging:
             return
         if "roll_back" in self._kinds:
             for target in self.targets:
@@ -171,6 +181,28 @@ def _stop_in_the_act(storm: Storm) -> None:
 
     process.drive.on_write = armed
     storm.later(lambda: setattr(process.drive, "on_write", None))
+
+
+def _ambush(storm: Storm) -> None:
+    """Let only one follower take the leader's next entries, and have it forget them unseen."""
+    target = storm.chance.choice(storm.targets)
+    leader, witness = target.leader(), storm.chance.choice(target.nodes)
+    if leader is None or leader is witness:
+        return
+
+    def armed() -> None:
+        witness.drive.on_write = None
+        storm.world.after(2 * witness.drive.sync_s[1], strike)
+
+    def strike() -> None:
+        if storm.is_raging:
+            storm.sever([(witness, leader), (leader, witness)])
+            storm.forget(lambda process: process.drive.wipe(), "emptied", (target, witness))
+            witness.start()
+
+    storm.sever([(leader, node) for node in target.nodes if node is not witness], 0.5, 0.2)
+    witness.drive.on_write = armed
+    storm.later(lambda: setattr(witness.drive, "on_write", None))
 
 
 def _isolate(storm: Storm) -> None:
@@ -248,6 +280,7 @@ KINDS: dict[str, Callable[[Storm], None]] = {
     "reboot": lambda storm: storm.stop(storm.victim()[1], power=True),
     "power_cut": _power_cut,
     "stop_in_the_act": _stop_in_the_act,
+    "ambush": _ambush,
     "pause": lambda storm: storm.freeze(storm.victim()[1]),
     "isolate": _isolate,
     "split": _split,

@@ -18,7 +18,13 @@ KeyChange = tuple[bytes, bytes | None, bytes | None]
 
 
 class TrueLog:
-    def __init__(self, on_commit: Callable[[list[KeyChange]], None]) -> None:
+    def __init__(
+        self,
+        nodes: list[Process],
+        is_recovered: Callable[[Process], bool],
+        on_commit: Callable[[list[KeyChange]], None],
+    ) -> None:
+        self._nodes, self._is_recovered = nodes, is_recovered
         self.entries: list[Entry] = []
         self.values: dict[bytes, bytes] = {}
         self._on_commit = on_commit
@@ -72,10 +78,23 @@ class TrueLog:
                 entries.append(entry)
                 self._committed_in.append(replica.raft.state.term)
                 if entry.data:
+                    self._check_synced(index, replica)
                     self._apply(entry)
             elif entry != entries[index - 1]:
                 evidence = f"{process.name} has {entry} at {index}, not {entries[index - 1]}"
                 raise Violation("committed entries never change", evidence)
+
+    def _check_synced(self, index: int, replica: Replica) -> None:
+        """Looks at the drives themselves. One that may have lost the entry since is excused."""
+        log = replica.raft.log
+        holders = [
+            node.name
+            for node in self._nodes
+            if node.drive.holds_durably(log.entry(index).data)
+            or (node.drive.was_tampered_with and not self._is_recovered(node))
+        ]
+        if len(holders) < min(log.config.quorum, log.base_at(index).config.quorum):
+            raise Violation("a commit is synced on a majority", f"only {holders} hold {index}")
 
     def _apply(self, entry: Entry) -> None:
         changes = []

@@ -9,16 +9,17 @@ BUGS = Bugs("store")
 plant = BUGS.plant
 
 LOSS = ("nothing committed is lost", "committed entries never change", "one leader a term")
+UNSYNCED = "a commit is synced on a majority"
 
 
-@plant("store.raft.Raft.flush", *LOSS)
+@plant("store.raft.Raft.flush", UNSYNCED)
 def acknowledge_before_the_sync(flush, raft, now):
     if raft.log.durable < raft.log.last and not raft.recovery:
         raft.log.durable, raft._owes_ack = raft.log.last, True
     flush(raft, now)
 
 
-@plant("store.leadership.Leadership.flush", *LOSS)
+@plant("store.leadership.Leadership.flush", UNSYNCED)
 def commit_on_the_leaders_own_sync(flush, leadership, now):
     log = leadership._log
     if log.commit >= leadership.first_index:
@@ -42,14 +43,14 @@ def vote_for_a_shorter_log(vote, raft, candidate, request, now):
     vote(raft, candidate, replace(request, last=raft.log.position), now)
 
 
-@plant("store.raft.Raft._recover", *LOSS)
+@plant("store.raft.Raft._recover", UNSYNCED, *LOSS)
 def vote_on_an_empty_disk(recover, raft, now):
     if raft.log.last:
         recover(raft, now)
     raft.state.damaged &= bool(raft.log.last)
 
 
-@plant("store.raft.Raft._recover", *LOSS)
+@plant("store.raft.Raft._recover", UNSYNCED, *LOSS)
 def trust_a_disk_after_a_reboot(recover, raft, now):
     if raft.state.damaged or raft.state.term <= 1:
         recover(raft, now)
@@ -59,6 +60,11 @@ def trust_a_disk_after_a_reboot(recover, raft, now):
 def recover_without_copying_the_log(seal, recovery):
     recovery.target = (0, 0)
     seal(recovery)
+
+
+@plant("store.stable.Stable.learn_incarnations", UNSYNCED, *LOSS)
+def count_what_an_earlier_incarnation_said(_learn, _stable, _heard):
+    return []
 
 
 @plant("store.tables.Tables.discard_in_flight", "transactions are serial")

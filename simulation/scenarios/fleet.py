@@ -56,7 +56,10 @@ class FleetScenario:
         log.info("a %s storm over %s", self.style, layout)
         self.fleet = fleet = Fleet(world, layout)
         self.records = Records(world, fleet.hypervisors)
-        self.true_logs = {group: TrueLog(self.records.commit) for group in fleet.groups}
+        self.true_logs = {
+            group: TrueLog(fleet.nodes(group), _is_recovered, self.records.commit)
+            for group in fleet.groups
+        }
         for group, true_log in self.true_logs.items():
             for node in fleet.nodes(group):
                 node.after_step = partial(_observe, true_log)

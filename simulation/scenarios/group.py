@@ -38,7 +38,6 @@ class CounterGroup:
         self.note = log.info
         self.tally: Counter[str] = Counter()
         self._check = CounterCheck()
-        self.true_log = TrueLog(self._check.commit)
         self._bumps = 0
         members = tuple(
             Member(f"{GROUP}/{n}", GROUP if kind == "site" else f"s{n}", f"{n}:1", f"{n}:1")
@@ -47,6 +46,7 @@ class CounterGroup:
         self._group = Group(GROUP, kind, 1, GROUP, members)
         self._founders = [member.name for member in members[:founders]]
         self.nodes = [world.add(Identity(kind, m.site, m.name), self._run_node) for m in members]
+        self.true_log = TrueLog(self.nodes, is_recovered, self._check.commit)
         self.client = world.add(Identity("operator", "", "client"), self._run_client)
         self.note("a %s of %d, on %d machines", kind, founders, machines)
 

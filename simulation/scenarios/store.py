@@ -1,7 +1,8 @@
 """One replicated group, with clients at every replica and outside it, in a storm.
 
 A seed picks a site's timing or a region's, and three replicas, five, or a membership that keeps
-changing among six machines. Removed members keep running, as they would in the field.
+changing among six machines. Removed members keep running, as they would in the field. A frantic
+seed has many short faults, frames that are lost or late throughout, and constant elections.
 """
 
 import asyncio
@@ -11,14 +12,28 @@ from contextlib import suppress
 from simulation.checks import Violation
 from simulation.faults import KINDS, Storm, Target
 from simulation.scenarios.group import GROUP, RECOVERY_S, CounterGroup, is_recovered
-from simulation.world import Pending, World
+from simulation.world import Pending, Process, Weather, World
 from skerry.runtime.errors import SkerryError
+from skerry.store.messages import TakeOver
 from skerry.store.operations import CHANGE_MEMBERS, FIND_LEADER, HAND_OVER, MemberChange
 
 STORM_S = 8.0
 MEAN_FAULT_GAP_S = 0.7
 MEAN_REQUEST_GAP_S = 0.12
 MACHINES_WHEN_CHANGING = 6
+FRANTIC_SHARE = 0.25
+FRANTIC_FAULT_GAP_S = 1.5
+FRANTIC_PACE = 0.1
+FRANTIC_KINDS = (
+    "kill",
+    "reboot",
+    "split",
+    "isolate",
+    "cut_in_part",
+    "empty",
+    "roll_back",
+    "ambush",
+)
 
 
 class StoreScenario:
@@ -29,6 +44,7 @@ class StoreScenario:
         founders = chance.choice((3, 5))
         self._changes_members = chance.random() < 0.3
         self._pace = 1.0 if kind == "site" else 2.0
+        self._is_frantic = kind == "site" and chance.random() < FRANTIC_SHARE
         self._is_loaded = True
         machines = MACHINES_WHEN_CHANGING if self._changes_members else founders
         self.group = group = CounterGroup(world, kind, founders, machines)
@@ -36,7 +52,12 @@ class StoreScenario:
         may_forget = 1 if self._changes_members else founders // 2
         target = Target(group.nodes, may_forget, group.leader, is_recovered)
         kinds = KINDS | {"hand_over": self._hand_over, "cut_client": self._cut_client}
-        self.storm = Storm(world, [target], kinds, MEAN_FAULT_GAP_S, self._pace)
+        if self._is_frantic:
+            group.tally["frantic"] = 1
+            kinds = {name: KINDS[name] for name in FRANTIC_KINDS}
+            self.storm = Storm(world, [target], kinds, FRANTIC_FAULT_GAP_S, FRANTIC_PACE)
+        else:
+            self.storm = Storm(world, [target], kinds, MEAN_FAULT_GAP_S, self._pace)
 
     def run(self) -> Counter[str]:
         group = self.group
@@ -47,8 +68,12 @@ class StoreScenario:
         if self._changes_members:
             group.client.begin(self._change_members()).then(Pending.result)
         self.storm.rage()
+        if self._is_frantic:
+            self.world.internet.weather = Weather(drop=0.1, reorder=0.3, longest_delay_s=1.0)
+            self._provoke_election()
         self.world.run_for(STORM_S * self._pace)
         self.storm.calm()
+        self.world.internet.weather = Weather()
         self._is_loaded = False
         group.wait_for_agreement()
         self._check_service()
@@ -98,6 +123,15 @@ class StoreScenario:
                 group.tally["member changes"] += 1
             await asyncio.sleep(chance.expovariate(4.0))
 
+    def _provoke_election(self) -> None:
+        """Safety may not depend on timers, so a replica may stand for election at any moment."""
+        if not self._is_loaded:
+            return
+        for node in self.chance.sample(self.group.nodes, self.chance.choice((1, 2, 2))):
+            if node.program is not None:
+                node.begin(_stand_for_election(node))
+        self.world.after(self.chance.expovariate(2.0), self._provoke_election)
+
     def _hand_over(self, storm: Storm) -> None:
         client = self.group.client
         storm.note("hand over")
@@ -118,6 +152,13 @@ class StoreScenario:
                     if self.world.now > deadline:
                         raise Violation("progress once faults stop", f"{process.name}: {error!r}")
                     self.world.run_for(0.2)
+
+
+async def _stand_for_election(node: Process) -> None:
+    replica = node.program.replica
+    state = replica.raft.state
+    replica.raft.receive(node.name, TakeOver(state.term, state.incarnations), node.loop.time())
+    replica.wake()
 
 
 def _raise_unless_it_died(request: Pending[Exception | None]) -> None:

@@ -34,6 +34,7 @@ class Drive:
         self.full = False
         self.stalled_until = 0.0
         self.syncs = 0
+        self.was_tampered_with = False
         self.on_write: Callable[[], None] | None = None
         self.chance = chance
         self._unsynced: list[_UnsyncedWrite] = []
@@ -44,6 +45,7 @@ class Drive:
 
     def restore(self, image: DiskImage) -> None:
         self.files = {name: bytearray(content) for name, content in image.items()}
+        self.was_tampered_with = True
         self._unsynced.clear()
 
     def wipe(self) -> None:
@@ -54,8 +56,17 @@ class Drive:
         used = {name: len(content.rstrip(b"\0")) for name, content in sorted(self.files.items())}
         names = [name for name, length in used.items() if length]
         if names:
+            self.was_tampered_with = True
             name = self.chance.choice(names)
             self.files[name][self.chance.randrange(used[name])] ^= 1 << self.chance.randrange(8)
+
+    def holds_durably(self, data: bytes) -> bool:
+        """Whether these bytes are in some file, and would still be after a power cut."""
+        for name, content in self.files.items():
+            ends = (write.offset for write in self._unsynced if write.name == name)
+            if content.rfind(data, 0, min(ends, default=len(content))) >= 0:
+                return True
+        return False
 
     def lose_power(self) -> None:
         """Each unsynced write is kept, lost, cut short, or kept in scattered sectors."""

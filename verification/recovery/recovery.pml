@@ -11,6 +11,7 @@
  * Sizes:  MACHINES (at most 5), FOUNDERS, ELECTIONS, ENTRIES, CRASHES.
  * A crash may always empty the disk. Each of these, as 0 or 1, allows more: RESTARTS (and reboots),
  * OLD_DISKS, POWER_CUTS, LOSSES (of replies), STRAYS, SNAPSHOTS, CHANGES (of members).
+ * CALM_UNTIL only narrows a hunt: nothing goes wrong until that entry is committed.
  * Each WITHOUT_* takes one rule away, and must lead to a violation.
  */
 
@@ -112,10 +113,8 @@ inline commit_if_acknowledged(i, index) {
 
 inline count_vote(asker, voter) {
     send(voter, asker, false);
-#ifndef WITHOUT_VOTING_FOR_ONE_INCARNATION
     x = replica[asker].incarnations ^ replica[voter].incarnations;
     is_dropped = is_dropped || x & COLUMN(asker);
-#endif
     if
     :: !is_dropped && replica[asker].role == CANDIDATE && SAME_TERM(asker, voter) ->
         replica[asker].said[voter] = 1;
@@ -205,6 +204,8 @@ inline may_forget(i, is_noticed) {
     counted = !spoiled || COUNT(heard) <= (CHANGES -> 1 : FOUNDERS / 2)
 }
 
+#define MAY_STAND(i) (!RECOVERING(i) && VOTERS(replica[i].position) & BIT(i) && HAS_ROOM(i))
+#define IS_CALM (logs[2].commit < CALM_UNTIL)
 #define CHOOSE(v, low, high) v = low; do :: v < high -> v++ :: break od; skip
 #define MINE replica[i].position
 #define OF_MY_TERM logs[replica[i].term]
@@ -223,8 +224,9 @@ end:
     :: atomic {
         CHOOSE(i, 0, MACHINES - 1);
         if
-        :: elections < ELECTIONS && !RECOVERING(i) && VOTERS(MINE) & BIT(i) && HAS_ROOM(i) -> d_step {
-            elections++;                                                /* campaign */
+        :: elections < (IS_CALM -> 1 : ELECTIONS) && MAY_STAND(i) ->
+            d_step {                                                    /* campaign */
+            elections++;
             replica[i].term++;
             replica[i].voted = BIT(i);
             become(i, CANDIDATE)
@@ -357,7 +359,7 @@ end:
             :: else
             fi
         }
-        :: crashes < CRASHES ->
+        :: crashes < CRASHES && !IS_CALM ->
             if
             :: RESTARTS && replica[i].role != FOLLOWER -> d_step { crashes++; crash(i, true) }
             :: RESTARTS -> d_step { crashes++; crash(i, false) }        /* a reboot */

@@ -21,6 +21,9 @@
 #ifndef CHANGES
 #define CHANGES 0
 #endif
+#ifndef CALM_UNTIL
+#define CALM_UNTIL 0
+#endif
 
 #define FOLLOWER  0
 #define CANDIDATE 1
