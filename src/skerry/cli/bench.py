@@ -23,6 +23,7 @@ from skerry.node.process import allow_many_files
 @click.option("--fullness", type=FloatRange(0.05, 0.95), default=FULLNESS, help="Of the cores.")
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
+@click.option("--follow", type=FloatRange(0, 1), default=1, help="Share of VMs polled to the end.")
 @click.option("--processes", type=IntRange(1, 256), help="Processes that send the load.")
 @click.option("--keep", is_flag=True, help="Leave the VMs running afterwards.")
 @click.option("--json", "json_file", type=click.File("w"), help="Also write the result here.")
@@ -47,7 +48,7 @@ def bench(
     Examples:
       skerry bench
       skerry bench --seconds 600 --json result.json
-      skerry bench --load 300 --no-reads     # 2,000 launches/s at each site
+      skerry bench --load 300 --no-reads --follow 0.05   # 2,000 launches/s at each site
       skerry bench --seed 7 --parts 24 --part 0 --start-at 1800000000 --json part-0.json
       skerry bench --combine part-*.json
     """

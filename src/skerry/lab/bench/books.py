@@ -81,10 +81,14 @@ class Books:
 
     def note_gone(self, vm: Vm, now: float) -> None:
         vm.gone_at = now
+        self.note_deleted(vm)
+
+    def note_deleted(self, vm: Vm) -> None:
+        """Its quota counts as free from now on, and the closing audit must not find it."""
         self.free(1, max(vm.cores, vm.other_cores or 0))
         self._gone[vm.id] = self.live.pop(vm.id)
         self._gone_order.append(vm)
-        while self._gone_order[0].gone_at < now - REMEMBER_GONE_S:
+        while self._gone_order[0].delete_sent_at < vm.delete_sent_at - REMEMBER_GONE_S:
             del self._gone[self._gone_order.popleft().id]
 
     def fault_in_status(self, vm: Vm, shown: Shown | None, site: str, sent_at: float) -> str | None:

@@ -126,7 +126,7 @@ class Calls:
         rows = _decode_many(answer.body).servers
         self._check(books.fault_in_listing(rows, limit, sent_at - age_ms / 1000, is_whole))
 
-    async def delete(self, books: Books, vm: Vm, entry: int, due: float) -> None:
+    async def delete(self, books: Books, vm: Vm, entry: int, due: float, follow: bool) -> None:
         vm.delete_sent_at = now()
         books.charge(-1, -min(vm.cores, vm.other_cores or vm.cores))
         may_be_done = False
@@ -134,7 +134,9 @@ class Calls:
             answer = await self._fleet.call(entry, "DELETE", f"{SERVERS}/{vm.id}", books.token)
             if answer.status == 204 or (answer.status == 404 and may_be_done):
                 self._time("delete", due, (now() - due) * 1000)
-                if await self._wait_for(books, vm, "GONE", 4 * FIRST_POLL_S):
+                if not follow:
+                    books.note_deleted(vm)
+                elif await self._wait_for(books, vm, "GONE", 4 * FIRST_POLL_S):
                     books.note_gone(vm, now())
                 return
             if answer.status == 404:

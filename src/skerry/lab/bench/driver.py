@@ -89,7 +89,9 @@ class Driver:
         gc.collect()
         gc.freeze()
 
-    async def run(self, start: float, warmup_s: float, seconds: float, reads: bool) -> None:
+    async def run(
+        self, start: float, warmup_s: float, seconds: float, reads: bool, followed_share: float
+    ) -> None:
         """Send each call when it is due, whether or not earlier ones were answered."""
         calls = self.calls
         calls.timed_from, calls.timed_until = start + warmup_s, start + warmup_s + seconds
@@ -106,7 +108,7 @@ class Driver:
                 self._start(other(due))
                 other_due, other = next(others)
             else:
-                self._start(self._live(launch, due))
+                self._start(self._live(launch, due, self._random.random() < followed_share))
                 launch = next(self._launches)
         if self._running:
             await asyncio.wait(self._running, timeout=3 * FOLLOW_FOR_S)
@@ -163,17 +165,18 @@ class Driver:
         if not task.cancelled() and (error := task.exception()):
             self.calls.figures.wrong(f"an answer could not be read: {error!r}")
 
-    async def _live(self, launch: Launch, due: float) -> None:
+    async def _live(self, launch: Launch, due: float, follow: bool) -> None:
         books = self._books[launch.tenant]
         vm = await self.calls.launch(
             books, launch.site, launch.cores, self._entry(launch.site), due
         )
         if vm:
             books.recent.append(vm)
-            await self.calls.see_active(books, vm, due)
+            if follow:
+                await self.calls.see_active(books, vm, due)
             if due + launch.life_s < self.calls.timed_until:
                 await asyncio.sleep(due + launch.life_s - now())
-                await self.calls.delete(books, vm, self._entry(vm.site), now())
+                await self.calls.delete(books, vm, self._entry(vm.site), now(), follow)
 
     async def _status(self, due: float) -> None:
         books = self._any_tenant()

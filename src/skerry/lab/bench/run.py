@@ -36,6 +36,8 @@ class Plan:
     load: float = 1.0
     fullness: float = FULLNESS
     reads: bool = True
+    # Of the short-lived VMs, those that are polled until ACTIVE and until they are gone.
+    follow: float = 1.0
     processes: int | None = None
     keep: bool = False
     # For a run from several machines: this one's number, how many, and when the load begins.
@@ -114,7 +116,7 @@ def _hold(
         if len(samples) == 1:
             tell(f"  {time.monotonic() - marks[0]:.0f} of {plan.seconds:g} s")
 
-    shares.do("run", tick, start, plan.warmup_s, plan.seconds, plan.reads)
+    shares.do("run", tick, start, plan.warmup_s, plan.seconds, plan.reads, plan.follow)
     while len(samples) < len(marks):
         time.sleep(0.05)
         sample_if_due()
