@@ -11,6 +11,22 @@ def test_a_listing_may_miss_only_what_is_younger_than_its_age(story):
     assert story.broken == {"listings"}
 
 
+def test_a_site_lists_its_own_vms_at_once(story):
+    story.launch(1, "a")
+    story.listing(1.2, site=0, node=1)
+    assert story.broken == {"listings"}
+
+
+def test_a_node_lists_what_it_forwarded_at_once_unless_it_restarted(story):
+    story.launch(1, "a", site=1)
+    story.listing(1.4, node=1)
+    assert not story.broken
+    story.listing(1.4)
+    assert story.broken == {"listings"}
+    story.out("site-1/node-0", "kill", 1.2, 1.3)
+    assert not story.broken
+
+
 def test_a_row_may_be_only_as_old_as_its_age(story):
     story.launch(1, "a")
     story.change(2, "a", "rename", 200, text="new")

@@ -103,6 +103,7 @@ class Faults:
         others = self.random.sample(self._run.sites, count - 1)
         async with self._levers.cut(list({s.name for s in [self._run.sites[site], *others]})):
             await self._stay(site)
+            await self._witness.replace_vm(site)
         return self._nodes(site)
 
     async def cut_and_kill_leader(self, site: int) -> list[str]:
@@ -110,6 +111,7 @@ class Faults:
             await self._wait(SHORT_S)
             await self.kill_leader(site)
             await self._stay(site)
+            await self._witness.replace_vm(site)
         return self._nodes(site)
 
     async def cut_and_restart(self, site: int) -> list[str]:
@@ -118,6 +120,7 @@ class Faults:
             everything = await self.power_cut(site)
             await self._wait(LONG_S)
             await self._stay(site)
+            await self._witness.replace_vm(site)
         return everything
 
     async def power_cut(self, site: int) -> list[str]:

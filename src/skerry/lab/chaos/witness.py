@@ -9,10 +9,11 @@ from skerry.lab.chaos.accounts import PLENTY, open_account
 from skerry.lab.chaos.driver import FIRST_OWN_TENANT
 from skerry.lab.chaos.ending import Ending
 from skerry.lab.chaos.habits import MAX_UNKNOWN_CHANGES, Habits
-from skerry.lab.chaos.history import NO_SITE
+from skerry.lab.chaos.history import NO_SITE, Tally
 from skerry.lab.chaos.recorder import LARGEST_PAGE, Access, Account, Order, Recorder, Vm
 
 CENSUS_EVERY_S = 0.5
+DELETE_WITHIN_S = 5.0
 LANES = 32
 
 
@@ -61,6 +62,19 @@ class Witness:
         await self._recorder.log_in(self._account, site)
         await self._recorder.page(self._account, site, 100)
         await self._recorder.page(self._account, site, 100, home=site)
+
+    async def replace_vm(self, site: int) -> None:
+        """A cut-off site keeps the rights that a delete frees, so this launch needs nobody else."""
+        if (vm := self._vms.pop(site, None)) is None:
+            return
+        await self._habits.delete(vm, self.now() + DELETE_WITHIN_S)
+        if vm.id not in self._account.vms:
+            order = Order(self._habits.unique("vm"), 1, site)
+            launch = await self._recorder.launch(self._account, order, site)
+            what = f"refusals of a launch within the rights that a cut site holds ({launch})"
+            self._recorder.events.add(Tally("service", what, 0, int(launch.status in (403, 503))))
+            if launch.is_done:
+                self._vms[site] = self._habits.adopt(self._account, launch.server, site)
 
     async def take_censuses(self, random: Random) -> None:
         while not self._habits.is_ending:

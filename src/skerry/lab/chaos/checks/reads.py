@@ -12,7 +12,7 @@ from sortedcontainers import SortedList
 
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.servers import Server, describe
-from skerry.lab.chaos.history import NO_SITE, Read, Row, Run
+from skerry.lab.chaos.history import NO_SITE, Launch, Read, Row, Run
 
 BOUND_MS = 5000
 # Ages are whole milliseconds.
@@ -132,7 +132,22 @@ class Reads:
                 return f"which an index held at {server.indexed_at:.3f} s"
         elif server.known_at < read.sent - read.age_ms / 1000 - ROUNDING_S:
             return f"acknowledged at {server.known_at:.3f} s"
+        elif server.known_at < read.sent and server.site == read.site:
+            return f"acknowledged at {server.known_at:.3f} s by this very site"
+        elif self._has_forwarded(server.launch, read):
+            return f"which this node acknowledged at {server.launch.answered:.3f} s"
         return ""
+
+    def _has_forwarded(self, launch: Launch, read: Read) -> bool:
+        """A node lists its own forwarded writes at once, unless it has restarted since."""
+        if not (launch.is_done and launch.answered < read.sent and self._run.knows_faults):
+            return False
+        node = self._run.sites[read.site].nodes[read.node]
+        return (launch.site, launch.node) == (read.site, read.node) and not any(
+            outage.name == node and outage.began <= read.sent and launch.sent <= outage.ended
+            for outage in self._run.outages
+            if outage.how == "kill"
+        )
 
     def _catch_up(self, now: float) -> None:
         while self._comings and self._comings[-1][0] < now:
