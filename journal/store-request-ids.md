@@ -1,0 +1,29 @@
+# Forgetting request ids without trusting a clock
+
+## The problem
+
+A write is sent again after a change of leader, and an attempt that was stuck in a partition may arrive minutes later. So
+a home must remember the ids that it has committed, in bounded memory, and must never run one that it has forgotten.
+
+## Options
+
+These were weighed, not measured.
+
+- **Expire ids by the clock.** A clock that steps back lets a forgotten request run twice.
+- **A session for each caller, with sequence numbers.** Safe, but a site would keep state for every node in the fleet.
+- **The caller quotes a recent revision of the home.** Safe and small, but a caller has to learn one first. Most pairs of
+  sites talk rarely, so most forwarded launches would pay another round trip of up to 250 ms.
+- **A stamp and a floor** (chosen). The caller stamps the request with its wall clock. When the home drops outcomes, it
+  raises a floor to the highest stamp among them, and it runs nothing stamped at or below the floor.
+
+The last is safe whatever any clock says, because the stamp is only compared with other stamps. Clocks affect only
+speed. A caller that is behind the floor, or more than 3 s ahead of the home, is told the home's time and sends a new
+request, unless an earlier attempt went unanswered. The upper limit keeps one fast clock from lifting the floor over
+everybody else.
+
+## What followed
+
+Each replica can forget on its own schedule, as long as it raises its own floor, so forgetting needs no log entries.
+
+Snapshots need no outcomes at all, only the highest stamp. At a busy site the outcomes are larger than the keys. The price
+is that a retry which reaches a leader that has just loaded a snapshot gets 504 instead of its answer.
