@@ -28,7 +28,7 @@ exactly two disks for the next 750 ms, where eager replication would soon have i
 The first version used 0.19 cores a site, and `perf` put 57% of that in the interpreter. So the steady path was
 rewritten to make fewer calls: reads got small messages of their own, a received message advances the replica at once,
 the writer became a callback, and rare checks moved to a review five times a second. Run side by side, that saved 7%
-(0.494 against 0.461 cores for three sites), far less than the share of calls removed. Most of the cost is paid once a
+(0.494 against 0.461 cores for three sites). Most of the cost seems to be paid once a
 wake-up, whatever runs in it. A later profile of whole nodes under the peak load was flat, with no function of the
 store or its disk above 3%.
 
@@ -58,13 +58,13 @@ at their default of 100 ms.
 
 ## One busy site
 
-At 8,000 writes a second a site needs 2.3-2.4 cores, load generator included. It held that rate with a p99 of 140 and
-148 ms in two runs, at load averages of 56 and 84. In the third, at 99, it committed 6,625 a second, shed the rest with
-`Overloaded`, and had a p99 of 5.3 s: the limit of 8,192 transactions in flight bounds memory, not delay. With Python's
-default garbage-collection thresholds it did not hold the rate even on a quieter machine, so the experiment uses the
-node's.
+At 8,000 writes a second a site needs 2.3-2.4 cores, load generator included. It held that rate in four runs of 24 s,
+with a p99 of 113-212 ms, at load averages of about 40 to 90. In a fifth, at about 100, it committed 6,625 a second, shed
+the rest with `Overloaded`, and had a p99 of 5.3 s: the limit of 8,192 transactions in flight bounds memory, not delay.
+The best p99 seen was 68 ms, in a 9 s run on a quieter machine. With Python's default garbage-collection thresholds two
+such runs gave 0.5 and 1.8 s, so the experiment uses the node's.
 
-An earlier run ended with 323 unknown outcomes and no fault. That was the experiment's own bug: a replica that had
+A sixth run ended with 323 unknown outcomes and no fault. That was the experiment's own bug: a replica that had
 finished blocked on printing its results while another still needed it.
 
 ## Failover
