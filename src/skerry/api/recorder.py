@@ -39,7 +39,8 @@ class Recorder:
     def _audit(self, request: Request, route: Route, response: Response) -> None:
         caller, body, reply = request.authenticated, request.body, response.body
         if caller is None:
-            if route.access is not Access.PUBLIC:
+            # A stranger's refused requests are only counted, so they cannot push out entries.
+            if route.access is not Access.PUBLIC or 400 <= response.status < 500:
                 return
             # A login, or a change of password.
             body = reply = b""

@@ -68,7 +68,7 @@ def audit(
     if as_json:
         echo_json(found)
     elif found.entries:
-        headings = ("time (UTC)", "node", "who", "action", "outcome", "request", "detail")
+        headings = ("time (UTC)", "node", "request", "who", "outcome", "what")
         echo_table(headings, map(_row, reversed(found.entries)))
     else:
         click.echo("No entry matches.")
@@ -82,11 +82,10 @@ def _row(entry: Entry) -> list[str | None]:
     cells = [
         entry.time.removesuffix("+00:00"),
         entry.node,
-        entry.user or entry.user_id or entry.peer,
-        entry.action,
-        entry.outcome,
         entry.request_id,
-        f"made {entry.created} {detail}" if entry.created else detail,
+        entry.user or entry.user_id or entry.peer,
+        entry.outcome,
+        " ".join(filter(None, (entry.action, entry.created and f"made {entry.created}", detail))),
     ]
     # Users' text must not reach the terminal as control codes.
     return [cell if cell is None or cell.isprintable() else ascii(cell) for cell in cells]

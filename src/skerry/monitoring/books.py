@@ -59,8 +59,11 @@ def _inspect(reader: Reader, kind: type[Ledger] | type[Pool], asked: Inspection)
         for loan in loans:
             site, held = group_of(loan.holder), loan.edge.balance
             if site in asked.silent_sites and held:
-                idle = loan.idle.at_most(held)
-                stranded.append(Stranded(site, project_id, held, idle, is_pool(loan.holder)))
+                idle, in_pool = loan.idle.at_most(held), is_pool(loan.holder)
+                # What a pool has lent on is not stranded with it.
+                stranded.append(
+                    Stranded(site, project_id, idle if in_pool else held, idle, in_pool)
+                )
         if (rows := rows + 1 + len(loans)) >= ROWS_A_PAGE:
             return Inspected(troubles, stranded, project_id)
     return Inspected(troubles, stranded, None)

@@ -8,20 +8,22 @@ from functools import partial
 from msgspec import Struct
 
 from skerry.compute.host_admin import HostAdmin
+from skerry.directory import project_region
 from skerry.listing.protocol import SUMMARIES
 from skerry.mapper import Homes
 from skerry.models.quota import NOTHING
 from skerry.monitoring.books import INSPECT, Inspection, Stranded
-from skerry.monitoring.reports import GROUP_REPORT, Ask
-from skerry.monitoring.troubles import Trouble, group_troubles, has_leader, is_stale, stale_listing
-from skerry.net.topology import Group
-from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
+from skerry.monitoring.reports import Ask, ask_group
+from skerry.monitoring.troubles import Trouble, group_troubles, is_stale, stale_listing
+from skerry.net.topology import Group, group_of
+from skerry.quota.tree import Tree
+from skerry.runtime.errors import SkerryError, Unavailable
 
 GROUPS_AT_ONCE = 128
 TIMEOUT_S = 5.0
-HEDGE_AFTER_S = 1.5
 # The cross-check's other kinds mean that records contradict each other.
 _ROUTINE_FINDINGS = {"down", "fenced", "unchecked", "unknown_guest", "overcommit"}
+_UNFIT_TO_JUDGE = {"replica", "index"}
 
 
 class Diagnosis(Struct, frozen=True):
@@ -48,7 +50,7 @@ class _Examination:
         self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
         self._troubles: list[Trouble] = []
         self._stranded: list[Stranded] = []
-        # The groups that cannot decide anything now.
+        # The groups from which the rest of the fleet can get no decision now.
         self._silent: set[str] = set()
         self._replicas = self._hosts = self._cross_checked = 0
         self._stale: dict[str, Trouble] = {}
@@ -56,20 +58,14 @@ class _Examination:
     async def run(self, cross_check: bool) -> Diagnosis:
         self._progress(f"Asking {len(self._groups)} groups about their replicas")
         await self._for_each(self._groups, self._hear, "its replicas")
-        topology, silent = self._homes.topology, self._silent
-        serving = [group for group in self._groups if group.name not in silent]
-        regions = [region for region in topology.regions() if region.name not in silent]
+        serving = [group for group in self._groups if group.name not in self._silent]
+        regions = [r for r in self._homes.topology.regions() if r.name not in self._silent]
         self._progress("Reading listing feeds and quota ledgers")
-        # Whoever lent to a silent site is a region, or the hub of that site's own region.
-        near_silent = {topology.group(name).region for name in silent}
-        hubs = {site.region: site for site in reversed(topology.sites())}
-        lenders = {g.name: g for g in regions + serving}
-        lenders |= {s.name: s for r, s in hubs.items() if r in near_silent and s.name not in silent}
-        wanted = {group.name for group in self._groups}
-        await asyncio.gather(
-            self._for_each(regions, partial(self._read_index, wanted), "its listing index"),
-            self._for_each(lenders.values(), self._inspect_books, "its quota books"),
-        )
+        wanted = {group.name for group in serving}
+        await self._for_each(regions, partial(self._read_index, wanted), "its listing index")
+        self._find_cut_sites()
+        lenders = {group.name: group for group in (*regions, *serving, *self._hubs_of_silent())}
+        await self._for_each(lenders.values(), self._inspect_books, "its quota books")
         if cross_check:
             sites = [group for group in serving if group.kind == "site"]
             self._progress(f"Comparing claims, quota and guests at {len(sites)} sites")
@@ -79,6 +75,22 @@ class _Examination:
         self._stranded.sort(key=lambda s: (s.site, -s.held.cores, s.project_id))
         counts = (len(self._groups), self._replicas, self._hosts, self._cross_checked)
         return Diagnosis(*counts, troubles, self._stranded)
+
+    def _find_cut_sites(self) -> None:
+        """An operator may have a way into a site, such as its LAN, that the fleet does not."""
+        for deaf in [t for t in self._troubles if t.kind == "directory_feed"]:
+            if unheard := self._stale.pop(deaf.subject, None):
+                message = f"{deaf.message} {unheard.message}"
+                self._troubles.remove(deaf)
+                self._troubles.append(Trouble("critical", "cut_off", deaf.subject, message))
+                self._silent.add(deaf.subject)
+
+    def _hubs_of_silent(self) -> list[Group]:
+        """A silent site may have borrowed from its region's pool."""
+        topology = self._homes.topology
+        tree = Tree(topology, partial(project_region, topology))
+        hubs = {group_of(pool) for name in self._silent if (pool := tree.pool_near(name))}
+        return [topology.group(hub) for hub in sorted(hubs - self._silent)]
 
     async def _for_each(
         self, groups: Iterable[Group], check: Callable[[Group], Awaitable[None]], what: str
@@ -94,27 +106,33 @@ class _Examination:
         await asyncio.gather(*map(run, groups))
 
     async def _hear(self, group: Group) -> None:
-        name, rpc = group.name, self._homes.rpc
+        name = group.name
         try:
-            report = await rpc.call_group(name, GROUP_REPORT, Ask(None), TIMEOUT_S, HEDGE_AFTER_S)
-        except (OutcomeUnknown, Unavailable):
+            report = await ask_group(self._homes, name, Ask(None), TIMEOUT_S)
+        except Unavailable:
             self._silent.add(name)
             message = f"None of its {len(group.members)} nodes answers."
             self._troubles.append(Trouble("critical", "unreachable", name, message))
             return
         self._troubles += group_troubles(name, report)
-        self._replicas += sum(not isinstance(node, str) for node in report.members.values())
+        self._replicas += len(report.heard)
         self._hosts += report.room.hosts if report.room else 0
-        if not has_leader(report):
+        if not report.has_leader:
             self._silent.add(name)
 
     async def _read_index(self, wanted: set[str], region: Group) -> None:
-        """Every index node, as a feed can lag on one path alone."""
-        known_bad = {trouble.subject for trouble in self._troubles}
+        """Every index node, as a feed can lag on one path alone, but not one that is itself cut."""
+        known_bad = {t.subject for t in self._troubles if t.kind in _UNFIT_TO_JUDGE}
         for member in region.members:
-            if not member.keeps_index or {member.name, member.site} & (known_bad | self._silent):
+            if not member.keeps_index or member.name in known_bad or member.site in self._silent:
                 continue
-            for summary in await self._homes.rpc.call(member.name, SUMMARIES, "", TIMEOUT_S):
+            summaries = await self._homes.rpc.call(member.name, SUMMARIES, "", TIMEOUT_S)
+            stale = sum(is_stale(summary.age_ms) for summary in summaries)
+            if stale > 1 and stale >= len(summaries) - 1:
+                message = f"Its index has nothing recent of {stale} of the {len(summaries)} sites."
+                self._troubles.append(Trouble("warning", "index", member.name, message))
+                continue
+            for summary in summaries:
                 if summary.site in wanted and is_stale(summary.age_ms):
                     trouble = stale_listing(summary.site, summary.age_ms, member.name)
                     self._stale.setdefault(summary.site, trouble)

@@ -5,6 +5,7 @@ shows its own site, and what it last saw of the others.
 """
 
 import asyncio
+from functools import partial
 from typing import Literal
 
 from msgspec import Struct
@@ -15,14 +16,14 @@ from skerry.listing.query import BOUND_MS
 from skerry.mapper import Homes, replace
 from skerry.monitoring.access import Onlookers
 from skerry.monitoring.polls import Latest, Polls
-from skerry.monitoring.reports import GROUP_REPORT, Ask, GroupReport, Room
-from skerry.monitoring.troubles import Trouble, group_troubles, has_leader, is_stale, stale_listing
+from skerry.monitoring.reports import Ask, GroupReport, Room, ask_group
+from skerry.monitoring.troubles import Trouble, group_troubles, is_stale, stale_listing
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import Invalid, OutcomeUnknown, Unavailable
 
 # Each level waits a little longer than the one below it takes with a silent party.
-GROUP_WAIT_S, GROUP_TIMEOUT_S, GROUP_HEDGE_S = 0.7, 3.0, 0.6
+GROUP_WAIT_S, GROUP_TIMEOUT_S = 0.7, 3.0
 SURVEY_WAIT_S, SURVEY_TIMEOUT_S, SURVEY_HEDGE_S = 2.0, 4.0, 1.5
 MAX_TROUBLES_A_GROUP = 8
 
@@ -68,20 +69,13 @@ class Survey(Struct, frozen=True):
 SURVEY = Method[Survey, dict[str, Glance]]("monitoring.survey", Survey, dict[str, Glance])
 
 
-async def ask_group(homes: Homes, group: str, ask: Ask) -> GroupReport:
-    try:
-        return await homes.rpc.call_group(group, GROUP_REPORT, ask, GROUP_TIMEOUT_S, GROUP_HEDGE_S)
-    except (OutcomeUnknown, Unavailable):
-        raise Unavailable(f"No node of {group} answers.") from None
-
-
 class _Glances:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._polls = homes, Polls[GroupReport](homes.runtime, GROUP_WAIT_S)
 
     async def at(self, groups: list[str], token: str) -> dict[str, Glance]:
-        ask = Ask(token)
-        latest = await self._polls.look(groups, lambda group: ask_group(self._homes, group, ask))
+        ask = partial(ask_group, self._homes, ask=Ask(token), timeout_s=GROUP_TIMEOUT_S)
+        latest = await self._polls.look(groups, ask)
         return {group: _glance(group, latest[group]) for group in groups}
 
 
@@ -157,7 +151,7 @@ def _glance(group: str, latest: Latest[GroupReport]) -> Glance:
     if report is None:
         return Glance(fault=latest.fault)
     troubles = tuple(group_troubles(group, report))[:MAX_TROUBLES_A_GROUP]
-    return Glance(has_leader(report), troubles, report.room, latest.age_ms, latest.fault)
+    return Glance(report.has_leader, troubles, report.room, latest.age_ms, latest.fault)
 
 
 def _from_survey(group: str, survey: Latest[dict[str, Glance]] | None) -> Glance:

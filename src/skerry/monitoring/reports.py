@@ -1,6 +1,7 @@
 """What a node and a group say of themselves when asked. Nothing here is sent unasked."""
 
 import asyncio
+from contextlib import suppress
 
 from msgspec import Struct
 
@@ -11,7 +12,7 @@ from skerry.models.servers import Shape
 from skerry.monitoring.access import Onlookers
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
 from skerry.store.interface import Status
 
 # A region's members are at different sites, and may need a new connection and a resent packet.
@@ -51,6 +52,15 @@ class GroupReport(Struct, frozen=True, omit_defaults=True):
     room: Room | None = None
     hosts: tuple[Host, ...] = ()
 
+    @property
+    def heard(self) -> dict[str, NodeReport]:
+        return {name: node for name, node in self.members.items() if isinstance(node, NodeReport)}
+
+    @property
+    def has_leader(self) -> bool:
+        """A member that follows a leader counts, as the leader itself may be slow to report."""
+        return any(node.status.can_serve for node in self.heard.values())
+
 
 class Ask(Struct, frozen=True):
     token: str | None
@@ -59,6 +69,21 @@ class Ask(Struct, frozen=True):
 
 NODE_REPORT = Method[None, NodeReport]("monitoring.node", None, NodeReport)
 GROUP_REPORT = Method[Ask, GroupReport]("monitoring.group", Ask, GroupReport)
+
+
+async def ask_group(homes: Homes, group: str, ask: Ask, timeout_s: float) -> GroupReport:
+    call, hedge_s = homes.rpc.call_group, timeout_s / 4
+    try:
+        report = await call(group, GROUP_REPORT, ask, timeout_s, hedge_s)
+    except (OutcomeUnknown, Unavailable):
+        raise Unavailable(f"No node of {group} answers.") from None
+    others = [name for name in report.members if name not in report.heard]
+    if others and not report.has_leader and homes.topology.group(group).kind == "region":
+        # The one that answered may stand at a cut site, while the rest of its region is well.
+        with suppress(SkerryError):
+            second = await call(group, GROUP_REPORT, ask, timeout_s, hedge_s, others)
+            return max(report, second, key=lambda r: (r.has_leader, len(r.heard)))
+    return report
 
 
 class Reporter:
@@ -87,7 +112,7 @@ class Reporter:
                 timeout_s = MEMBER_TIMEOUT_S[group.kind]
                 return member, await self._rpc.call(member, NODE_REPORT, None, timeout_s)
             except SkerryError as error:
-                return member, error.message
+                return member, error.message.replace(f"{member} ", "It ", 1)
 
         members = dict(await asyncio.gather(*(hear(member.name) for member in group.members)))
         if group.kind == "region":

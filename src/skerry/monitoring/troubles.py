@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from skerry.listing.query import BOUND_MS
 from skerry.monitoring.health import health_of
-from skerry.monitoring.reports import GroupReport, NodeReport
+from skerry.monitoring.reports import GroupReport
 
 MAX_FEED_SILENCE_S = 5.0
 MAX_REPLICA_LAG = 10_000
@@ -18,13 +18,14 @@ Severity = Literal["critical", "warning"]
 # What to do about each kind. The kinds from "down" on come from a site's cross-check.
 ADVICE = {
     "unreachable": "Check its power and its WAN link. A site that is only cut serves its clients.",
+    "cut_off": "Check its WAN link. It still serves its own clients, within the rights it holds.",
     "no_leader": "Start its stopped nodes. After a power cut, see `skerry group vouch`.",
     "replica": "Start it, or mend its disk or link. If it is lost, see `skerry group replace`.",
     "replica_lag": "Check its disk and its link.",
     "certificate": "Run `skerry rotate certificates`.",
     "directory_feed": "It may not know of new users and revocations. Check its link to the region.",
     "listing_feed": "Other sites list its servers as UNKNOWN. Check its link to the region.",
-    "index": "Listings use another index node meanwhile. A rebuild ends by itself.",
+    "index": "Listings use another index node meanwhile. If it lasts, check its link.",
     "stranded_rights": "They return when it does. If it is gone for good: `skerry site retire`.",
     "pending_limit": "The limit takes effect once those sites are reached or retired.",
     "unchecked": "Run the doctor again once it answers.",
@@ -44,17 +45,12 @@ class Trouble(Struct, frozen=True):
     message: str
 
 
-def has_leader(report: GroupReport) -> bool:
-    """A member that follows a leader counts, as the leader itself may be slow to report."""
-    return any(node.status.can_serve for node in _heard(report))
-
-
 def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
-    is_led = has_leader(report)
+    is_led = report.has_leader
     if not is_led:
-        heard = f"{len(_heard(report))} of its {len(report.members)} replicas answer"
+        heard = f"{len(report.heard)} of its {len(report.members)} replicas answer"
         yield Trouble("critical", "no_leader", group, f"It has no leader, and {heard}.")
-    commit = max((node.status.commit for node in _heard(report)), default=0)
+    commit = max((node.status.commit for node in report.heard.values()), default=0)
     for name, node in report.members.items():
         if isinstance(node, str):
             yield Trouble("warning", "replica", name, node)
@@ -88,7 +84,3 @@ def _certificate(name: str, left_s: float | None) -> Iterator[Trouble]:
     elif left_s is not None and left_s < RENEW_WITHIN_S:
         message = f"Its certificate expires in {left_s / DAY_S:.0f} days."
         yield Trouble("warning", "certificate", name, message)
-
-
-def _heard(report: GroupReport) -> list[NodeReport]:
-    return [node for node in report.members.values() if isinstance(node, NodeReport)]

@@ -11,11 +11,12 @@ from skerry.api.services import Services
 from skerry.models.hosts import Host
 from skerry.monitoring.audit.search import Search, search_groups
 from skerry.monitoring.health import health_of
-from skerry.monitoring.overview import Overviews, Standing, ask_group
-from skerry.monitoring.reports import Ask, NodeReport, Room
+from skerry.monitoring.overview import GROUP_TIMEOUT_S, Overviews, Standing
+from skerry.monitoring.reports import Ask, NodeReport, Room, ask_group
 from skerry.monitoring.troubles import group_troubles
 from skerry.net.topology import Group
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.quota.usage import READ_SITE, Holding, Inquiry
+from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
 ROOT = "/fleet/v1"
 
@@ -40,7 +41,8 @@ class FleetRoutes:
 
     async def _group(self, request: Request) -> Response:
         group = self._named_group(request)
-        report = await ask_group(self._homes, group.name, Ask(request.caller.token, True))
+        ask = Ask(request.caller.token, with_hosts=True)
+        report = await ask_group(self._homes, group.name, ask, GROUP_TIMEOUT_S)
         sites = {member.name: member.site for member in group.members}
         replicas = [_replica(name, sites.get(name), node) for name, node in report.members.items()]
         body = {"name": group.name, "kind": group.kind, "region": group.region}
@@ -64,12 +66,14 @@ class FleetRoutes:
         return json_response(await search_groups(self._homes, token, [group.name], search))
 
     async def _quota(self, request: Request) -> Response:
-        usage = await self._services.quota.show(request.caller, request.params["project_id"])
-        holdings = [
-            {"holder": h.holder, "used": asdict(h.used), "idle": asdict(h.idle)}
-            | {"is_unavailable": h.is_unavailable}
-            for h in usage.holdings
-        ]
+        caller, project_id = request.caller, request.params["project_id"]
+        try:
+            usage = await self._services.quota.show(caller, project_id)
+        except Unavailable as error:
+            # A cut site can still say what it holds, which is all that it can spend.
+            inquiry = Inquiry(caller.token, project_id)
+            here = await self._homes.read(self._homes.site, READ_SITE, inquiry, GROUP_TIMEOUT_S)
+            return json_response({"fault": error.message, "holdings": _holdings(here.own)})
         return json_response(
             {
                 "limit": asdict(usage.limits.requested),
@@ -77,7 +81,7 @@ class FleetRoutes:
                 "blocked_by": usage.limits.blocked_by,
                 "used": asdict(usage.used),
                 "unassigned": asdict(usage.unassigned),
-                "holdings": holdings,
+                "holdings": _holdings(usage.holdings),
             }
         )
 
@@ -91,6 +95,10 @@ class FleetRoutes:
 
 def _standing(standing: Standing) -> dict[str, Any]:
     return asdict(standing) | {"room": _room(standing.room)}
+
+
+def _holdings(holdings: list[Holding]) -> list[dict[str, Any]]:
+    return [asdict(h) | {"used": asdict(h.used), "idle": asdict(h.idle)} for h in holdings]
 
 
 def _room(room: Room | None) -> dict[str, Any] | None:

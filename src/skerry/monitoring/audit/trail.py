@@ -34,7 +34,7 @@ class Trail:
         self._unwritten = {series: bytearray() for series in SERIES}
         self._timer: asyncio.TimerHandle | None = None
         self._writer: asyncio.Task[None] | None = None
-        self._is_failing = False
+        self._is_due = self._is_failing = False
         self._at_exit: logging.Handler | None = None
 
     def keep_in(self, directory: Path) -> None:
@@ -66,12 +66,14 @@ class Trail:
         self._start_writing()
 
     def _start_writing(self) -> asyncio.Task[None]:
+        self._is_due = True
         if self._writer is None:
             self._writer = self._runtime.spawn(self._write(), "write the audit trail")
         return self._writer
 
     async def _write(self) -> None:
-        while True:
+        while self._is_due:
+            self._is_due = False
             self._seal()
             lines = self._take()
             try:
@@ -80,8 +82,6 @@ class Trail:
                     self._is_failing = False
             except OSError as error:
                 self._count_lost(b"".join(lines.values()), str(error))
-            if not (self._changes["admins"] or self._unwritten["admins"]):
-                break
         self._writer = None
 
     def _append(self, lines: dict[Series, bytes]) -> None:

@@ -1,0 +1,127 @@
+// The whole fleet at a glance, from one request.
+
+import {
+  age, badge, counted, div, el, figure, fullness, link, number, panel, percent, route, span, toneOf,
+  troubleTable,
+} from "./parts.js";
+import { get } from "./session.js";
+
+const MAX_TROUBLES_SHOWN = 8;
+// Beyond this many sites the tiles shrink, so that the fleet still fits a screen.
+const MAX_LARGE_TILES = 60;
+
+const sum = (items, measure) => items.reduce((total, item) => total + (measure(item) ?? 0), 0);
+
+export async function fleetPage({ all }) {
+  return { load: async () => draw(await get("/fleet/v1"), Boolean(all)) };
+}
+
+function draw(fleet, showsAll) {
+  const isDense = fleet.sites.length > MAX_LARGE_TILES;
+  const regions = fleet.regions.map((region) => regionPanel(fleet, region, isDense));
+  return [
+    fleet.is_cut_off && cutOff(fleet),
+    figures(fleet),
+    attention(fleet, showsAll),
+    div(isDense ? "regions dense" : "regions", regions),
+    el(
+      "p",
+      { className: "note" },
+      `Seen from ${fleet.node}. A bar is the share of a site's cores that is claimed. `,
+      "An age is how old its servers are in a listing made here.",
+    ),
+  ];
+}
+
+function cutOff(fleet) {
+  const cause = fleet.sites.find((site) => site.name !== fleet.site).troubles[0].message;
+  return div(
+    "banner warning",
+    `${fleet.site} hears from no other site, and still serves its own servers. `,
+    "The others may be well, and are shown as they were last seen from here. ",
+    span("note", cause),
+  );
+}
+
+function figures({ sites, bound_ms: bound }) {
+  const having = (...states) => sites.filter((site) => states.includes(site.state)).length;
+  const [serving, cut, down] = [having("ok", "degraded"), having("unreachable"), having("down")];
+  const others = ["degraded", "down", "unknown"].filter((state) => having(state));
+  const fresh = sites.filter((site) => site.listing_age_ms != null && site.listing_age_ms <= bound);
+  const oldest = fresh.length ? Math.max(...fresh.map((site) => site.listing_age_ms)) : null;
+  const past = sites.length - fresh.length;
+  const [used, cores] = ["used", "capacity"].map((k) => sum(sites, (s) => s.room?.[k].vcpus));
+  const unsized = sites.filter((site) => !site.room).length;
+  const [hosts, hostsDown] = ["hosts", "hosts_down"].map((k) => sum(sites, (s) => s.room?.[k]));
+  return div(
+    "figures",
+    figure(
+      "Sites seen serving",
+      `${serving} of ${sites.length}`,
+      others.map((state) => `${having(state)} ${state}`).join(", ") || "none degraded",
+      down ? "critical" : "",
+    ),
+    figure("Out of reach", number(cut), cut ? "cut off, or without power" : "", cut && "critical"),
+    figure("Listing age", age(oldest), `${counted(past, "site")} past the ${bound / 1000} s bound`),
+    figure(
+      "Cores claimed",
+      percent(used, cores),
+      `${number(used)} of ${number(cores)}${unsized ? `, without ${counted(unsized, "site")}` : ""}`,
+    ),
+    figure(
+      "Servers",
+      number(sum(sites, (site) => site.servers)),
+      `on ${counted(hosts, "host")}${hostsDown ? `, ${hostsDown} down` : ""}`,
+    ),
+  );
+}
+
+function attention(fleet, showsAll) {
+  const near = fleet.sites.filter((site) => site.name === fleet.site);
+  const groups = fleet.is_cut_off ? near : [...fleet.sites, ...fleet.regions];
+  const troubles = groups.flatMap((group) => group.troubles);
+  if (!troubles.length) return null;
+  troubles.sort((a, b) => a.severity.localeCompare(b.severity));
+  const shown = showsAll ? troubles : troubles.slice(0, MAX_TROUBLES_SHOWN);
+  const more = shown.length < troubles.length;
+  return panel(
+    "Needs attention",
+    troubleTable(shown),
+    more && el("p", {}, link(`Show all ${troubles.length}`, "fleet", { all: "1" })),
+  );
+}
+
+function regionPanel(fleet, region, isDense) {
+  const sites = fleet.sites.filter((site) => site.region === region.name);
+  const servers = sum(sites, (site) => site.servers);
+  return panel(
+    [
+      link(region.name, "group", { name: region.name }),
+      badge(region.state),
+      span("note", `${counted(sites.length, "site")}, ${counted(servers, "server")}`),
+    ],
+    div("tiles", sites.map((site) => tile(fleet, site, isDense))),
+  );
+}
+
+function tile(fleet, site, isDense) {
+  const { name, state, room, servers } = site;
+  const [used, cores] = [room?.used.vcpus ?? 0, room?.capacity.vcpus ?? 0];
+  const facts = [
+    `${name}: ${state}`,
+    room && `${percent(used, cores)} of its cores claimed, as of ${age(site.report_age_ms)} ago`,
+    servers != null && `${counted(servers, "server")}, listed ${age(site.listing_age_ms)} old`,
+    ...site.troubles.map((trouble) => `${trouble.subject}: ${trouble.message}`),
+  ];
+  const title = facts.filter(Boolean).join("\n");
+  const className = `tile ${toneOf(state)} ${state}${name === fleet.site ? " here" : ""}`;
+  const word = state !== "unreachable" ? state : fleet.is_cut_off ? "unseen" : "cut off";
+  const caption = state === "ok" ? `${percent(used, cores)} full` : span("state", word);
+  return el(
+    "a",
+    { className, title, ariaLabel: title, href: route("group", { name }) },
+    span("name", isDense ? name.replace(/^site-/, "") : name),
+    fullness(used / cores),
+    !isDense && span("facts", caption, span("", age(site.listing_age_ms))),
+  );
+}

@@ -1,0 +1,95 @@
+// A site's or a region's replicas, its hosts, and its latest changes.
+
+import {
+  age, badge, counted, div, el, figure, gauge, link, number, panel, percent, span, table,
+  troubleTable,
+} from "./parts.js";
+import { get } from "./session.js";
+
+const CHANGES_SHOWN = 12;
+
+const gib = (mb) => Math.round(mb / 1024);
+
+export async function groupPage({ name = "" }) {
+  const path = `/fleet/v1/groups/${encodeURIComponent(name)}`;
+  const servers = link("Servers there", "servers", { site: name });
+  const load = async () => {
+    const [group, audit] = await Promise.all([
+      get(path),
+      get(`${path}/audit`, { limit: CHANGES_SHOWN }),
+    ]);
+    servers.hidden = group.kind !== "site";
+    return draw(group, audit);
+  };
+  // The link stays when the site does not answer, as the index still lists its servers.
+  return { fixed: [div("title", el("h1", {}, name), servers)], load };
+}
+
+function draw(group, audit) {
+  return [
+    group.room && figures(group),
+    group.troubles.length > 0 && panel("Needs attention", troubleTable(group.troubles)),
+    panel("Replicas", replicas(group.replicas)),
+    group.room && panel("Hosts", hosts(group.hosts)),
+    panel(
+      "Latest changes",
+      changes(audit.entries),
+      audit.unavailable.length > 0 &&
+        el("p", { className: "note" }, `Without those of ${audit.unavailable.join(", ")}.`),
+    ),
+  ];
+}
+
+function figures({ room, region }) {
+  const share = (label, unit, scale, suffix) => {
+    const [used, capacity] = [room.used[unit], room.capacity[unit]];
+    const note = `${number(scale(used))} of ${number(scale(capacity))}${suffix}`;
+    return figure(label, percent(used, capacity), note);
+  };
+  const up = `${room.hosts - room.hosts_down} of ${room.hosts}`;
+  return div(
+    "figures",
+    figure("Hosts up", up, counted(room.guests, "guest"), room.hosts_down && "critical"),
+    share("Cores claimed", "vcpus", Number, ""),
+    share("Memory claimed", "ram_mb", gib, " GiB"),
+    share("Disk claimed", "disk_gb", Number, " GB"),
+    figure("Region", link(region, "group", { name: region }), "its directory and listings"),
+  );
+}
+
+function replicas(nodes) {
+  const rows = nodes.map((node) => [
+    node.name,
+    badge(node.health),
+    node.leader ? el("strong", {}, "leader") : node.replica,
+    node.site,
+    node.term,
+    node.applied == null ? null : number(node.applied),
+    node.certificate_seconds_left == null ? null : age(node.certificate_seconds_left * 1000),
+  ]);
+  return table(["Node", "Health", "Role", "At", "#Term", "#Applied", "#Certificate left"], rows);
+}
+
+function hosts(all) {
+  const rows = all.map(({ name, state, disabled_reason: reason, guests, used, capacity }) => [
+    name,
+    [badge(state), reason && span("note", ` ${reason}`)],
+    number(guests),
+    gauge(used.vcpus, capacity.vcpus),
+    gauge(gib(used.ram_mb), gib(capacity.ram_mb)),
+    gauge(used.disk_gb, capacity.disk_gb),
+  ]);
+  const headings = ["Host", "State", "#Guests", "Cores", "Memory, GiB", "Disk, GB"];
+  return table(headings, rows, "No host has registered yet.");
+}
+
+function changes(entries) {
+  const rows = entries.map((entry) => [
+    new Date(entry.time).toLocaleString(),
+    entry.user ?? entry.user_id ?? entry.peer,
+    el("code", { title: JSON.stringify(entry.detail) ?? "" }, entry.action),
+    entry.outcome,
+    entry.request_id && el("code", {}, entry.request_id),
+  ]);
+  return table(["Time", "Who", "Action", "Outcome", "Request"], rows, "None was asked for here.");
+}

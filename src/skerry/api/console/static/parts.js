@@ -1,0 +1,112 @@
+// Building blocks. Every child is appended as a node or as text, and nothing is parsed as HTML.
+
+const NUMBERS = new Intl.NumberFormat("en");
+const NEARLY_FULL = 0.9;
+const TONES = {
+  good: ["ok", "up", "ACTIVE"],
+  critical: ["critical", "down", "unreachable", "disk trouble", "no leader", "ERROR"],
+  warning: ["warning", "degraded", "recovering", "fenced", "disabled", "stranded", "UNKNOWN"],
+};
+
+export function el(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.flat().filter((child) => child != null && child !== false));
+  return element;
+}
+
+export const div = (className, ...children) => el("div", { className }, ...children);
+export const span = (className, ...children) => el("span", { className }, ...children);
+export const number = (value) => NUMBERS.format(value);
+export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const percent = (part, whole) => (whole ? `${Math.round((100 * part) / whole)}%` : "–");
+
+export function age(ms) {
+  if (ms == null) return "–";
+  const seconds = ms / 1000;
+  if (seconds < 10) return `${seconds.toFixed(1)} s`;
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 172_800) return `${Math.round(seconds / 3600)} h`;
+  return `${Math.round(seconds / 86_400)} days`;
+}
+
+export function route(page, fields = {}) {
+  const query = new URLSearchParams(Object.entries(fields).filter(([, value]) => value));
+  return query.size ? `#${page}?${query}` : `#${page}`;
+}
+
+export const link = (text, page, fields) => el("a", { href: route(page, fields) }, text);
+
+export function toneOf(state) {
+  return Object.keys(TONES).find((tone) => TONES[tone].includes(state)) ?? "plain";
+}
+
+export const badge = (state) => span(`badge ${toneOf(state)}`, state);
+
+// Each segment is a class name and its share of the whole.
+export function bar(...segments) {
+  const pieces = segments.map(([className, share]) => {
+    const piece = span(className);
+    piece.style.width = `${100 * Math.min(share || 0, 1)}%`;
+    return piece;
+  });
+  return span("bar", pieces);
+}
+
+export const fullness = (share) => bar([share >= NEARLY_FULL ? "used full" : "used", share]);
+
+export function gauge(used, capacity) {
+  return span("gauge", fullness(used / capacity), `${number(used)} / ${number(capacity)}`);
+}
+
+export function figure(label, value, note, tone = "") {
+  return div(`figure ${tone}`, div("label", label), div("value", value), div("note", note));
+}
+
+export function panel(title, ...children) {
+  return el("section", { className: "panel" }, el("h2", {}, title), ...children);
+}
+
+// A heading that starts with "#" marks a column of numbers.
+export function table(headings, rows, whenEmpty = "Nothing to show.") {
+  if (!rows.length) return el("p", { className: "note" }, whenEmpty);
+  const classes = headings.map((heading) => (heading.startsWith("#") ? "number" : ""));
+  const row = (tag, cells) =>
+    el("tr", {}, cells.map((cell, i) => el(tag, { className: classes[i] }, cell ?? "–")));
+  const head = el("thead", {}, row("th", headings.map((heading) => heading.replace("#", ""))));
+  return div("scroll", el("table", {}, head, el("tbody", {}, rows.map((r) => row("td", r)))));
+}
+
+export function troubleTable(troubles) {
+  const rows = troubles.map(({ severity, subject, message }) => [
+    badge(severity),
+    link(subject, "group", { name: subject.split("/")[0] }),
+    message,
+  ]);
+  return table(["Severity", "Where", "What"], rows);
+}
+
+export function field(label, properties, tag = "input", ...children) {
+  return el("label", {}, label, el(tag, properties, ...children));
+}
+
+export function form(className, onSubmit, ...children) {
+  const element = el("form", { className }, ...children);
+  element.addEventListener("submit", (event) => {
+    event.preventDefault();
+    onSubmit(Object.fromEntries(new FormData(element)));
+  });
+  return element;
+}
+
+export function projectField(names, value, placeholder = "") {
+  const options = [...names.values()].map((name) => el("option", { value: name }));
+  const label = field("Project", { name: "project", value, placeholder, autocomplete: "off" });
+  label.firstElementChild.setAttribute("list", "projects");
+  label.append(el("datalist", { id: "projects" }, options));
+  return label;
+}
+
+export function projectId(names, wanted) {
+  return [...names].find(([, name]) => name === wanted)?.[0] ?? wanted;
+}
