@@ -50,10 +50,11 @@ class Desk:
         assert done.returncode != 0, done.stdout
         return done.stdout + done.stderr
 
-    def spawn(self, *words: object, log: Path) -> subprocess.Popen[bytes]:
+    def spawn(self, *words: object, log: Path, **environment: str) -> subprocess.Popen[bytes]:
+        environment = self._environment | environment
         with log.open("ab") as output:
             process = subprocess.Popen(
-                [*SKERRY, *map(str, words)], env=self._environment, stdout=output, stderr=output
+                [*SKERRY, *map(str, words)], env=environment, stdout=output, stderr=output
             )
         self._stack.callback(process.wait)
         self._stack.callback(process.kill)

@@ -1,10 +1,14 @@
 """Each repair on real processes, while clients are recorded and their history is checked."""
 
+import json
 import shutil
+from pathlib import Path
 
 import pytest
 
-from tests.lab.waiting import eventually
+import skerry
+from skerry.lab.client import SERVERS
+from skerry.store.snapshot import read_snapshot
 from tests.operations.desk import free_address
 
 pytestmark = pytest.mark.slow
@@ -70,18 +74,21 @@ def test_a_site_that_lost_power_and_a_replica_serves_once_vouched_for(desk):
 
 
 def test_hosts_are_drained_and_evacuated(desk):
-    planned, dead, agent = f"{SITE}-host-01", f"{SITE}-host-02", f"{SITE}/agent"
+    planned, dead = f"{SITE}-host-01", f"{SITE}-host-02"
+
+    def moved_by(command, host):
+        """A server that its tenant is changing just then stays, so the status may be 1."""
+        done = desk.attempt("host", command, host, "--json")
+        assert done.stdout, done.stderr
+        return json.loads(done.stdout)["moved"]
 
     def repair():
-        drained = desk.attempt("host", "drain", planned, "--json")
-        assert '"moved": [\n' in drained.stdout, drained.stderr
+        assert moved_by("drain", planned)
         assert desk.run("host", "enable", planned)[0]["state"] == "up"
-        assert "ence" in desk.refusal("host", "evacuate", dead)
+        assert "fence" in desk.refusal("host", "evacuate", dead).lower()
         desk.run("host", "fence", dead, "--yes")
-        evacuated = desk.attempt("host", "evacuate", dead, "--json")
-        assert '"moved": [\n' in evacuated.stdout, evacuated.stderr
+        assert moved_by("evacuate", dead)
         desk.run("host", "unfence", dead)
-        eventually(lambda: desk.lab.processes(agent)[0].attached)
 
     desk.under_load(repair, admin_moves=True, fullness=0.4)
 
@@ -127,7 +134,7 @@ def test_every_key_is_rotated_with_no_restart_and_no_failed_call(desk):
         desk.run("rotate", "authority")
 
     counts = desk.under_load(rotate)
-    assert not counts.get("calls answered 401")
+    assert not [kind for kind in counts if kind.startswith("calls")], counts
     after = desk.run("rotate", "status")
     assert len({row["authority"] for row in after}) == 1
     assert after[0]["authority"] != before[0]["authority"]
@@ -144,3 +151,38 @@ def test_every_process_is_restarted_in_turn(desk):
     desk.under_load(restart)
     for name in names:
         assert desk.folder.log(name).read_text().count('"started"') == 2
+
+
+def later_version(directory):
+    """A copy of Skerry whose servers have one more field."""
+    package = shutil.copytree(Path(skerry.__file__).parent, directory / "skerry")
+    models = package / "models" / "servers.py"
+    text = models.read_text()
+    at = text.index("\n    @property", text.index("class Server(Record"))
+    field = '    colour: str = msgspec.field(default_factory=lambda: "from a later version")\n'
+    models.write_text(text[:at] + field + text[at:])
+    return str(directory)
+
+
+def test_a_later_version_leads_and_hands_back_and_its_new_field_survives(desk, tmp_path):
+    upgraded, old = f"{SITE}/node-2", f"{SITE}/node-1"
+    tenant = desk.fleet.new_tenant("straddler")
+
+    def upgrade():
+        desk.lab.kill(upgraded)
+        config, log = desk.folder.config(upgraded), desk.folder.log(upgraded)
+        process = desk.spawn("node", "run", config, log=log, PYTHONPATH=later_version(tmp_path))
+        desk.until_well(SITE)
+        desk.run("group", "hand-over", SITE, "--to", upgraded)
+        server = tenant.boot(old)
+        desk.run("group", "hand-over", SITE, "--to", old)
+        renaming = {"server": {"name": "renamed by the old version"}}
+        tenant.at(old).send("PUT", f"{SERVERS}/{server}", renaming).expect(200)
+        file = desk.run("group", "backup", SITE, "--to", tmp_path / "backups")["files"][SITE]
+        rows = read_snapshot(Path(file).read_bytes()).values.values()
+        assert [b"from a later version" in row for row in rows if b"renamed by" in row] == [True]
+        tenant.delete(old, server)
+        assert process.poll() is None
+
+    desk.under_load(upgrade)
+    assert [process.name for process in desk.lab.processes() if not process.pid] == [upgraded]

@@ -119,7 +119,8 @@ def hand_over(fleet_dir: Path, as_json: bool, name: str, to: str | None) -> None
 def replace(fleet_dir: Path, as_json: bool, yes: bool, name: str, **place: str | None) -> None:
     """Give a dead replica's name and vote to a new machine, and revoke the old one.
 
-    Without --address, the new machine takes the old one's addresses.
+    Without --address, the new machine takes the old one's addresses. Tokens that the old one
+    signed stay good until they expire, so if it was stolen, run `skerry revoke` as well.
 
     \b
     Example:

@@ -62,7 +62,7 @@ class Tokens:
             raise Unauthenticated("The token has expired. Log in again.")
         if entry.generation != self._generation:
             claims = entry.caller.claims
-            if entry.public_key not in self._keys_of(claims.signer):
+            if entry.public_key not in self._keys_for(claims):
                 raise Unauthenticated("The token's signing key was withdrawn. Log in again.")
             if reason := self._void_because(self._homes.local, claims):
                 raise Unauthenticated(f"The token is no longer valid: {reason}. Log in again.")
@@ -92,7 +92,7 @@ class Tokens:
         claims = unverified.claims
         group_name = group_of(claims.signer)
         group = self._homes.topology.find(group_name)
-        keys = self._keys_of(claims.signer)
+        keys = self._keys_for(claims)
         if not keys and not (group and group.retired):
             raise UnknownSigner(
                 "This node does not know the token's signer yet. Try again.", group=group_name
@@ -114,9 +114,14 @@ class Tokens:
         self._verified[token] = entry
         return entry
 
-    def _keys_of(self, signer: str) -> tuple[bytes, ...]:
-        member = self._homes.topology.member(signer)
-        return member.token_keys if member else ()
+    def _keys_for(self, claims: Claims) -> tuple[bytes, ...]:
+        member = self._homes.topology.member(claims.signer)
+        if member is None:
+            return ()
+        lapsing = (
+            key for key, ends_s in member.lapsing_token_keys if claims.expires_at_s <= ends_s
+        )
+        return (*member.token_keys, *lapsing)
 
     def _void_because(self, local: Reader, claims: Claims) -> str | None:
         user_id, project_id = claims.user_id, claims.project_id

@@ -32,6 +32,8 @@ class Member(msgspec.Struct, frozen=True):
     wan: str
     keeps_index: bool = False
     token_keys: tuple[bytes, ...] = ()
+    # Keys that sign no more, each with the latest Unix second at which a token of its may expire.
+    lapsing_token_keys: tuple[tuple[bytes, int], ...] = ()
 
 
 class Group(msgspec.Struct, frozen=True):
@@ -54,17 +56,20 @@ class Group(msgspec.Struct, frozen=True):
     valid_from: int = 0
     revoked: tuple[tuple[str, int], ...] = ()
 
+    def changing(self, name: str, change: Callable[[Member], Member]) -> "Group":
+        members = (change(member) if member.name == name else member for member in self.members)
+        return replace(self, members=tuple(members))
+
     def has_revoked(self, holder: Identity) -> bool:
         return holder.generation < self.valid_from or any(
             name == holder.name and holder.generation < floor for name, floor in self.revoked
         )
 
     def revoking(self, name: str) -> "Group":
-        """Its next version, in which no certificate or token key so far counts for that name."""
+        """Its next version, in which no certificate issued so far counts for that name."""
         others = tuple(entry for entry in self.revoked if entry[0] != name)
-        members = tuple(replace(m, token_keys=()) if m.name == name else m for m in self.members)
         version = self.version + 1
-        return replace(self, members=members, revoked=(*others, (name, version)), version=version)
+        return replace(self, revoked=(*others, (name, version)), version=version)
 
 
 def group_of(member_name: str) -> str:

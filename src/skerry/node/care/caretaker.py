@@ -46,6 +46,7 @@ class Caretaker:
         self._command = [sys.executable, "-P", "-m", "skerry", command, "run", str(path.absolute())]
         self._life = rpc.runtime.random.getrandbits(62)
         self._turn = asyncio.Lock()
+        self._renewed = asyncio.Event()
         self._is_leaving = False
         rpc.runtime.gauges["certificate_seconds_left"] = self._seconds_left
         rpc.runtime.spawn(self._watch_expiry(), "watch the certificate's expiry")
@@ -75,6 +76,7 @@ class Caretaker:
                 self._check_fit(order.tls)
                 await offload(keyring.use_certificate, tls.certificate, tls.key, order.tls)
                 self._network.reload()
+                self._renewed.set()
                 log.info("uses a new certificate")
             case orders.Restart(life):
                 if life == self._life and not self._is_leaving:
@@ -168,9 +170,10 @@ class Caretaker:
                 log.warning(
                     "its certificate expires in %d days: `skerry rotate certificates`", days
                 )
-            await asyncio.sleep(
-                left_s + 1 if 0 < left_s < CHECK_EXPIRY_EVERY_S else CHECK_EXPIRY_EVERY_S
-            )
+            wait_s = min(left_s + 1, CHECK_EXPIRY_EVERY_S) if left_s > 0 else CHECK_EXPIRY_EVERY_S
+            self._renewed.clear()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._renewed.wait(), wait_s)
 
 
 class NodeCaretaker(Caretaker):

@@ -12,11 +12,11 @@ from urllib.parse import urlsplit
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import Struct
-from msgspec.structs import replace
 
 from skerry.net.topology import Identity
 from skerry.node.install.inventory import Machine
 from skerry.node.install.register import Register
+from skerry.node.install.token_keys import signing_with
 from skerry.runtime.errors import Invalid, Unauthenticated
 
 DEFAULT_TOKEN_MINUTES = 60
@@ -91,11 +91,7 @@ def _grant(register: Register, machine: Machine, keys: Application, *, founds: b
     if machine.group:
         Ed25519PublicKey.from_public_bytes(keys.token_key)
         group = register.group(machine.group)
-        members = tuple(
-            replace(member, token_keys=(keys.token_key,)) if member.name == machine.name else member
-            for member in group.members
-        )
-        register.put_group(replace(group, members=members))
-        founders = [member.name for member in members] if founds else []
+        register.put_group(group.changing(machine.name, lambda m: signing_with(m, keys.token_key)))
+        founders = [member.name for member in group.members] if founds else []
     authorities = register.tls.authorities.read_bytes()
     return Grant(machine, authorities, certificate, api_certificate, founders)

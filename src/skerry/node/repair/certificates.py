@@ -45,9 +45,10 @@ async def renew(crew: Crew, machines: list[Machine], days: float) -> Failures:
     renewed, failures = await crew.each(machines, renew_one)
     crew.tell(f"{len(renewed)} of {len(machines)} machines have a new certificate")
     with crew.register.transaction():
+        enrolled = crew.machines(crew.groups(list(homes)))
         for name, generation in generations.items():
             group = crew.group(name)
-            names = [machine.name for machine in crew.machines([group])]
+            names = [machine.name for machine in enrolled if machine.home == name]
             done = [each for each in names if each in renewed]
             crew.save(_with_floor(group, generation, done, is_everyone=done == names))
     await crew.publish()

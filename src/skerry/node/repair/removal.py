@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from skerry.node.install.inventory import Machine
+from skerry.node.install.token_keys import only_signing_with
 from skerry.node.repair.crew import Crew, listed
 from skerry.runtime.errors import Conflict, Invalid
 from skerry.store.interface import Status
@@ -12,11 +13,12 @@ async def revoke(crew: Crew, machines: list[Machine]) -> None:
     """Their certificates, and the tokens that they signed, stop working."""
     with crew.register.transaction():
         for machine in machines:
-            crew.save(crew.group(machine.home).revoking(machine.name))
+            group = crew.group(machine.home).revoking(machine.name)
+            crew.save(group.changing(machine.name, only_signing_with))
             crew.register.put_machine(machine)
     # A group's own nodes first: they trust one another most, and may be cut off from the regions.
-    for group in dict.fromkeys(machine.home for machine in machines):
-        for name, cause in (await crew.brief(group)).items():
+    for home in dict.fromkeys(machine.home for machine in machines):
+        for name, cause in (await crew.brief(home)).items():
             crew.tell(f"{name} will learn of it from the directory: {cause}")
     await crew.publish()
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from skerry.net.topology import Group, Member, group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.new_groups import check_addresses
+from skerry.node.install.token_keys import signing_with
 from skerry.node.repair.crew import Crew, first_unwell, listed
 from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
 from skerry.store.interface import Status
@@ -152,7 +153,11 @@ def _place(crew: Crew, group: Group, machine: Machine, keeps_index: bool) -> Non
     check_addresses([m for m in crew.register.machines() if m.name != machine.name] + [machine])
     wan = machine.wan_address or machine.address
     member = Member(machine.name, machine.site, machine.address, wan, keeps_index)
-    members = {old.name: old for old in group.members} | {member.name: member}
+    members = {old.name: old for old in group.members}
+    if old := members.get(member.name):
+        # Users stay logged in. For a stolen machine, `revoke` voids its tokens too.
+        member = replace(member, lapsing_token_keys=signing_with(old).lapsing_token_keys)
+    members[member.name] = member
     crew.register.put_machine(machine)
     crew.save(replace(group, members=tuple(members.values())))
 

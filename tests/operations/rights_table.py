@@ -1,0 +1,105 @@
+"""Every call between Skerry's processes, and whose certificate may make it.
+
+The callers are named from the point of view of the node that is called. A row with an ADMIN or a
+USER in it also needs such a token in the request, except from an operator.
+"""
+
+OPERATOR = {"operator"}
+PEER = {"peer"}
+OWN_AGENT = {"own agent"}
+# From a site: its region's nodes. A region's own are its peers.
+OWN_REGION = {"own region"}
+REGIONS = {"own region", "other region"}
+SITES = {"other site"}
+NODES = PEER | REGIONS | SITES
+# Each procedure that these carry has its own row.
+EVERYONE = NODES | OPERATOR | OWN_AGENT | {"other agent"}
+ADMIN, USER = {"admin token"}, {"user token"}
+
+RIGHTS = {
+    # Repairs and keys.
+    "care.order": OPERATOR,
+    "care.for_agent": OPERATOR,
+    "store.vouch": OPERATOR,
+    "store.hand_over": OPERATOR,
+    "store.members": OPERATOR,
+    "store.find_leader": OPERATOR,
+    "monitoring.books": OPERATOR,
+    "store.snapshot_piece": OPERATOR | PEER,
+    # Inside one group.
+    "raft": PEER,
+    "store.forward": PEER,
+    "directory.apply": PEER,
+    "compute.advance_route": PEER,
+    "monitoring.node": PEER,
+    "monitoring.audit_node": PEER,
+    # A site and its hosts.
+    "agent.hello": OWN_AGENT,
+    "agent.attach": OWN_AGENT,
+    "agent.exchange": OWN_AGENT,
+    "agent.setup": OWN_AGENT,
+    "care.poll": OWN_AGENT,
+    "care.answer": OWN_AGENT,
+    # Carriers.
+    "store.read": EVERYONE,
+    "store.write": EVERYONE,
+    "relay": SITES,
+    "deliver": OWN_REGION,
+    # For an admin.
+    "hosts.list": NODES | OPERATOR | ADMIN,
+    "hosts.find": NODES | OPERATOR | ADMIN,
+    "hosts.cross_check": NODES | OPERATOR | ADMIN,
+    "hosts.register": NODES | OPERATOR | ADMIN,
+    "hosts.change": NODES | OPERATOR | ADMIN,
+    "hosts.drain": NODES | OPERATOR | ADMIN,
+    "hosts.evacuate": NODES | OPERATOR | ADMIN,
+    "hosts.remove": NODES | OPERATOR | ADMIN,
+    "hosts.remove_unknown_guest": NODES | OPERATOR | ADMIN,
+    "hosts.configure": NODES | OPERATOR | ADMIN,
+    "aggregates.get": NODES | OPERATOR | ADMIN,
+    "aggregates.list": NODES | OPERATOR | ADMIN,
+    "aggregates.create": NODES | OPERATOR | ADMIN,
+    "aggregates.change": NODES | OPERATOR | ADMIN,
+    "aggregates.delete": NODES | OPERATOR | ADMIN,
+    "directory.claim": NODES | OPERATOR | ADMIN,
+    "directory.challenge": NODES | OPERATOR | ADMIN,
+    "listing.summaries": NODES | OPERATOR | ADMIN,
+    "monitoring.metrics": NODES | OPERATOR | ADMIN,
+    "monitoring.audit": NODES | OPERATOR | ADMIN,
+    "monitoring.group": NODES | OPERATOR | ADMIN,
+    "monitoring.survey": NODES | ADMIN,
+    "quota.set_limits": NODES | ADMIN,
+    # For a user, within that user's roles.
+    "directory.change": NODES | OPERATOR | USER,
+    "compute.launch": NODES | USER,
+    "compute.act": NODES | USER,
+    "compute.show": NODES | USER,
+    "compute.user_data": NODES | USER,
+    "compute.history": NODES | USER,
+    "compute.pin_group": NODES | USER,
+    "listing.page": NODES | USER,
+    "listing.look_up": NODES | USER,
+    "listing.site_page": NODES | USER,
+    "quota.site": NODES | USER,
+    "quota.limits": NODES | USER,
+    "quota.ledger": NODES | USER,
+    "quota.survey": NODES | USER,
+    # These check the user's password or credential themselves.
+    "directory.countersign": NODES,
+    "directory.change_password": NODES,
+    # Reading the directory, and a site's health and size.
+    "directory.poll": NODES,
+    "directory.groups": NODES | OPERATOR,
+    "directory.fetch": NODES | OPERATOR,
+    "directory.claimant": NODES | OPERATOR,
+    "directory.read_log": NODES | OPERATOR,
+    "store.status": NODES | OPERATOR,
+    "compute.summary": NODES | OPERATOR,
+    "compute.recheck": NODES | OPERATOR,
+    "hosts.settings": NODES | OPERATOR,
+    # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
+    "quota.deliver": NODES,
+    "listing.push": NODES,
+    "listing.pull": REGIONS,
+    "listing.subscribe": REGIONS,
+}
