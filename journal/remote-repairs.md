@@ -1,0 +1,45 @@
+# Repairs with nobody at the site
+
+## The problem
+
+A restore, an upgrade and a new certificate all change files on a machine and may need a new process.
+The usual answer is a shell on each machine. At 300 unattended sites that is a second fleet-wide
+credential and a second network path, and the lab could not run the same commands as an operator.
+
+## What was chosen
+
+A node takes ten orders over the connection that the operator already has (`node/care/orders.py`). None
+runs a command or installs code, so the wheel still arrives by other means. Each is safe to repeat, so the
+operator's side keeps almost no state: a command that stops is run again.
+
+- **A restart is `exec`.** Exiting and letting systemd start it again would not work in the lab or in a
+  terminal, and a bad version would leave the node down. The process first runs the installed code with
+  `--check`, and refuses the order if that fails. A restart order names the life of the process that it is
+  for, or its retry would restart the successor.
+- **A restore is staged.** Every replica receives and checks the backup before any commits to it. It takes
+  effect at the next start, from a file, so a crash half-way only repeats it. Swapping the store inside a
+  running process would have needed every service to drop what it had cached.
+- **A replacement keeps the name.** Adding a new member and removing the old one takes two changes of
+  membership and an operator who returns after the enrolment. The store already has to be safe against a
+  voter with an empty disk, so `replace` only revokes the old certificate and lets recovery do the rest.
+
+## What the checker can and cannot say
+
+A restore from an old backup loses acknowledged writes by design, so no history of one is clean. The tests
+under load use the two restores that should lose nothing that tenants see: a region, whose ledgers are
+rebuilt from the sites, and a site from its last surviving replica. A separate test restores a site from
+an older backup, and checks the forgotten guest's room, address and quota.
+
+The first run under load, on three sites, gave these failed calls:
+
+| repair | no listener | no answer | `503` | `504` |
+|---|---|---|---|---|
+| Rotate certificates, token keys and the authority | 0 | 0 | 0 | 0 |
+| Restore a region | 0 | 0 | 0 | 0 |
+| Drain one host and evacuate another | 0 | 0 | 0 | 0 |
+| Three replicas to five and back, two killed on the way | 2 | 0 | 0 | 0 |
+| Restart all 15 processes | 6 | 7 | 0 | 0 |
+| Wipe a site's disks, and restore it | 119 | 105 | 48 | 7 |
+
+The seven unanswered calls of the restart were open at a node when it went. Draining the API first would
+save most of them, and is not done.
