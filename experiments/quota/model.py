@@ -145,7 +145,8 @@ class Run:
 
     def measure(self, workload: Workload, duration_s: float) -> Tally:
         """Set the limits, launch the base, and then hold the load."""
-        sites, random = self._geography.sites, self._random
+        # Apart from the network's randomness, so that every policy meets the same launches.
+        sites, random = self._geography.sites, Random(self._random.random())
         ledger = Ledger(project_id=PROJECT, limit=self.limit, enforced=self.limit)
         self.books(self._ledger).put(ledger)
         self._wake(self._ledger)

@@ -25,8 +25,8 @@ MAX_CALLS_PER_GROUP = 32
 BACKGROUND_DELAY_S = 0.05
 TIMEOUT_S = 5.0
 RELAY_PATIENCE_S = 1.2
-# Also how soon the connection to a neighbour's new leader is opened, if no note needs it first.
-KEEP_WARM_S = 30.0
+# Well within the time after which an idle connection is closed.
+KEEP_WARM_S = 120.0
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True):

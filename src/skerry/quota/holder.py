@@ -15,14 +15,13 @@ from skerry.models.size import Size
 from skerry.quota import edges
 from skerry.quota import rights as held
 from skerry.quota.drift import Drifts
-from skerry.quota.notes import Note, Notice, Report, Want
+from skerry.quota.notes import MAX_WAITING, Note, Notice, Report, Want
 from skerry.quota.policy import Policy
 from skerry.quota.review import Chores, pool_to_repay, review
 from skerry.quota.step import Books, Step
 from skerry.quota.tree import Tree, is_pool
 from skerry.quota.waiting import (
     GIVE_UP_S,
-    MAX_WAITING,
     POOL_PATIENCE_S,
     Line,
     Waiter,
@@ -124,7 +123,7 @@ class Holder:
         if is_pool(note.receiver):
             line.turn_to(self._tree.ledger_of(note.project_id))
         else:
-            for want in note.wants:
+            for want in note.each_want():
                 if waiter := line.waiters.get(want.ticket):
                     waiter.refusal = ledger_unreachable(note.project_id, self.name, note.receiver)
         self.wake(step, note.project_id)
@@ -154,8 +153,10 @@ class Holder:
 
     def resume(self, project_id: str, idle: Size) -> None:
         """Run the launches that can now be decided. Call it outside a transaction, then `wake`."""
-        waiters = line.waiters if (line := self._lines.get(project_id)) else {}
-        for ticket, waiter in list(waiters.items()):
+        line = self._lines.get(project_id)
+        if line is None:
+            return
+        for ticket, waiter in list(line.waiters.items()):
             if not waiter.can_run(idle):
                 continue
             self._running, self._is_parked_again = waiter, False
@@ -165,8 +166,9 @@ class Holder:
             finally:
                 self._running = None
             if not self._is_parked_again:
-                del waiters[ticket]
-                idle = edges.beyond(idle, NOTHING if waiter.refusal else waiter.want.size)
+                del line.waiters[ticket]
+                size = NOTHING if waiter.refusal else waiter.want.size
+                idle, line.served = edges.beyond(idle, size), line.served + size
 
     def _watch(self, rights: Rights, restored_at: int) -> None:
         """After a launch or a delete, see to it that whoever should hear of it does."""
@@ -203,13 +205,17 @@ class Holder:
             waiter.want, waiter.parked = replace(want, ticket=waiter.want.ticket), parked
             self._is_parked_again = True
             return
+        now = self._runtime.clock.monotonic()
         if project_id not in self._lines:
             pool = self._tree.pool_near(self.name) if self._policy.uses_pools else None
-            self._lines[project_id] = Line(pool or self._tree.ledger_of(project_id))
-        # Random, so that a verdict meant for an earlier leader's launch cannot hit this one.
-        ticket = self._runtime.random.getrandbits(63)
-        waiter = Waiter(replace(want, ticket=ticket), parked, self._runtime.clock.monotonic())
-        self._lines[project_id].waiters[ticket] = waiter
+            # Random, so that a verdict meant for an earlier leader's launch cannot hit one here.
+            first_ticket = self._runtime.random.getrandbits(61)
+            lender = pool or self._tree.ledger_of(project_id)
+            self._lines[project_id] = Line(lender, first_ticket, now)
+        line = self._lines[project_id]
+        ticket, line.next_ticket = line.next_ticket, line.next_ticket + 1
+        waiter = Waiter(replace(want, ticket=ticket), parked, now)
+        line.waiters[ticket] = waiter
         self._runtime.counts["quota_waits"] += 1
         self._wake_at(project_id, _NOW)
 
@@ -243,10 +249,12 @@ class Holder:
 
     def _plan_ask(self, step: Step, rights: Rights, line: Line, chores: Chores) -> None:
         chores.wants, chores.wanted_from = line.wants, line.lender
+        if line.is_stream:
+            chores.expects = line.served
         is_recalled = any(notice.is_recall for notice in chores.notices.values())
         basis = (chores.wants, held.idle(rights, step.books.restored_at))
         if is_recalled or step.now >= line.next_ask_at(basis):
-            line.asked_at, line.asked_with = step.now, basis
+            line.asked_at, line.asked_with, line.asks = step.now, basis, line.asks + 1
             chores.to_tell[line.lender] = None
         is_far = not is_pool(line.lender)
         for waiter in line.waiters.values() if is_far else ():

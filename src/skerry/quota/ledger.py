@@ -44,6 +44,7 @@ class _Case:
     """What is under way for one project."""
 
     queue: dict[int, _Claim] = field(default_factory=dict)
+    expected: dict[str, Size] = field(default_factory=dict)
     poll: Poll | None = None
     is_raid: bool = False
     """The poll asks only a few rich holders, so it can find rights but prove nothing."""
@@ -151,12 +152,16 @@ class _Sitting:
             # A restore has brought back use that the limit has no room for.
             enforced = ledger.enforced.at_least(loans.out)
             self.ledger = replace(ledger, enforced=enforced, epoch=ledger.epoch + 1)
-        wants = {want.ticket: want for want in report.wants}
+        wants = {want.ticket: want for want in report.each_want()}
         for ticket, claim in list(case.queue.items()):
             if claim.site == report.sender and ticket not in wants:
                 del case.queue[ticket]
-        for want in report.wants:
+        for want in wants.values():
             case.queue.setdefault(want.ticket, _Claim(report.sender, want)).want = want
+        if report.expects:
+            case.expected[report.sender] = report.expects
+        else:
+            case.expected.pop(report.sender, None)
         if report.is_drifting:
             case.askers[report.sender] = None
         case.is_spread_due = True
@@ -181,6 +186,11 @@ class _Sitting:
             if not poll.is_over:
                 return
             self._conclude(poll)
+        if self._is_counted and self.ledger.limit.covers(loans.out):
+            # The grant to a stream of launches doubles each time, or each would wait its turn.
+            for site, size in case.expected.items():
+                loans.grant(site, loans.shortfall(site, size).at_most(self._reserve))
+        case.expected, self.ledger = {}, replace(self.ledger, out=loans.out)
         if self._may_spread and self.step.now >= case.spread_at:
             share, has_trimmed = spread(
                 loans, self.ledger, case.askers, self._is_out_of_reach, self._tree, self._policy
@@ -253,7 +263,8 @@ class _Sitting:
             return []
         for claim in claims:
             claim.has_raided = True
-        lacking = beyond(sum((claim.want.size for claim in claims), NOTHING), self._reserve)
+        wanted = [*(claim.want.size for claim in claims), *self.case.expected.values()]
+        lacking = beyond(sum(wanted, NOTHING), self._reserve)
         askers = {claim.site for claim in claims}
         others = [
             n for n in loans if n.holder not in askers and not self._is_out_of_reach(n.holder)

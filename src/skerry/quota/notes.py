@@ -4,6 +4,8 @@ Each carries its sender's totals and is sent only after they are committed, so a
 repeated or overtaken without making or losing a right.
 """
 
+from collections.abc import Iterator
+
 import msgspec
 from msgspec.structs import astuple
 
@@ -11,6 +13,7 @@ from skerry.models.quota import NOTHING, UNLIMITED, Band, Edge
 from skerry.models.size import Size
 
 MAX_COUNT = 2**20
+MAX_WAITING = 2048
 # Leaves room to add, within MessagePack's 64 bits.
 _LARGEST = Size(2**62, 2**62, 2**62)
 
@@ -22,6 +25,8 @@ class Want(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unit: Size
     least: int = 1
     most: int = 1
+    copies: int = 1
+    """On the wire, a run of like launches with consecutive tickets is one want."""
 
     @property
     def size(self) -> Size:
@@ -69,6 +74,13 @@ class Report(_Note, frozen=True, tag=0):
     """The stamp of a recall, after which the holder gave back all that was idle."""
     silent: tuple[str, ...] = ()
     """The sites that kept a pool from answering in full."""
+    expects: Size = NOTHING
+    """Launches keep coming, and will probably want this much more. A hint."""
+
+    def each_want(self) -> Iterator[Want]:
+        for run in self.wants:
+            for ticket in range(run.ticket, run.ticket + run.copies):
+                yield Want(ticket, run.unit, run.least, run.most)
 
 
 class Notice(_Note, frozen=True, tag=1):
@@ -107,8 +119,12 @@ def is_well_formed(note: Note) -> bool:
     if isinstance(note, Notice):
         sizes += [*astuple(note.band), note.share or NOTHING]
     else:
-        sizes += [note.idle, note.owed, *(want.unit for want in note.wants)]
+        sizes += [note.idle, note.owed, note.expects, *(want.unit for want in note.wants)]
         if not 0 <= note.demand <= UNLIMITED:
+            return False
+        if sum(abs(want.copies) for want in note.wants) > MAX_WAITING:
+            return False
+        if not all(0 <= want.ticket <= _LARGEST.cores for want in note.wants):
             return False
         if not all(0 < want.least <= want.most <= MAX_COUNT for want in note.wants):
             return False

@@ -95,7 +95,7 @@ class _Sitting:
         loans, site = self._loans, report.sender
         if not loans.hear(report):
             return
-        for want in report.wants:
+        for want in report.each_want():
             size = want.size
             if self._may_lend and self._reserve.covers(loans.shortfall(site, size)):
                 loans.fund(site, size)

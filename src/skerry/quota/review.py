@@ -24,6 +24,7 @@ class Chores:
     """By the ledger."""
     wants: tuple[Want, ...] = ()
     wanted_from: str = ""
+    expects: Size = NOTHING
 
 
 def review(
@@ -69,6 +70,7 @@ def review(
             is_drifting=lender == drifting,
             is_unsure=is_unsure,
             answers=answers,
+            expects=chores.expects if lender == ledger else NOTHING,
         )
         step.notes.append(report)
     if rights != stored:

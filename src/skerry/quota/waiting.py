@@ -2,21 +2,20 @@
 
 import math
 from dataclasses import dataclass, field
-from itertools import islice
 
 from msgspec.structs import astuple
 
-from skerry.mapper import Parked
-from skerry.models.quota import UNLIMITED
+from skerry.mapper import Parked, replace
+from skerry.models.quota import NOTHING, UNLIMITED
 from skerry.models.size import Size
 from skerry.quota.notes import Verdict, Want
 from skerry.runtime.errors import OverQuota, Refused, Unavailable
 
 _UNITS = ("instances", "cores", "ram")
-MAX_WAITING = 2048
-MAX_WANTS = 256
-# The rest of a burst rides on one more ask.
-ASK_GAP_S = 0.004
+MAX_RUNS = 64
+# The rest of a burst rides on one more ask, and a flood on a few: the gap doubles with each.
+FIRST_ASK_GAP_S = 0.004
+LONGEST_ASK_GAP_S = 0.064
 # More than any round trip inside a region, and less than TCP takes to replace a lost packet.
 POOL_PATIENCE_S = 0.1
 # A ledger that changed its leader has forgotten the wants.
@@ -43,7 +42,12 @@ class Line:
     """One project's waiting launches at one site, oldest first, and whom the site is asking."""
 
     lender: str
+    next_ticket: int
+    began: float
     waiters: dict[int, Waiter] = field(default_factory=dict)
+    served: Size = NOTHING
+    """Since the line was last empty."""
+    asks: int = 0
     asked_at: float = -math.inf
     asked_with: object = None
     """What the last ask was based on. When that changes, the lender's sums are out of date."""
@@ -57,11 +61,25 @@ class Line:
         return next(iter(self.waiters.values())).since
 
     @property
+    def is_stream(self) -> bool:
+        """Whether launches keep arriving, where a burst comes all at once."""
+        return self.since > self.began + POOL_PATIENCE_S
+
+    @property
     def wants(self) -> tuple[Want, ...]:
-        return tuple(waiter.want for waiter in islice(self.waiters.values(), MAX_WANTS))
+        runs: list[tuple[Want, int]] = []
+        for want in (waiter.want for waiter in self.waiters.values()):
+            if runs and want == replace(runs[-1][0], ticket=runs[-1][0].ticket + runs[-1][1]):
+                runs[-1] = runs[-1][0], runs[-1][1] + 1
+            elif len(runs) < MAX_RUNS:
+                runs.append((want, 1))
+            else:
+                break
+        return tuple(replace(want, copies=copies) for want, copies in runs)
 
     def next_ask_at(self, basis: object) -> float:
-        return self.asked_at + (RESEND_S if basis == self.asked_with else ASK_GAP_S)
+        gap_s = min(FIRST_ASK_GAP_S * 2 ** min(self.asks - 1, 8), LONGEST_ASK_GAP_S)
+        return self.asked_at + (RESEND_S if basis == self.asked_with else gap_s)
 
 
 def refusal_for(verdict: Verdict, want: Want, project_id: str) -> Refused:
