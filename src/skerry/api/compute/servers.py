@@ -10,7 +10,7 @@ from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id
 from skerry.api.routing import Access
 from skerry.compute.orders import Action, Delete, Edit
 from skerry.listing.query import BOUND_MS, Freshness
-from skerry.models.servers import Server
+from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import NotFound, Unavailable
 
 _CURRENT = age_headers(Freshness())
@@ -87,7 +87,10 @@ async def show(call: Call) -> Response:
 async def _show_last_known(call: Call, why: Unavailable) -> Response:
     """Only a server's home may call it missing, so without a row the answer stays 503."""
     request = call.request
-    if switch(request.args.get("complete"), "complete"):
+    homes = call.services.homes
+    # A read at the server's own site is linearizable or refused.
+    is_home = site_number_of(request.params["id"]) == homes.topology.group(homes.site).number
+    if is_home or switch(request.args.get("complete"), "complete"):
         raise why
     known = await call.services.listing.last_known(request.caller, request.params["id"])
     if known is None:
