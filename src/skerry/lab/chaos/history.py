@@ -173,6 +173,8 @@ class Run(Struct, kw_only=True):
     admin_moves: bool = False
     outages: list[Outage] = []
     episodes: list[Episode] = []
+    # A machine with no idle core makes its relays late, which is a fault that nobody recorded.
+    relays_late_p99_ms: float = 0.0
 
 
 @dataclass

@@ -17,6 +17,7 @@ import uvloop
 
 from skerry.lab.bench.fleet import Fleet
 from skerry.lab.bench.shares import Shares, divide
+from skerry.lab.bench.usage import relayed_here
 from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, Workload, plan_workload
 from skerry.lab.chaos.accounts import prepare
 from skerry.lab.chaos.checks.verdict import Verdict, check_history
@@ -29,6 +30,7 @@ from skerry.lab.chaos.levers import Levers
 from skerry.lab.chaos.recorder import Access, Recorder
 from skerry.lab.chaos.witness import Witness
 from skerry.lab.control import Lab
+from skerry.lab.wan.routes import combine, percentile_ms
 from skerry.runtime.errors import Conflict, Invalid, SkerryError
 
 LAUNCHES_PER_PROCESS_S = 125
@@ -152,7 +154,7 @@ class _Recording:
         return max(wait_s, 0)
 
     async def _hold(self, action: Callable[[], object] | None) -> None:
-        plan = self._plan
+        plan, relayed_before = self._plan, relayed_here(self._lab.folder.path)
         load = asyncio.create_task(self._step("run", "Holding the load"))
         censuses = asyncio.create_task(self._witness.take_censuses(Random(plan.seed)))
         if action:
@@ -168,6 +170,8 @@ class _Recording:
             self._levers.undo_all()
         await least
         self._must_stop.value = self._habits.is_ending = True
+        relayed = combine([relayed_here(self._lab.folder.path)], since=relayed_before)
+        self._run.relays_late_p99_ms = percentile_ms(relayed.late, 99)
         await censuses
         if skipped := sum(await load):
             self._say(
