@@ -43,6 +43,7 @@ def flavor_id(cores: int) -> str:
 class Calls:
     def __init__(self, fleet: Fleet, workload: Workload, image_id: str, random: Random) -> None:
         self.figures = Figures()
+        self.last_failure: Answer | None = None
         # Only calls that are due in this span are timed. Every answer is checked.
         self.timed_from, self.timed_until = NEVER, NEVER
         self._fleet, self._workload, self._image_id = fleet, workload, image_id
@@ -210,6 +211,7 @@ class Calls:
         return int(max(due - self.timed_from, -1))
 
     def _failed(self, call: str, answer: Answer, due: float) -> None:
+        self.last_failure = answer
         if answer.status not in (403, 409, *_NOTHING_DONE, *_UNKNOWN):
             self.figures.wrong(f"{call} gave {answer}")
         elif self.timed_from <= due:

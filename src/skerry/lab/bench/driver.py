@@ -81,7 +81,8 @@ class Driver:
                 if vm := await self.calls.launch(books, site, cores, site, now()):
                     books.base.append(vm)
                     return self.advance()
-            raise Unavailable(f"Cannot fill {self._fleet.sites[site]['name']}: launches fail.")
+            name = self._fleet.sites[site]["name"]
+            raise Unavailable(f"Cannot fill {name}. The last failure: {self.calls.last_failure}")
 
         base = [(books, *vm) for books in self._books.values() for vm in books.tenant.base]
         self._random.shuffle(base)
