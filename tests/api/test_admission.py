@@ -1,39 +1,107 @@
 import asyncio
+from typing import NamedTuple
 
-from skerry.api.admission import MAX_TURNS_A_PROJECT, MAX_WAITING, TURN_S, Admission
+from skerry.api import admission as limits
+from skerry.api.admission import Admission
 from skerry.net.topology import Identity
-from skerry.runtime.errors import Overloaded
+from skerry.runtime.errors import Overloaded, Unavailable
+
+WORK_S = 0.001
 
 
-def serve(world, requests, seconds):
-    """When each (project) request started to work, or None if it was shed."""
-    process = world.add(Identity("operator", "", "node")).start()
-    admission = Admission(process.runtime.clock)
+class Fate(NamedTuple):
+    kind: str
+    sent: float
+    took_s: float
+    is_served: bool
 
-    async def one(project_id):
+
+class Site:
+    """A node whose leader does one piece of work at a time, in order of arrival."""
+
+    def __init__(self, world):
+        self.world, self.free_at, self.longest_queue_s, self.leaderless_until = world, 0.0, 0.0, 0.0
+        self.process = world.add(Identity("operator", "", "node")).start()
+        self.admission = Admission(self.process.runtime, self.mark)
+
+    def serve(self, requests):
+        """Each is (seconds from now, project, kind)."""
+
+        async def everyone():
+            return await asyncio.gather(*(self.request(*request) for request in requests))
+
+        return self.process.run(everyone())
+
+    async def request(self, delay_s, project_id, kind):
+        await asyncio.sleep(delay_s)
+        sent = self.world.now
         try:
-            turn = admission.enter(project_id)
+            turn = self.admission.enter(project_id, kind == "delete")
             if turn.granted:
                 await turn.granted
         except Overloaded:
-            return None
-        started = world.now
-        await asyncio.sleep(seconds)
-        admission.leave(turn)
-        return started
+            return Fate(kind, delay_s, self.world.now - sent, False)
+        await (asyncio.sleep(5) if kind == "far" else self.work(WORK_S))
+        self.admission.leave(turn)
+        return Fate(kind, delay_s, self.world.now - sent, True)
 
-    async def everyone():
-        return await asyncio.gather(*map(one, requests))
+    async def work(self, cost_s):
+        await asyncio.sleep(max(0, self.leaderless_until - self.world.now))
+        self.free_at = max(self.free_at, self.world.now) + cost_s
+        self.longest_queue_s = max(self.longest_queue_s, self.free_at - self.world.now)
+        await asyncio.sleep(self.free_at - self.world.now)
 
-    return process.run(everyone())
+    async def mark(self, timeout_s):
+        if self.leaderless_until > self.world.now + timeout_s:
+            await asyncio.sleep(timeout_s)
+            raise Unavailable("No leader.")
+        await self.work(0)
 
 
-def test_a_flood_is_shed_and_delays_no_other_project(world):
-    *flood, other = serve(world, ["flood"] * 2000 + ["other"], 0.01)
-    assert sum(start is not None for start in flood) == MAX_WAITING // 2 + MAX_TURNS_A_PROJECT
-    assert other == flood[0]
+def steady(per_s, seconds, kind, projects=("one",)):
+    return [(n / per_s, projects[n % len(projects)], kind) for n in range(per_s * seconds)]
 
 
-def test_requests_that_wait_on_something_far_away_hold_up_no_others_for_long(world):
-    starts = serve(world, ["one"] * 3 * MAX_TURNS_A_PROJECT, 5.0)
-    assert 2 * TURN_S <= max(starts) - min(starts) < 3 * TURN_S
+def test_at_twice_its_capacity_a_site_stays_busy_and_refuses_the_rest_quickly(world):
+    site = Site(world)
+    fates = site.serve(steady(2000, 3, "launch", "abcdefghij"))
+    settled = [fate for fate in fates if fate.sent >= 2]
+    assert sum(fate.is_served for fate in settled) > 0.95 / WORK_S
+    assert max(fate.took_s for fate in settled) < 3 * limits.SHORT_WAIT_S
+    assert site.longest_queue_s <= (limits.MAX_TURNS + 1) * WORK_S
+
+
+def test_a_flood_is_shed_and_hardly_delays_another_project(world):
+    fates = Site(world).serve(steady(2000, 3, "flood") + steady(50, 3, "launch", ["other"]))
+    others = [fate for fate in fates if fate.kind == "launch"]
+    assert all(fate.is_served for fate in others)
+    assert not all(fate.is_served for fate in fates)
+    worst_s = max(fate.took_s for fate in others if fate.sent > 1.1 * limits.STANDING_S)
+    assert worst_s <= (limits.MAX_TURNS_A_FLOOD + 2) * WORK_S
+
+
+def test_an_overloaded_site_sheds_launches_and_not_the_deletes_that_make_room(world):
+    fates = Site(world).serve(steady(1500, 2, "launch") + steady(500, 2, "delete"))
+    assert {fate.kind for fate in fates if not fate.is_served} == {"launch"}
+
+
+def test_a_burst_waits_and_is_not_refused(world):
+    assert all(fate.is_served for fate in Site(world).serve([(0, "one", "launch")] * 500))
+
+
+def test_a_full_queue_refuses_at_once_and_leaves_places_for_others(world):
+    *flood, other = Site(world).serve([(0, "flood", "far")] * 3000 + [(0, "other", "launch")])
+    at_once = [fate for fate in flood if not fate.is_served and fate.took_s == 0]
+    assert len(flood) - len(at_once) == limits.MAX_WAITING // 2 + limits.MAX_TURNS_A_PROJECT
+    assert other.is_served
+
+
+def test_requests_that_wait_on_something_far_away_give_up_their_turns(world):
+    fates = Site(world).serve([(0, "one", "far")] * 500)
+    assert all(fate.is_served and fate.took_s < 5.5 for fate in fates)
+
+
+def test_a_change_of_leader_is_a_pause_and_refuses_nothing(world):
+    site = Site(world)
+    site.leaderless_until = world.now + 1.5
+    assert all(fate.is_served for fate in site.serve(steady(300, 3, "launch")))

@@ -1,22 +1,35 @@
-"""Takes requests in turns, fairly between projects, and sheds what there is no room for.
+"""Takes requests in turns, fairly between projects, and sheds what the site has no time for.
 
-Few requests work at once, so the queues behind this node (its event loop, its leader) stay short
-whoever floods it. A request that is still running after TURN_S is waiting on something far away
-and costs nothing meanwhile, so it gives its turn to the next.
+Only a few requests hold a turn at once, so the queues behind this node (its event loop, and its
+leader's) stay short whoever floods it. A request that waits for something far away costs the site
+nothing, and must not keep its turn. A clock cannot tell it from one that is stuck in those queues,
+so a marker is sent through them: once that is back, whatever began before it has had its work done.
+
+A burst may wait for seconds. A queue that has stood for STANDING_S is no burst, and from then on
+whatever waits longer than SHORT_WAIT_S is refused.
 """
 
 import asyncio
+import math
 from collections import deque
+from collections.abc import Awaitable, Callable
 
-from skerry.runtime import Clock
-from skerry.runtime.errors import Overloaded
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 
-TURN_S = 0.05
-MAX_TURNS = 64
-MAX_TURNS_A_PROJECT = 8
+MAX_TURNS = 32
+MAX_TURNS_A_PROJECT = 16
+# For a project whose queue stands, while others that have none are using the node.
+MAX_TURNS_A_FLOOD = 2
 # A project may take only as many places as are still free, so others always find some.
-MAX_WAITING = 1024
+MAX_WAITING = 2048
 MAX_WAIT_S = 3.0
+SHORT_WAIT_S = 0.05
+STANDING_S = 1.0
+# Most requests end sooner than this, and then no marker is needed.
+MARK_AFTER_S = 0.005
+# A marker that takes this long has met an election or a stalled leader, not a queue.
+STALL_S = 0.25
 
 
 class Turn:
@@ -29,83 +42,135 @@ class Turn:
         self.granted: asyncio.Future[None] | None = None
 
 
+class _Queue:
+    """Deletes go first: a site that shed them as readily as launches would fill up."""
+
+    __slots__ = ("deletes", "others", "since")
+
+    def __init__(self, since: float) -> None:
+        self.since = since
+        self.deletes: deque[Turn] = deque()
+        self.others: deque[Turn] = deque()
+
+    def __len__(self) -> int:
+        return len(self.deletes) + len(self.others)
+
+
 class Admission:
-    def __init__(self, clock: Clock) -> None:
-        self._clock = clock
+    def __init__(self, runtime: Runtime, mark: Callable[[float], Awaitable[object]]) -> None:
+        """`mark(timeout_s)` makes one round trip through the site's leader."""
+        self._runtime, self._now, self._mark = runtime, runtime.clock.monotonic, mark
         self._running: dict[Turn, None] = {}
         self._running_of: dict[str, int] = {}
-        self._waiting: dict[str, deque[Turn]] = {}
+        self._waiting: dict[str, _Queue] = {}
         self._waiting_count = 0
-        self._timer: asyncio.TimerHandle | None = None
+        self._busy_since = math.inf
+        self._modest_at = -math.inf
+        self._is_marking = False
 
-    def enter(self, project_id: str) -> Turn:
-        turn = Turn(project_id, self._clock.monotonic())
+    def enter(self, project_id: str, is_delete: bool = False) -> Turn:
+        now = self._now()
+        turn = Turn(project_id, now)
         queue = self._waiting.get(project_id)
-        if queue is None and self._has_room(project_id):
-            self._begin(turn)
-            return turn
-        if len(queue or ()) >= MAX_WAITING - self._waiting_count:
-            raise _overloaded()
+        if queue is None:
+            self._modest_at = now
+            running = self._running_of.get(project_id, 0)
+            if running < MAX_TURNS_A_PROJECT and len(self._running) < MAX_TURNS:
+                self._running[turn], self._running_of[project_id] = None, running + 1
+                return turn
+            queue = _Queue(now)
+        if len(queue) >= MAX_WAITING - self._waiting_count:
+            raise self._overloaded()
         turn.granted = asyncio.get_running_loop().create_future()
-        self._waiting.setdefault(project_id, deque()).append(turn)
+        (queue.deletes if is_delete else queue.others).append(turn)
+        self._waiting[project_id] = queue
         self._waiting_count += 1
-        self._advance()
+        self._busy_since = min(self._busy_since, now)
+        if not self._is_marking:
+            self._is_marking = True
+            self._runtime.spawn(self._mark_while_busy(), "mark turns")
         return turn
 
     def leave(self, turn: Turn) -> None:
         if turn in self._running:
             self._end(turn)
             if self._waiting:
-                self._advance()
-
-    def _has_room(self, project_id: str) -> bool:
-        return (
-            len(self._running) < MAX_TURNS
-            and self._running_of.get(project_id, 0) < MAX_TURNS_A_PROJECT
-        )
-
-    def _begin(self, turn: Turn) -> None:
-        self._running[turn] = None
-        self._running_of[turn.project_id] = self._running_of.get(turn.project_id, 0) + 1
+                self._grant()
 
     def _end(self, turn: Turn) -> None:
         del self._running[turn]
         if (count := self._running_of.pop(turn.project_id)) > 1:
             self._running_of[turn.project_id] = count - 1
 
-    def _advance(self) -> None:
-        now = self._clock.monotonic()
-        while self._running and now - (oldest := next(iter(self._running))).since >= TURN_S:
-            self._end(oldest)
-        while (project_id := self._next_project()) is not None:
+    async def _mark_while_busy(self) -> None:
+        while self._waiting:
+            ahead = list(self._running)
+            await asyncio.sleep(MARK_AFTER_S)
+            if any(turn in self._running for turn in ahead):
+                await self._pass_marker()
+                for turn in ahead:
+                    if turn in self._running:
+                        self._end(turn)
+            self._shed()
+            self._grant()
+        self._is_marking = False
+
+    async def _pass_marker(self) -> None:
+        began = self._now()
+        try:
+            await self._mark(STALL_S)
+        except Unavailable:
+            # Clients should see a change of leader as a pause, so its backlog counts as a burst.
+            if self._waiting and (now := self._now()) - began >= STALL_S:
+                self._busy_since = now
+                for queue in self._waiting.values():
+                    queue.since = now
+        except SkerryError:
+            pass
+
+    def _shed(self) -> None:
+        now = self._now()
+        patience_s = SHORT_WAIT_S if now - self._busy_since > STANDING_S else MAX_WAIT_S
+        for project_id, queue in list(self._waiting.items()):
+            for turns, wait_s in ((queue.deletes, MAX_WAIT_S), (queue.others, patience_s)):
+                while turns and now - turns[0].since > wait_s:
+                    if granted := self._take(turns):
+                        granted.set_exception(self._overloaded())
+            if not queue:
+                del self._waiting[project_id]
+
+    def _grant(self) -> None:
+        now = self._now()
+        while (project_id := self._next_project(now)) is not None:
             # Putting the project back last makes the order a round robin.
             queue = self._waiting.pop(project_id)
-            turn = queue.popleft()
-            self._waiting_count -= 1
+            turns = queue.deletes or queue.others
+            turn = turns[0]
+            if granted := self._take(turns):
+                self._running[turn] = None
+                self._running_of[project_id] = self._running_of.get(project_id, 0) + 1
+                granted.set_result(None)
             if queue:
                 self._waiting[project_id] = queue
-            if turn.granted is None or turn.granted.done():
-                continue
-            if now - turn.since > MAX_WAIT_S:
-                turn.granted.set_exception(_overloaded())
-            else:
-                turn.since = now
-                self._begin(turn)
-                turn.granted.set_result(None)
-        if self._waiting and self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(TURN_S / 4, self._on_timer)
+        if not self._waiting:
+            self._busy_since = math.inf
 
-    def _next_project(self) -> str | None:
-        if len(self._running) >= MAX_TURNS:
-            return None
-        return next(
-            (project_id for project_id in self._waiting if self._has_room(project_id)), None
-        )
+    def _take(self, turns: deque[Turn]) -> asyncio.Future[None] | None:
+        """The first one's future, unless its request has been cancelled."""
+        self._waiting_count -= 1
+        granted = turns.popleft().granted
+        return None if granted is None or granted.done() else granted
 
-    def _on_timer(self) -> None:
-        self._timer = None
-        self._advance()
+    def _next_project(self, now: float) -> str | None:
+        if len(self._running) < MAX_TURNS:
+            is_shared = now - self._modest_at < STANDING_S
+            for project_id, queue in self._waiting.items():
+                is_flood = is_shared and now - queue.since > STANDING_S
+                most = MAX_TURNS_A_FLOOD if is_flood else MAX_TURNS_A_PROJECT
+                if self._running_of.get(project_id, 0) < most:
+                    return project_id
+        return None
 
-
-def _overloaded() -> Overloaded:
-    return Overloaded("This node is overloaded. Nothing was done. Try again shortly.")
+    def _overloaded(self) -> Overloaded:
+        self._runtime.counts["requests_shed"] += 1
+        return Overloaded("This site is overloaded. Nothing was done. Try again shortly.")

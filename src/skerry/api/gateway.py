@@ -27,13 +27,18 @@ _ENOUGH = {"READER": {"reader", "member"}, "MEMBER": {"member"}, "ADMIN": set[st
 
 class Gateway:
     def __init__(
-        self, runtime: Runtime, tokens: Tokens, routes: Routes, monitoring: Monitoring
+        self,
+        runtime: Runtime,
+        tokens: Tokens,
+        routes: Routes,
+        monitoring: Monitoring,
+        admission: Admission,
     ) -> None:
         self.routes = routes
         self._runtime, self._tokens = runtime, tokens
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
-        self._admission = Admission(runtime.clock)
+        self._admission = admission
         self._recorder = Recorder(runtime, tokens, monitoring)
 
     async def handle(self, request: Request) -> Response:
@@ -94,7 +99,7 @@ class Gateway:
             request.authenticated = caller = await self._tokens.authenticate(token)
             _check_role(caller, route.access)
             project_id = caller.project_id or ""
-        turn = self._admission.enter(project_id)
+        turn = self._admission.enter(project_id, request.method == "DELETE")
         try:
             if turn.granted:
                 await turn.granted
