@@ -17,6 +17,7 @@ RECORD_BYTES = 16_384
 MAX_RECORDS_A_TURN = 64
 # A link that spoke this recently probably has more waiting, so it is worth a read that may fail.
 BUSY_WITHIN_S = 0.0015
+MAX_LONE_FRAMES = 2
 _NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 log = logging.getLogger(__name__)
 
@@ -44,7 +45,9 @@ class TlsLink:
         self._loop = asyncio.get_running_loop()
         self._reader = FrameReader()
         self._backlog = bytearray()
-        self._read_at = 0.0
+        self._gathered: list[bytes] = []
+        self._read_at = self._sent_at = 0.0
+        self._sent_lately = 0
         self._on_close: Callable[[], None] | None = None
         self._closed = False
 
@@ -53,10 +56,32 @@ class TlsLink:
         self._loop.add_reader(self._descriptor, self._read)
 
     def send(self, frame: bytes) -> None:
+        """A quiet link writes at once. A busy one gathers a turn's frames into one system call."""
+        if self._gathered:
+            return self._gather(frame)
+        now = self._loop.time()
+        if now - self._sent_at > BUSY_WITHIN_S:
+            self._sent_at, self._sent_lately = now, 0
+        self._sent_lately += 1
+        if self._sent_lately <= MAX_LONE_FRAMES:
+            return self._send(framed(frame))
+        self._loop.call_soon(self._send_gathered)
+        self._gather(frame)
+
+    def _gather(self, frame: bytes) -> None:
+        self._gathered.append(framed(frame))
+        self.backlog_bytes += len(frame)
+
+    def _send_gathered(self) -> None:
+        data, self._gathered = b"".join(self._gathered), []
+        self.backlog_bytes = len(self._backlog)
+        if data:
+            self._send(data)
+
+    def _send(self, data: bytes) -> None:
         if self._closed:
             return
-        data = framed(frame)
-        if not self.backlog_bytes:
+        if not self._backlog:
             written = self._write(data)
             if written == len(data) or self._closed:
                 return
@@ -66,6 +91,7 @@ class TlsLink:
         self.backlog_bytes = len(self._backlog)
 
     def close(self) -> None:
+        self._send_gathered()
         if not self._closed:
             self._closed = True
             self._loop.remove_reader(self._descriptor)
