@@ -32,7 +32,7 @@ SETTLE_S = 0.6
 
 
 @dataclass(slots=True)
-class _Claim:
+class _Ask:
     site: str
     want: Want
     predates_poll: bool = False
@@ -43,7 +43,7 @@ class _Claim:
 class _Case:
     """What is under way for one project."""
 
-    queue: dict[int, _Claim] = field(default_factory=dict)
+    queue: dict[int, _Ask] = field(default_factory=dict)
     expected: dict[str, Size] = field(default_factory=dict)
     poll: Poll | None = None
     is_raid: bool = False
@@ -153,11 +153,11 @@ class _Sitting:
             enforced = ledger.enforced.at_least(loans.out)
             self.ledger = replace(ledger, enforced=enforced, epoch=ledger.epoch + 1)
         wants = {want.ticket: want for want in report.each_want()}
-        for ticket, claim in list(case.queue.items()):
-            if claim.site == report.sender and ticket not in wants:
+        for ticket, ask in list(case.queue.items()):
+            if ask.site == report.sender and ticket not in wants:
                 del case.queue[ticket]
         for want in wants.values():
-            case.queue.setdefault(want.ticket, _Claim(report.sender, want)).want = want
+            case.queue.setdefault(want.ticket, _Ask(report.sender, want)).want = want
         if report.expects:
             case.expected[report.sender] = report.expects
         else:
@@ -186,6 +186,11 @@ class _Sitting:
             if not poll.is_over:
                 return
             self._conclude(poll)
+        self._grant_ahead()
+
+    def _grant_ahead(self) -> None:
+        """Only once nobody waits."""
+        loans, case = self._loans, self.case
         if self._is_counted and self.ledger.limit.covers(loans.out):
             # The grant to a stream of launches doubles each time, or each would wait its turn.
             for site, size in case.expected.items():
@@ -223,16 +228,16 @@ class _Sitting:
         return self.case.is_spread_due and self._is_counted and is_within_limit
 
     def _serve_in_order(self) -> None:
-        for ticket, claim in list(self.case.queue.items()):
-            if self._affordable(claim) < claim.want.most:
+        for ticket, ask in list(self.case.queue.items()):
+            if self._affordable(ask) < ask.want.most:
                 return
-            self._loans.fund(claim.site, claim.want.size)
+            self._loans.fund(ask.site, ask.want.size)
             del self.case.queue[ticket]
 
-    def _affordable(self, claim: _Claim) -> int:
+    def _affordable(self, ask: _Ask) -> int:
         if not self._is_counted:
             return 0
-        return claim.want.count_within(self._reserve + self._loans.of(claim.site).idle)
+        return ask.want.count_within(self._reserve + self._loans.of(ask.site).idle)
 
     def _start_poll(self) -> Poll:
         tree, case = self._tree, self.case
@@ -242,30 +247,31 @@ class _Sitting:
         if victims:
             return self._loans.start_poll(victims, RAID_PATIENCE_S)
         holders = [loan.holder for loan in loans]
-        holders += [claim.site for claim in case.queue.values()]
+        holders += [ask.site for ask in case.queue.values()]
         if not self._is_counted:
             holders += tree.sites() + tree.pools()
         if case.missing and not case.queue and not any(map(tree.is_retired, case.missing)):
             # For a pending limit, the answers of the others still stand.
             return self._loans.start_poll(case.missing, POLL_PATIENCE_S)
+        case.missing = []
         case.lost_pools = [h for h in holders if is_pool(h) and tree.is_retired(h)]
         for pool in case.lost_pools:
             holders += tree.sites_near(pool)
-        for claim in case.queue.values():
-            claim.predates_poll = True
+        for ask in case.queue.values():
+            ask.predates_poll = True
         living = [holder for holder in holders if not tree.is_retired(holder)]
         return self._loans.start_poll(living, POLL_PATIENCE_S)
 
     def _worth_raiding(self, loans: list[Loan]) -> list[str]:
         """A few holders that seem to have enough for every want. Each want gets one such try."""
-        claims = self.case.queue.values()
-        if self.ledger.pending or not self._is_counted or any(c.has_raided for c in claims):
+        asks = self.case.queue.values()
+        if self.ledger.pending or not self._is_counted or any(ask.has_raided for ask in asks):
             return []
-        for claim in claims:
-            claim.has_raided = True
-        wanted = [*(claim.want.size for claim in claims), *self.case.expected.values()]
+        for ask in asks:
+            ask.has_raided = True
+        wanted = [*(ask.want.size for ask in asks), *self.case.expected.values()]
         lacking = beyond(sum(wanted, NOTHING), self._reserve)
-        askers = {claim.site for claim in claims}
+        askers = {ask.site for ask in asks}
         others = [
             n for n in loans if n.holder not in askers and not self._is_out_of_reach(n.holder)
         ]
@@ -288,25 +294,25 @@ class _Sitting:
             counted_at = self.step.books.restored_at
             self.ledger = replace(self.ledger, enforced=self.ledger.limit, counted_at=counted_at)
         # A 503 may be given to anybody; a 403 only to those who were waiting when the poll began.
-        due = [claim for claim in case.queue.values() if silent or claim.predates_poll]
-        for claim in due:
-            if self._affordable(claim) < claim.want.least:
-                self._pass_verdict(claim, 0, silent)
-        for claim in due:
-            count = self._affordable(claim)
-            if claim.want.ticket not in case.queue:
+        due = [ask for ask in case.queue.values() if silent or ask.predates_poll]
+        for ask in due:
+            if self._affordable(ask) < ask.want.least:
+                self._pass_verdict(ask, 0, silent)
+        for ask in due:
+            count = self._affordable(ask)
+            if ask.want.ticket not in case.queue:
                 continue
-            if count >= claim.want.least:
-                loans.fund(claim.site, claim.want.unit * count)
-                self._pass_verdict(claim, count, silent)
+            if count >= ask.want.least:
+                loans.fund(ask.site, ask.want.unit * count)
+                self._pass_verdict(ask, count, silent)
             elif silent:
-                self._pass_verdict(claim, 0, silent)
+                self._pass_verdict(ask, 0, silent)
             if not silent:
                 # The others are judged once this site has confirmed that it used its grant.
                 return
         loans.poll = None
 
-    def _pass_verdict(self, claim: _Claim, count: int, silent: tuple[str, ...]) -> None:
-        verdict = Verdict(claim.want.ticket, count, silent, self._reserve, self.ledger.limit)
-        self._loans.tell(claim.site).verdicts.append(verdict)
-        del self.case.queue[claim.want.ticket]
+    def _pass_verdict(self, ask: _Ask, count: int, silent: tuple[str, ...]) -> None:
+        verdict = Verdict(ask.want.ticket, count, silent, self._reserve, self.ledger.limit)
+        self._loans.tell(ask.site).verdicts.append(verdict)
+        del self.case.queue[ask.want.ticket]

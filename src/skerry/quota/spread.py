@@ -21,7 +21,10 @@ def spread(
     tree: Tree,
     policy: Policy,
 ) -> tuple[Size, bool]:
-    """Top up whoever is low, and trim the rich for what that leaves lacking. True if it trimmed."""
+    """Top up whoever is low, and trim the rich for what that leaves lacking.
+
+    Returns the standing share, and whether anybody was trimmed.
+    """
     known = {h: loan for h, loan in loans.every().items() if not tree.is_retired(h)}
     for pool in tree.pools() if policy.uses_pools else ():
         if pool not in known:
