@@ -1,4 +1,4 @@
-"""Every OpenStack route: a request that works, and who may send it."""
+"""Every route: a request that works, and who may send it."""
 
 from dataclasses import dataclass
 from typing import Any
@@ -295,5 +295,14 @@ CASES = [
     _image("member", 400, "POST", "/import"),
     _image("reader", 400, "GET", "/members"),
     _image("member", 400, "POST", "/members"),
+    Case("anyone", 200, "GET", "/healthz"),
+    Case("anyone", 200, "GET", "/console"),
+    Case("anyone", 200, "GET", "/console/main.js"),
+    Case("admin", 200, "GET", "/metrics"),
+    Case("admin", 200, "GET", "/fleet/v1"),
+    Case("admin", 200, "GET", "/fleet/v1/scrape-targets"),
+    Case("admin", 200, "GET", f"/fleet/v1/groups/{SITE}"),
+    Case("admin", 200, "GET", f"/fleet/v1/groups/{SITE}/audit"),
+    Case("reader", 200, "GET", "/fleet/v1/quotas/{project}", stranger=403),
 ]
 # fmt: on

@@ -60,12 +60,7 @@ def test_each_caller_gets_what_its_role_and_project_allow(fleet, callers, case):
 
 def test_the_table_covers_every_route_and_action(fleet):
     routes = fleet.leader("site-001").program.api.routes
-    ours = {
-        r
-        for r in routes.all
-        if r.pattern.startswith(("/compute", "/network", "/identity", "/image"))
-    }
-    assert ours == {routes.match(c.method, c.path.partition("?")[0])[0] for c in CASES}
+    assert set(routes.all) == {routes.match(c.method, c.path.partition("?")[0])[0] for c in CASES}
     assert set(ACTIONS) <= {name for c in CASES if c.path.endswith("/action") for name in c.body}
 
 
