@@ -117,8 +117,9 @@ def test_an_authority_rotation_waits_for_a_cut_site_and_then_ends_the_old_trust(
 def test_a_site_whose_certificates_expired_says_so_and_has_a_way_back(desk):
     tenant = desk.fleet.new_tenant("late")
     server = tenant.boot(SITE)
-    desk.run("rotate", "certificates", "site-001", "--days", 0.0001)
-    desk.run("rotate", "certificates", SITE, "--days", 0.0001)
+    assert "--yes" in desk.refusal("rotate", "certificates", "--days", 1)
+    desk.run("rotate", "certificates", "site-001", "--days", 0.0001, "--yes")
+    desk.run("rotate", "certificates", SITE, "--days", 0.0001, "--yes")
     # This one is renewed in time, and must not go on using what it has in memory.
     desk.run("rotate", "certificates", "site-001")
     eventually(lambda: "skerry rejoin" in desk.attempt("rotate", "status", SITE).stdout)
@@ -209,6 +210,27 @@ def test_a_site_restored_from_an_old_backup_keeps_the_guests_that_it_forgot(desk
     assert list(desk.folder.data_dir(NODES[0]).glob("before-restore-*/log-*"))
 
 
+def test_a_fleets_only_region_is_rebuilt_at_new_addresses_from_a_backup(desk, tmp_path):
+    region, tenant = "region-01", desk.fleet.new_tenant("orphan", cores=6)
+    file = desk.run("group", "backup", region, "--to", tmp_path)["files"][region]
+    server = tenant.boot(SITE, "c4")
+    keys = copy_of_keys(desk, AGENT, tmp_path)
+    desk.run("revoke", AGENT, "--yes")
+    desk.lab.kill(region)
+    for name in (f"{region}/node-{number}" for number in (1, 2, 3)):
+        desk.run("group", "replace", name, "--address", free_address(), "--yes")
+    for name in (f"{region}/node-{number}" for number in (1, 2, 3)):
+        desk.spawn("node", "run", desk.enrol(name), log=desk.folder.log(name))
+    eventually(lambda: desk.attempt("group", "refresh").returncode == 0)
+    assert "not a whole backup" in desk.refusal("group", "restore", region, __file__, "--yes")
+    desk.run("group", "restore", region, file, "--yes")
+
+    eventually(lambda: server in tenant.statuses("site-001"))
+    eventually(lambda: tenant.boot("site-001", "c2"))
+    assert eventually(lambda: tenant.launch("site-003").expect(202, 403)).status == 403
+    assert not is_heard(desk, keys, NODES[0])
+
+
 def hosts_running(desk, server_id):
     held = {}
     for event in read_events(desk.folder.data_dir("site-001/agent")):
@@ -228,8 +250,11 @@ def test_an_evacuated_guest_is_removed_from_a_host_that_returns(make_desk):
     tenant.wait_for("site-001", server, "ACTIVE")
     desk.run("host", "unfence", dead)
     eventually(lambda: dead not in hosts_running(desk, server))
-    assert len(hosts_running(desk, server)) == 1
 
+    (other,) = hosts_running(desk, server)
+    assert "still holds" in desk.refusal("host", "remove", other, "--yes")
+    desk.run("host", "remove", dead, "--yes")
+    assert [row["name"] for row in desk.run("host", "list")] == [other]
     assert desk.run("site", "settings", "site-001", "--cpu-ratio", 2)["cpu_ratio"] == 2
     assert "ratio is from" in desk.refusal("site", "settings", "site-001", "--ram-ratio", "nan")
     assert "has no host" in desk.refusal("host", "drain", "nowhere")

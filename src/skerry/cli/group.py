@@ -192,11 +192,14 @@ def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
 @group.command()
 @fleet_option
 @json_option
-@group_argument
-def refresh(fleet_dir: Path, as_json: bool, name: str) -> None:
-    """Send the fleet map to GROUP, whose peers moved while it was away."""
-    failures = with_crew(fleet_dir, lambda crew: crew.brief(name, whole_map=True))
-    finish(as_json, f"Sent the fleet map to the nodes of {name} that answer.", failures)
+@groups_argument
+def refresh(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
+    """Send the fleet map to each GROUP, or to all, without the directory.
+
+    That is for a node whose peers, or whose region's nodes, have all moved since it last heard.
+    """
+    failures = with_crew(fleet_dir, lambda crew: crew.brief(*names, whole_map=True))
+    finish(as_json, "Sent the fleet map to the nodes that answer.", failures)
 
 
 @group.command()

@@ -45,7 +45,7 @@ def list_(fleet_dir: Path, as_json: bool, site: str | None) -> None:
         admin = HostAdmin(crew.operator.homes)
         if site is None:
             return await admin.everywhere(None)
-        return await admin.at_site(None, crew.group(site).name), []
+        return await admin.at_site(None, crew.site(site).name), []
 
     hosts, silent = with_crew(fleet_dir, work)
     _echo_hosts(as_json, hosts)

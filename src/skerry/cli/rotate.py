@@ -1,5 +1,6 @@
 """`skerry rotate` and `skerry revoke`."""
 
+import math
 import time
 from pathlib import Path
 
@@ -66,15 +67,17 @@ def status(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
 @fleet_option
 @json_option
 @days_option
+@yes_option
 @groups_argument
-def certificates_(fleet_dir: Path, as_json: bool, days: float, names: tuple[str, ...]) -> None:
+def certificates_(
+    fleet_dir: Path, as_json: bool, days: float, yes: bool, names: tuple[str, ...]
+) -> None:
     """Give the machines of each GROUP, or of all, new keys and certificates.
 
     Each old certificate is revoked once its machine has the new one. A machine that cannot be
     reached keeps its own, so run this again for its group.
     """
-    with Register(fleet_dir) as register:
-        certificates.renew_operator(register)
+    _prepare(fleet_dir, days, yes)
 
     async def work(crew: Crew) -> tuple[list[str], Failures]:
         machines = crew.machines(crew.groups(names))
@@ -89,19 +92,19 @@ def certificates_(fleet_dir: Path, as_json: bool, days: float, names: tuple[str,
 @fleet_option
 @json_option
 @days_option
+@yes_option
 @click.option(
     "--abandon-unreachable",
     "abandon",
     is_flag=True,
     help="Go on without machines that do not answer. Each will need `skerry rejoin`.",
 )
-def authority(fleet_dir: Path, as_json: bool, days: float, abandon: bool) -> None:
+def authority(fleet_dir: Path, as_json: bool, days: float, yes: bool, abandon: bool) -> None:
     """Replace the fleet's certificate authority, and every certificate.
 
     If it stops part-way, the fleet works, and running it again goes on from there.
     """
-    with Register(fleet_dir) as register:
-        certificates.renew_operator(register)
+    _prepare(fleet_dir, days, yes)
     left = with_crew(fleet_dir, lambda c: certificates.rotate_authority(c, days, abandon=abandon))
     text = "The fleet trusts only the new authority. Back up the operator's directory."
     finish(as_json, f"{text} If `skerry fleet serve` is running, restart it.", left)
@@ -149,8 +152,8 @@ def revoke(
 
     async def work(crew: Crew) -> list[str]:
         machines = [crew.register.machine(name) for name in dict.fromkeys(names)]
-        if site and crew.group(site).kind != "site":
-            raise click.UsageError(f"{site} is a region. Name its nodes.")
+        if site:
+            crew.site(site)
         machines += [m for m in crew.register.machines() if m.site == site and m not in machines]
         if stopped := removal.regions_stopped_by_revoking(crew, machines):
             raise Conflict(
@@ -163,6 +166,15 @@ def revoke(
 
     revoked = with_crew(fleet_dir, work)
     finish(as_json, f"Revoked {listed(revoked)}.", revoked=revoked)
+
+
+def _prepare(fleet_dir: Path, days: float, yes: bool) -> None:
+    if math.isnan(days):
+        raise click.BadParameter("it is not a number.", param_hint="--days")
+    if days * _DAY_S < WARN_BEFORE_EXPIRY_S:
+        confirm(yes, f"A machine not renewed within {days:g} days will need a visit. Go on?")
+    with Register(fleet_dir) as register:
+        certificates.renew_operator(register)
 
 
 def _row(name: str, report: Report) -> dict[str, object]:

@@ -40,7 +40,7 @@ def settings(fleet_dir: Path, as_json: bool, name: str, **given: Any) -> None:
 
     async def work(crew: Crew) -> dict[str, object]:
         admin, change = HostAdmin(crew.operator.homes), SettingsChange(**given)
-        crew.group(name)
+        crew.site(name)
         if change != SettingsChange():
             await admin.configure(None, name, change)
         found = await admin.settings(name)

@@ -15,6 +15,7 @@ from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, DirectoryDisk
 from skerry.runtime.errors import Conflict, Invalid
 from skerry.store import restore_replica
+from skerry.store.frames import Damaged
 from skerry.store.snapshot import read_snapshot
 
 UPLOAD = "backup.upload"
@@ -43,7 +44,11 @@ def check_upload(data_dir: Path, group: str, sha256: bytes) -> None:
 
 
 def check_backup(backup: bytes, group: str) -> None:
-    if (found := read_snapshot(backup).head.group) != group:
+    try:
+        found = read_snapshot(backup).head.group
+    except Damaged as error:
+        raise Invalid(f"That is not a whole backup: {error} Nothing was changed.") from None
+    if found != group:
         raise Invalid(f"This is a backup of {found}, not of {group}. Nothing was changed.")
 
 

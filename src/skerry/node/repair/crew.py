@@ -12,7 +12,7 @@ from skerry.node.care.caretaker import CHECK_TIMEOUT_S
 from skerry.node.care.orders import CARE, Learn, Order, Report, Restart, Restore
 from skerry.node.install.inventory import Machine
 from skerry.node.operator import CALLS_AT_ONCE, Operator
-from skerry.runtime.errors import Conflict, OutcomeUnknown, SkerryError, Unavailable
+from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, SkerryError, Unavailable
 from skerry.store.interface import Status
 
 T = TypeVar("T")
@@ -38,6 +38,11 @@ class Crew:
         group = self.register.group(name)
         if group.retired:
             raise Conflict(f"{name} is retired. Add its machines again under a new site name.")
+        return group
+
+    def site(self, name: str) -> Group:
+        if (group := self.group(name)).kind != "site":
+            raise Invalid(f"{name} is a region, and this needs a site. See `skerry fleet list`.")
         return group
 
     def groups(self, names: Sequence[str] = ()) -> list[Group]:
@@ -95,11 +100,11 @@ class Crew:
         self.operator.topology.put(saved := self.register.group(group.name))
         return saved
 
-    async def brief(self, name: str, *, whole_map: bool = False) -> Failures:
-        """Tell a group's nodes directly, since it may be cut off from the directory."""
-        group = self.group(name)
-        nodes = [machine for machine in self.machines([group]) if machine.group]
-        news = Learn(self.register.groups() if whole_map else [group])
+    async def brief(self, *names: str, whole_map: bool = False) -> Failures:
+        """Tell those groups' nodes directly, since they may be cut off from the directory."""
+        groups = self.groups(names)
+        nodes = [machine for machine in self.machines(groups) if machine.group]
+        news = Learn(self.register.groups() if whole_map else groups)
         return (await self.order_all(nodes, news))[1]
 
     async def publish(self) -> None:

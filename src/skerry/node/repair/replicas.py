@@ -7,7 +7,7 @@ from skerry.node.install.inventory import Machine
 from skerry.node.install.new_groups import check_addresses
 from skerry.node.install.token_keys import signing_with
 from skerry.node.repair.crew import Crew, first_unwell, listed
-from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
+from skerry.runtime.errors import Conflict, Invalid, NotFound, OutcomeUnknown, Unavailable
 from skerry.store.interface import Status
 from skerry.store.operations import (
     CHANGE_MEMBERS,
@@ -71,7 +71,7 @@ async def add(crew: Crew, machine: Machine) -> None:
         if len(group.members) >= MAX_VOTERS:
             raise Conflict(f"A group has at most {MAX_VOTERS} replicas. Remove one first.")
         _place(crew, group, machine, machine.keeps_index)
-    await _spread(crew, group.name)
+    await _spread_before_enrolment(crew, group.name)
 
 
 async def promote(crew: Crew, name: str) -> Status:
@@ -133,7 +133,7 @@ async def replace_machine(crew: Crew, machine: Machine) -> None:
         group = crew.group(machine.group).revoking(machine.name)
         keeps_index = any(m.keeps_index for m in group.members if m.name == machine.name)
         _place(crew, group, machine, keeps_index)
-    await _spread(crew, group.name)
+    await _spread_before_enrolment(crew, group.name)
 
 
 def node_named(crew: Crew, name: str) -> Machine:
@@ -144,8 +144,7 @@ def node_named(crew: Crew, name: str) -> Machine:
 
 
 def _place(crew: Crew, group: Group, machine: Machine, keeps_index: bool) -> None:
-    if crew.group(machine.site).kind != "site":
-        raise Invalid(f"{machine.site} is a region. Name the site where the machine stands.")
+    crew.site(machine.site)
     if group.kind == "site" and (machine.site != group.name or keeps_index):
         raise Invalid("--site and --index are only for a region's node.")
     if group.kind == "region" and machine.api:
@@ -166,6 +165,14 @@ async def _spread(crew: Crew, group: str) -> None:
     for name, cause in (await crew.brief(group)).items():
         crew.tell(f"could not tell {name}: {cause} When it is back: `skerry group refresh {group}`")
     await crew.publish()
+
+
+async def _spread_before_enrolment(crew: Crew, group: str) -> None:
+    """The repair must go on while the regions are down, since it may be theirs."""
+    try:
+        await _spread(crew, group)
+    except OutcomeUnknown as error:
+        crew.tell(error.message)
 
 
 async def _change(crew: Crew, change: MemberChange) -> None:
