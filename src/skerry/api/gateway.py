@@ -64,6 +64,9 @@ class Gateway:
                 raise
             response = error_response(_out_of_time(request), request.path)
         except SkerryError as error:
+            # Its traceback holds the frame that holds the future that holds it. Left to the
+            # collector, a flood of such cycles stops the node for a tenth of a second at a time.
+            error.__traceback__ = None
             response = error_response(error, request.path)
         except Exception as error:
             self._runtime.report_bug(error, f"{request.method} {request.path!r} ({request.id})")

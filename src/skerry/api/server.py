@@ -1,6 +1,7 @@
 """Puts the gateway on a socket: HTTP/1.1 parsed by httptools, with every size and wait bounded."""
 
 import asyncio
+import resource
 import ssl
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -45,18 +46,21 @@ class _Connections:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self.open: set[_Connection] = set()
+        # Clients must never take the descriptors that peers, agents and the log need.
+        files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._most = MAX_CONNECTIONS if files < 0 else min(MAX_CONNECTIONS, files // 2)
         self.workers = Workers(self._spawn)
         self._tasks: set[asyncio.Task[None]] = set()
         self._sweep()
 
     def add(self, connection: "_Connection") -> None:
         self.open.add(connection)
-        if len(self.open) > MAX_CONNECTIONS:
+        if len(self.open) > self._most:
             # Idle connections make way, so that holding many cannot lock others out.
             idle = sorted(
                 (c for c in self.open if not c.is_answering), key=lambda c: c.waiting_since
             )
-            for oldest in idle[: MAX_CONNECTIONS // 16]:
+            for oldest in idle[: self._most // 16]:
                 oldest.drop()
 
     def _spawn(self, work: Work) -> None:
@@ -107,6 +111,7 @@ class _Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._connections.open.discard(self)
         self._queue.clear()
+        del self._parser  # It refers back to this, and cycles cost the collector's pauses.
         self.resume_writing()
 
     def eof_received(self) -> bool:
