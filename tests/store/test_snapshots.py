@@ -1,6 +1,7 @@
 import pytest
 
 from skerry.store import transfer
+from skerry.store.interface import Change
 from tests.store.group import TABLE
 
 pytestmark = pytest.mark.usefixtures("short_logs")
@@ -122,7 +123,7 @@ def test_a_feed_resumed_around_its_oldest_revision_gets_the_delete_or_a_snapshot
     answers = set()
     for _ in range(10):
         before, at = (replica.changes(TABLE, deleted_at + step) for step in (-1, 0))
-        assert before is None or before[0] == (deleted_at, TABLE + b"vm", b"there", None)
+        assert before is None or before[0] == Change(deleted_at, TABLE + b"vm", b"there", None)
         assert at is None or all(change.revision > deleted_at for change in at)
         answers.add((before is None, at is None))
         group.do("add")

@@ -2,7 +2,9 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from typing import Any, Generic, NamedTuple, TypeVar
+from typing import Any, Generic, TypeVar
+
+import msgspec
 
 from skerry.mapper.schema import Record
 from skerry.mapper.transaction import Reader, Transaction
@@ -24,7 +26,7 @@ class Procedure(Method[Argument, Result]):
     """The typed name of a transaction or a read."""
 
 
-class RecordChange(NamedTuple, Generic[R]):
+class RecordChange(msgspec.Struct, Generic[R], frozen=True, gc=False):
     """Each access to `before` or `after` decodes the row, so an unread change costs nothing."""
 
     kind: type[R]

@@ -4,14 +4,20 @@ No encoded value is a prefix of another, so the keys that extend a tuple are one
 value starts below 0xff, so that range ends before `prefix + 0xff`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 KeyPart = str | int | bytes
 
 _INT_OFFSET = 1 << 63
 
 
-def pack(parts: Iterable[KeyPart]) -> bytes:
+def pack(parts: Sequence[KeyPart]) -> bytes:
+    # A launch packs some twenty keys, and all of them are one or two plain strings.
+    match parts:
+        case (str() as only,) if "\0" not in only:
+            return f"s{only}\0\0".encode("utf-8", "surrogatepass")
+        case (str() as first, str() as second) if "\0" not in first + second:
+            return f"s{first}\0\0s{second}\0\0".encode("utf-8", "surrogatepass")
     packed = b""
     for part in parts:
         if isinstance(part, int):

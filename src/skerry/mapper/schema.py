@@ -62,9 +62,9 @@ class Schema:
     def key_of(self, record: Record) -> bytes:
         return self.primary.prefix + pack(self.primary.values(record))
 
-    def encode_over(self, record: Record, old_row: bytes | None) -> bytes:
+    def encode_over(self, record: Record, old_row: bytes) -> bytes:
         row = encode_record(record)
-        if old_row is None or _field_count(old_row) <= len(self.fields):
+        if _field_count(old_row) <= len(self.fields):
             return row
         unknown = _decode_fields(old_row)[len(self.fields) :]
         return msgspec.msgpack.encode(_decode_fields(row) + unknown)

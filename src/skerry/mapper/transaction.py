@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from skerry.mapper.keys import KeyPart, pack
 from skerry.mapper.query import Query
-from skerry.mapper.schema import Record, Schema
+from skerry.mapper.schema import Record, Schema, encode_record
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict
 from skerry.store.interface import View, Writes
@@ -64,11 +64,26 @@ class Transaction(Reader):
 
     def add(self, record: R) -> R:
         """Like `put`, but a Conflict if the key is taken."""
-        return self._write(record, may_exist=False)
+        return self.put(record, may_exist=False)
 
-    def put(self, record: R) -> R:
+    def put(self, record: R, *, may_exist: bool = True) -> R:
         """Store the record, and return it with its new revision."""
-        return self._write(record, may_exist=True)
+        schema, writes = record.schema, self._writes
+        if schema.home != self._home and schema.home != "any":
+            raise TypeError(f"A {schema.name} is homed in a {schema.home}, not a {self._home}.")
+        key = schema.key_of(record)
+        old_row = writes.get(key)
+        record = replace(record, revision=writes.revision)
+        if old_row is None:
+            row = encode_record(record)
+        elif may_exist:
+            row = schema.encode_over(record, old_row)
+        else:
+            raise _taken(schema, schema.primary.fields, schema.primary.values(record))
+        if schema.indexes:
+            self._reindex(schema, key, old_row and schema.decode(old_row), record)
+        writes.put(key, row)
+        return record
 
     def delete(self, record: Record) -> None:
         """Remove whatever has this record's key."""
@@ -80,26 +95,12 @@ class Transaction(Reader):
                 self._reindex(schema, key, schema.decode(old_row), None)
             self._writes.delete(key)
 
-    def _write(self, record: R, may_exist: bool) -> R:
-        schema, writes = record.schema, self._writes
-        if schema.home not in (self._home, "any"):
-            raise TypeError(f"A {schema.name} is homed in a {schema.home}, not a {self._home}.")
-        key = schema.key_of(record)
-        old_row = writes.get(key)
-        if old_row is not None and not may_exist:
-            raise _taken(schema, schema.primary.fields, schema.primary.values(record))
-        record = replace(record, revision=writes.revision)
-        if schema.indexes:
-            self._reindex(schema, key, old_row and schema.decode(old_row), record)
-        writes.put(key, schema.encode_over(record, old_row))
-        return record
-
     def _reindex(self, schema: Schema, key: bytes, old: Any, new: Record | None) -> None:
         moves = []
         for index in schema.indexes:
             before = index.values(old) if old else (None,)
             after = index.values(new) if new else (None,)
-            if before != after:
+            if before != after and not (None in before and None in after):
                 entry = index.entry(after)
                 if index.unique and entry and self._writes.get(entry) is not None:
                     raise _taken(schema, index.fields, after)

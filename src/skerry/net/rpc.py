@@ -4,8 +4,10 @@ Every handler says which certificates may use it. Unavailable means that a reque
 or was turned away; OutcomeUnknown means that it was sent and not answered.
 """
 
+import asyncio
 import zlib
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Raw
@@ -63,6 +65,7 @@ class _Handler(NamedTuple):
     method: Method[Any, Any]
     run: Callable[[Identity, Any], Any]
     allow: Allow
+    is_prompt: bool = False
 
 
 class Rpc:
@@ -107,6 +110,14 @@ class Rpc:
         allow: Allow,
     ) -> None:
         self._calls[method.name] = _Handler(method, handler, allow)
+
+    def serve_promptly(
+        self,
+        method: Method[Request, Reply],
+        handler: Callable[[Identity, Request], asyncio.Future[Reply]],
+    ) -> None:
+        """For this group's busiest calls: it runs as the frame is read, and needs no task."""
+        self._calls[method.name] = _Handler(method, handler, self.own_group, is_prompt=True)
 
     def receive(
         self,
@@ -233,7 +244,11 @@ class Rpc:
     def _dispatch(self, channel: Channel, envelope: Envelope) -> None:
         if envelope.kind == CALL:
             channel.serving += 1
-            self._workers.run(self._serve(channel, envelope))
+            handler = self._calls.get(envelope.method)
+            if handler and handler.is_prompt:
+                self._serve_promptly(channel, envelope)
+            else:
+                self._workers.run(self._serve(channel, envelope))
         elif (handler := self._messages.get(envelope.method)) and handler.allow(channel.peer):
             try:
                 message = handler.method.decode_request(envelope.body)
@@ -249,21 +264,38 @@ class Rpc:
 
     async def _serve(self, channel: Channel, envelope: Envelope) -> None:
         try:
-            if channel.serving > MAX_CALLS_PER_CONNECTION:
-                raise Overloaded(f"{self.name} has too many calls from {channel.peer.name}.")
+            self._check_room(channel)
             reply = await self._answer(channel.peer, envelope.method, envelope.body)
             channel.answer(envelope.call_id, REPLY, reply)
         except SkerryError as error:
-            channel.answer(envelope.call_id, ERROR, PackedError.of(error))
+            channel.answer(envelope.call_id, ERROR, PackedError.of(error.with_traceback(None)))
         finally:
             channel.serving -= 1
 
+    def _serve_promptly(self, channel: Channel, envelope: Envelope) -> None:
+        try:
+            self._check_room(channel)
+            handler = self._handler(channel.peer, envelope.method)
+            reply = handler.run(channel.peer, _request_in(envelope.body, handler.method))
+        except Exception as error:
+            reply = asyncio.get_running_loop().create_future()
+            reply.set_exception(self._for_caller(error, envelope.method))
+        reply.add_done_callback(partial(self._send_reply, channel, envelope))
+
+    def _send_reply(self, channel: Channel, envelope: Envelope, reply: asyncio.Future[Any]) -> None:
+        channel.serving -= 1
+        if (error := reply.exception()) is None:
+            return channel.answer(envelope.call_id, REPLY, reply.result())
+        failure = self._for_caller(error, envelope.method)
+        channel.answer(envelope.call_id, ERROR, PackedError.of(failure))
+
+    def _check_room(self, channel: Channel) -> None:
+        if channel.serving > MAX_CALLS_PER_CONNECTION:
+            raise Overloaded(f"{self.name} has too many calls from {channel.peer.name}.")
+
     def _answer(self, peer: Identity, name: str, body: Raw) -> Awaitable[Any]:
         handler = self._handler(peer, name)
-        try:
-            return self._run(handler, peer, handler.method.decode_request(body))
-        except MALFORMED as error:
-            raise Invalid(f"Cannot read a {name} request: {error}") from None
+        return self._run(handler, peer, _request_in(body, handler.method))
 
     def _handler(self, peer: Identity, name: str) -> _Handler:
         handler = self._calls.get(name)
@@ -282,5 +314,17 @@ class Rpc:
         except SkerryError:
             raise
         except Exception as error:
-            self.runtime.report_bug(error, handler.method.name)
-            raise OutcomeUnknown(f"{self.name} failed while serving the request.") from error
+            raise self._for_caller(error, handler.method.name) from error
+
+    def _for_caller(self, error: BaseException, method: str) -> SkerryError:
+        if isinstance(error, SkerryError):
+            return error.with_traceback(None)  # Which would keep its frames in a cycle.
+        self.runtime.report_bug(error, method)
+        return OutcomeUnknown(f"{self.name} failed while serving the request.")
+
+
+def _request_in(body: Raw, method: Method[Request, Any]) -> Request:
+    try:
+        return method.decode_request(body)
+    except MALFORMED as error:
+        raise Invalid(f"Cannot read a {method.name} request: {error}") from None

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-MAX_IDLE = 8
+MAX_IDLE = 64
 
 Work = Coroutine[Any, Any, None]
 

@@ -31,6 +31,7 @@ class _Feed:
 class Feeds:
     def __init__(self) -> None:
         self._feeds: dict[bytes, _Feed] = {}
+        self._prefixes: tuple[bytes, ...] = ()
 
     def watch(self, prefix: bytes, notify: Notify, applied: int) -> None:
         self._feed(prefix, applied).watchers.append(notify)
@@ -42,11 +43,12 @@ class Feeds:
         return None
 
     def record(self, revision: int, writes: KeyWrites, before: dict[bytes, bytes]) -> None:
-        feeds = self._feeds
-        for key, after in writes.items():
-            feed = feeds.get(key[: key.find(0) + 1])
-            if feed is not None and (old := before.get(key)) != after:
-                feed.changes.append(Change(revision, key, old, after))
+        prefixes = self._prefixes
+        for key in writes:
+            if key.startswith(prefixes) and (old := before.get(key)) != (after := writes[key]):
+                self._feeds[key[: key.find(0) + 1]].changes.append(
+                    Change(revision, key, old, after)
+                )
 
     def notify(self) -> None:
         for feed in list(self._feeds.values()):
@@ -77,4 +79,5 @@ class Feeds:
     def _feed(self, prefix: bytes, applied: int) -> _Feed:
         if prefix not in self._feeds:
             self._feeds[prefix] = _Feed(applied)
+            self._prefixes += (prefix,)
         return self._feeds[prefix]

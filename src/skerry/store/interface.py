@@ -8,7 +8,7 @@ committed and leadership was confirmed after the request arrived.
 import asyncio
 import random
 from collections.abc import Callable, Coroutine, Iterator
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
@@ -75,7 +75,7 @@ class Postponed(Exception):
         self.hold = hold
 
 
-class Change(NamedTuple):
+class Change(msgspec.Struct, frozen=True, gc=False):
     revision: int
     key: bytes
     before: bytes | None

@@ -84,7 +84,7 @@ class RoutingStore:
             # Each procedure has its own rule, which is checked where it runs.
             rpc.serve(READ, self._serve_read, lambda _: True)
             rpc.serve(WRITE, self._serve_write, lambda _: True)
-            rpc.serve(FORWARD, self._serve_forwarded, rpc.own_group)
+            rpc.serve_promptly(FORWARD, self._serve_forwarded)
 
     def serve_write(
         self, name: str, handler: Callable[[Writes, Identity, bytes], bytes], allow: Allow
@@ -168,13 +168,13 @@ class RoutingStore:
         deadline = self._now() + request.timeout_s
         return await self._write_here(self._receiver(peer), peer, request, deadline)
 
-    async def _serve_forwarded(
+    def _serve_forwarded(
         self, _: Identity, forwarded: tuple[Identity, WriteRequest]
-    ) -> Outcome:
+    ) -> asyncio.Future[Outcome]:
+        """The follower keeps the deadline. Here the wait ends with the commit, or with the term."""
         (caller, request), replica = forwarded, self.replica
         if replica and (transactions := replica.transactions):
-            deadline = self._now() + request.timeout_s
-            return await self._run(replica, transactions, caller, request, deadline)
+            return self._submit(transactions, caller, request, request.timeout_s)
         raise Elsewhere(f"{self._rpc.name} does not lead its group.")
 
     async def _write_here(
@@ -215,15 +215,7 @@ class RoutingStore:
         request: WriteRequest,
         deadline: float,
     ) -> Outcome:
-        run = self._find(self._writes, request.name, caller)
-        outcome = transactions.submit(
-            lambda tx: run(tx, caller, request.argument),
-            (deadline - self._now()) * (1 - HOP_MARGIN),
-            request.id,
-            request.stamp_ms,
-        )
-        if isinstance(outcome, Outcome):
-            return outcome
+        outcome = self._submit(transactions, caller, request, deadline - self._now())
         replica.deadlines.add(outcome, deadline)
         try:
             return await outcome
@@ -231,6 +223,17 @@ class RoutingStore:
             raise OutcomeUnknown("The write did not commit in time, but it still may.") from None
         finally:
             replica.deadlines.drop(outcome)
+
+    def _submit(
+        self, transactions: Transactions, caller: Identity, request: WriteRequest, timeout_s: float
+    ) -> asyncio.Future[Outcome]:
+        run = self._find(self._writes, request.name, caller)
+        return transactions.submit(
+            lambda tx: run(tx, caller, request.argument),
+            timeout_s * (1 - HOP_MARGIN),
+            request.id,
+            request.stamp_ms,
+        )
 
     async def _forward(
         self, leader: str, caller: Identity, request: WriteRequest, timeout_s: float

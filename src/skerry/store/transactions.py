@@ -66,7 +66,7 @@ class Request:
         self.retry()
 
     def wait(self) -> asyncio.Future[Any]:
-        future = asyncio.get_running_loop().create_future()
+        future = self._owner.loop.create_future()
         self.waiters.append(future)
         return future
 
@@ -88,7 +88,7 @@ class Transactions:
         wake: Callable[[], None],
     ) -> None:
         self._runtime, self._raft, self._machine, self._wake = runtime, raft, machine, wake
-        self.leadership = leadership
+        self.leadership, self.loop = leadership, asyncio.get_running_loop()
         self._in_flight: dict[int, tuple[Request, Effect, int, Any, BaseException | None]] = {}
         self._in_flight_bytes = 0
         self._parked: dict[Request, None] = {}
@@ -97,11 +97,13 @@ class Transactions:
 
     def submit(
         self, body: Callable[[Writes], bytes], patience_s: float, request_id: bytes, stamp_ms: int
-    ) -> Outcome | asyncio.Future[Outcome]:
+    ) -> asyncio.Future[Outcome]:
         """Run it unless this id has run or is running. A refusal raised here is not committed."""
         outcomes = self._machine.outcomes
         if outcome := outcomes.find(request_id):
-            return outcome
+            known: asyncio.Future[Outcome] = self.loop.create_future()
+            known.set_result(outcome)
+            return known
         if request := self._by_id.get(request_id):
             if len(request.waiters) >= MAX_WAITERS_PER_REQUEST:
                 request.waiters = [waiter for waiter in request.waiters if not waiter.done()]
@@ -135,7 +137,9 @@ class Transactions:
         try:
             result = request.body(tx)
         except Exception as raised:
-            error = raised
+            # Its traceback would hold this frame in a cycle, and only a bug needs one.
+            is_expected = isinstance(raised, Refused | Postponed)
+            error = raised.with_traceback(None) if is_expected else raised
             tx.abort()
         finally:
             self._is_running = False
@@ -177,8 +181,7 @@ class Transactions:
         if request not in self._parked:
             self._parked[request] = None
             late = Unavailable("The request waited too long. Nothing was done; try again.")
-            loop = asyncio.get_running_loop()
-            request.timer = loop.call_later(request.patience_s, request.refuse, late)
+            request.timer = self.loop.call_later(request.patience_s, request.refuse, late)
         postponed.hold(request)
 
     def _close(self, request: Request) -> None:
