@@ -7,8 +7,9 @@ they overlap. No group ever has a majority of its disks damaged, which nothing c
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Callable, Collection
 from random import Random
+from typing import Literal
 
 from skerry.lab.chaos.history import Episode, Run
 from skerry.lab.chaos.levers import Levers
@@ -32,7 +33,7 @@ class Faults:
 
     async def kill_leader(self, site: int) -> list[str]:
         leader, _ = await self._roles(site)
-        await self._depose(site, leader, self._levers.kill)
+        await self._depose(site, leader, "kill")
         await self._wait(SHORT_S)
         await self._levers.start([leader], rebooted=self._coin())
         return self._nodes(site)
@@ -40,7 +41,7 @@ class Faults:
     async def pause_leader(self, site: int) -> list[str]:
         """It wakes to reads that arrived after its successor had acknowledged a write."""
         leader, _ = await self._roles(site)
-        await self._depose(site, leader, self._levers.pause)
+        await self._depose(site, leader, "pause")
         await self._wait(self.random.choice((SHORT_S, LONG_S)))
         queued = asyncio.create_task(self._witness.read(site, self._numbers(site, [leader]) * 4))
         await asyncio.sleep(0.05)
@@ -149,14 +150,11 @@ class Faults:
     async def spoil_region_disk(self, _site: int) -> list[str]:
         return await self._spoil_disk(self._any_region(), is_old=self._coin())
 
-    async def _depose(
-        self, site: int, leader: str, how: Callable[[list[str]], Awaitable[None]]
-    ) -> None:
+    async def _depose(self, site: int, leader: str, how: Literal["kill", "pause"]) -> None:
         survivors = self._numbers(site, [node for node in self._nodes(site) if node != leader])
-        began = self._witness.now()
-        await how([leader])
-        if (resumed := await self._witness.write(site, survivors[:2])) is not None:
-            self.resumed_s = resumed - began
+        async with self._levers.strike(leader, how) as began:
+            if (resumed := await self._witness.write(site, survivors[:2])) is not None:
+                self.resumed_s = resumed - began
 
     async def _spoil_disk(self, group: list[str], is_old: bool) -> list[str]:
         node = self.random.choice(group)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import shutil
 import signal
 import tempfile
@@ -35,6 +36,17 @@ class Levers:
     async def kill(self, names: Sequence[str]) -> None:
         self._begin(names, "kill")
         await asyncio.to_thread(self._lab.kill, *names)
+
+    @contextlib.asynccontextmanager
+    async def strike(self, name: str, how: Literal["kill", "pause"]) -> AsyncIterator[float]:
+        """Yields the moment of the signal at once. A large lab's supervisor is slow to answer."""
+        (process,) = await asyncio.to_thread(self._lab.processes, name)
+        self._lab.require_alive([process])
+        assert process.pid is not None
+        self._begin([name], how)
+        os.kill(process.pid, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
+        yield self._open[name].began
+        await asyncio.to_thread(self._lab.kill if how == "kill" else self._lab.pause, name)
 
     async def start(self, names: Sequence[str], rebooted: bool = False) -> None:
         await asyncio.to_thread(self._lab.start, *names, rebooted=rebooted)
