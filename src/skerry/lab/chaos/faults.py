@@ -87,6 +87,7 @@ class Faults:
         await asyncio.sleep(2)
         await self._witness.read(site, self._numbers(site, [*behind, forgetful]))
         await self._levers.start([leader, *others])
+        self._levers.count_as_out_until_now(forgetful)
         return self._nodes(site)
 
     async def late_agent(self, site: int) -> list[str]:

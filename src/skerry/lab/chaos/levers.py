@@ -52,6 +52,10 @@ class Levers:
         await asyncio.to_thread(self._lab.start, *names, rebooted=rebooted)
         self._end(names)
 
+    def count_as_out_until_now(self, name: str) -> None:
+        """For a node that is running, but had nobody to catch up from."""
+        next(o for o in reversed(self.outages) if o.name == name).ended = self._now()
+
     async def pause(self, names: Sequence[str]) -> None:
         self._begin(names, "pause")
         await asyncio.to_thread(self._lab.pause, *names)
