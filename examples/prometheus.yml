@@ -8,6 +8,6 @@ scrape_configs:
     tls_config: &tls {ca_file: api-authority.crt}
     basic_auth: &credential {username: prometheus, password_file: skerry-password}
     http_sd_configs:
-      - url: https://oslo.example.net:8443/fleet/v1/scrape-targets
+      - url: https://oslo.example.net:8774/fleet/v1/scrape-targets
         tls_config: *tls
         basic_auth: *credential

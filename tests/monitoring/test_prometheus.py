@@ -43,7 +43,7 @@ def query(real, tmp_path):
     shutil.copy(EXAMPLES / "alerts.yml", tmp_path)
     config = (EXAMPLES / "prometheus.yml").read_text()
     for example, ours in {
-        "https://oslo.example.net:8443": real.api("site-001"),
+        "https://oslo.example.net:8774": real.api("site-001"),
         "scheme: https": "scheme: http",
         "ca_file: api-authority.crt": "",
         "username: prometheus": f"username: {account['username']}",

@@ -6,6 +6,7 @@ from skerry.api.messages import Request, Response
 from skerry.api.routing import Access, Route
 from skerry.directory import Tokens
 from skerry.monitoring.audit.entries import ApiChange
+from skerry.monitoring.metrics import MAX_UNCOUNTED
 from skerry.monitoring.service import Monitoring
 from skerry.runtime import Runtime
 from skerry.runtime.errors import SkerryError
@@ -17,8 +18,9 @@ MAX_LOGGED_BYTES = 512
 class Recorder:
     def __init__(self, runtime: Runtime, tokens: Tokens, monitoring: Monitoring) -> None:
         self._wall, self._tokens = runtime.clock.wall, tokens
-        self._count, self._trail = monitoring.meter.count, monitoring.trail
-        self._log = monitoring.request_log
+        self._meter, self._uncounted = monitoring.meter, monitoring.meter.uncounted
+        self._trail, self._log = monitoring.trail, monitoring.request_log
+        self._log_after_s = -1.0 if self._log.is_verbose else SLOW_S
 
     def record(
         self, request: Request, route: Route | None, response: Response, took_s: float
@@ -26,14 +28,16 @@ class Recorder:
         status = response.status
         if route is None:
             # What a client invents must not become a label.
-            self._count("other", "none", status, False, took_s)
+            self._uncounted.append(("other", "none", status, False, took_s))
         else:
             waited = "Skerry-Waited-For-Rights" in request.reply_headers
-            self._count(route.method, route.pattern, status, waited, took_s)
+            self._uncounted.append((route.method, route.pattern, status, waited, took_s))
             # Shed requests did nothing, and a flood of them would push out the entries that matter.
             if route.method != "GET" and status != 429:
                 self._audit(request, route, response)
-        if status >= 500 or took_s > SLOW_S or self._log.is_verbose:
+        if len(self._uncounted) >= MAX_UNCOUNTED:
+            self._meter.add_up()
+        if status >= 500 or took_s > self._log_after_s:
             self._write_log(request, response, took_s)
 
     def _audit(self, request: Request, route: Route, response: Response) -> None:

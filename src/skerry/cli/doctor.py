@@ -36,7 +36,7 @@ def named_groups(topology: Topology, names: tuple[str, ...]) -> list[Group]:
 def doctor(fleet_dir: Path, as_json: bool, quick: bool, groups: tuple[str, ...]) -> None:
     """Name unhealthy groups, lagging feeds, stranded rights and books that do not balance.
 
-    It examines the sites and regions in GROUPS, or the whole fleet, and changes nothing. It exits
+    It examines the sites and regions in GROUPS, or the whole fleet, while they serve. It exits
     with 0 if all is well, and with 3 if it found trouble.
 
     \b

@@ -1,4 +1,4 @@
-"""Examines a fleet with an operator's certificate. It changes no record."""
+"""Examines a fleet with an operator's certificate."""
 
 import asyncio
 from collections import defaultdict
@@ -10,7 +10,7 @@ from msgspec import Struct
 from skerry.compute.host_admin import HostAdmin
 from skerry.directory import project_region
 from skerry.listing.protocol import SUMMARIES
-from skerry.mapper import Homes
+from skerry.mapper import Homes, replace
 from skerry.models.quota import NOTHING
 from skerry.monitoring.books import INSPECT, Inspection, Stranded
 from skerry.monitoring.reports import Ask, ask_group
@@ -49,7 +49,7 @@ class _Examination:
         self._homes, self._groups, self._progress = homes, groups, progress
         self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
         self._troubles: list[Trouble] = []
-        self._stranded: list[Stranded] = []
+        self._stranded: dict[tuple[str, str, bool], Stranded] = {}
         # The groups from which the rest of the fleet can get no decision now.
         self._silent: set[str] = set()
         self._replicas = self._hosts = self._cross_checked = 0
@@ -70,11 +70,11 @@ class _Examination:
             sites = [group for group in serving if group.kind == "site"]
             self._progress(f"Comparing claims, quota and guests at {len(sites)} sites")
             await self._for_each(sites, self._cross_check, "its claims and guests")
-        troubles = [*self._troubles, *self._stale.values(), *_sum_up(self._stranded)]
+        stranded = sorted(self._stranded.values(), key=lambda s: (s.site, -s.held.cores))
+        troubles = [*self._troubles, *self._stale.values(), *_sum_up(stranded)]
         troubles.sort(key=lambda t: (t.severity, t.subject, t.kind, t.message))
-        self._stranded.sort(key=lambda s: (s.site, -s.held.cores, s.project_id))
         counts = (len(self._groups), self._replicas, self._hosts, self._cross_checked)
-        return Diagnosis(*counts, troubles, self._stranded)
+        return Diagnosis(*counts, troubles, stranded)
 
     def _find_cut_sites(self) -> None:
         """An operator may have a way into a site, such as its LAN, that the fleet does not."""
@@ -109,9 +109,9 @@ class _Examination:
         name = group.name
         try:
             report = await ask_group(self._homes, name, Ask(None), TIMEOUT_S)
-        except Unavailable:
+        except Unavailable as error:
             self._silent.add(name)
-            message = f"None of its {len(group.members)} nodes answers."
+            message = f"None of its {len(group.members)} nodes answers: {error.details['cause']}"
             self._troubles.append(Trouble("critical", "unreachable", name, message))
             return
         self._troubles += group_troubles(name, report)
@@ -143,7 +143,13 @@ class _Examination:
             asked = Inspection(frozenset(self._silent), after)
             page = await self._homes.read(lender.name, INSPECT, asked, TIMEOUT_S)
             self._troubles += page.troubles
-            self._stranded += page.stranded
+            for rights in page.stranded:
+                # A site may have borrowed from both the ledger and its region's pool.
+                key = (rights.site, rights.project_id, rights.is_in_pool)
+                if other := self._stranded.get(key):
+                    held, idle = rights.held + other.held, rights.idle + other.idle
+                    rights = replace(rights, held=held, idle=idle)
+                self._stranded[key] = rights
             after = page.next_after
 
     async def _cross_check(self, site: Group) -> None:

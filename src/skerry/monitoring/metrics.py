@@ -1,4 +1,4 @@
-"""A node's figures. Counting is a dictionary look-up; all other work waits for a scrape."""
+"""A node's figures. A request is one append; they are added up in batches, or at a scrape."""
 
 import resource
 import time
@@ -20,6 +20,7 @@ from skerry.net.topology import Identity
 
 # The launch targets of 3, 10 and 50 ms are bounds, so a share above one is exact.
 BOUNDS_S = (0.001, 0.003, 0.01, 0.025, 0.05, 0.1, 0.3, 0.6, 1.0, 2.5, 5.0, 10.0)
+MAX_UNCOUNTED = 256
 LAUNCH = ("POST", "/compute/v2.1/servers", 202)
 # An alert cannot see a counter rise from nothing, so these are reported from the start.
 ALWAYS_COUNTED = (
@@ -47,6 +48,8 @@ METRICS = Method[str | None, list[Family]]("monitoring.metrics", str | None, lis
 class Meter:
     def __init__(self, homes: Homes, onlookers: Onlookers) -> None:
         self._homes, self._onlookers = homes, onlookers
+        # Each request's method, route, status, whether it waited for rights, and its seconds.
+        self.uncounted: list[tuple[str, str, int, bool, float]] = []
         # For each kind of request: a count for each bucket, and last the sum of the times.
         self._tallies: dict[tuple[str, str, int, bool], list[float]] = defaultdict(
             lambda: [0] * (len(BOUNDS_S) + 2)
@@ -54,10 +57,12 @@ class Meter:
         self._started_at = homes.runtime.clock.wall()
         homes.rpc.serve(METRICS, self._serve, nodes_and_operators)
 
-    def count(self, method: str, route: str, status: int, waited: bool, took_s: float) -> None:
-        tally = self._tallies[method, route, status, waited]
-        tally[bisect_left(BOUNDS_S, took_s)] += 1
-        tally[-1] += took_s
+    def add_up(self) -> None:
+        for method, route, status, waited, took_s in self.uncounted:
+            tally = self._tallies[method, route, status, waited]
+            tally[bisect_left(BOUNDS_S, took_s)] += 1
+            tally[-1] += took_s
+        self.uncounted.clear()
 
     async def _serve(self, peer: Identity, token: str | None) -> list[Family]:
         await self._onlookers.require_scraper(peer, token)
@@ -97,6 +102,7 @@ class Meter:
                 yield f"{name}_disk_bytes", shape.disk_gb << 30
 
     def _requests(self) -> list[Family]:
+        self.add_up()
         totals: Counter[tuple[str, str, int]] = Counter()
         by_kind: dict[str, list[list[float]]] = {"read": [], "change": []}
         by_wait: dict[str, list[list[float]]] = {"false": [], "true": []}

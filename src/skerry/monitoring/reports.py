@@ -75,8 +75,9 @@ async def ask_group(homes: Homes, group: str, ask: Ask, timeout_s: float) -> Gro
     call, hedge_s = homes.rpc.call_group, timeout_s / 4
     try:
         report = await call(group, GROUP_REPORT, ask, timeout_s, hedge_s)
-    except (OutcomeUnknown, Unavailable):
-        raise Unavailable(f"No node of {group} answers.") from None
+    except (OutcomeUnknown, Unavailable) as error:
+        cause = error.message.partition(": ")[2]
+        raise Unavailable(f"No node of {group} answers.", cause=cause) from None
     others = [name for name in report.members if name not in report.heard]
     if others and not report.has_leader and homes.topology.group(group).kind == "region":
         # The one that answered may stand at a cut site, while the rest of its region is well.

@@ -29,7 +29,7 @@ ADVICE = {
     "stranded_rights": "They return when it does. If it is gone for good: `skerry site retire`.",
     "pending_limit": "The limit takes effect once those sites are reached or retired.",
     "unchecked": "Run the doctor again once it answers.",
-    "down": "Start its agent. If the host is dead, see `skerry host evacuate`.",
+    "down": "Start its agent. If the host is dead, `skerry host fence` and `evacuate`.",
     "fenced": "See `skerry host evacuate`.",
     "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",
     "missing_guest": "Rebuild or delete the server.",

@@ -6,7 +6,7 @@ that a client invents, stays out.
 
 import datetime
 from itertools import islice
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
@@ -43,7 +43,7 @@ class Entry(msgspec.Struct, kw_only=True, omit_defaults=True, gc=False):
     detail: Any = None
 
 
-class ApiChange(NamedTuple):
+class ApiChange(msgspec.Struct, gc=False):
     """What the gateway hands over. It becomes an entry later, off the request's path."""
 
     at: float
@@ -56,7 +56,7 @@ class ApiChange(NamedTuple):
     reply: bytes
 
 
-class PeerChange(NamedTuple):
+class PeerChange(msgspec.Struct, gc=False):
     at: float
     request_id: str | None
     peer: str

@@ -15,7 +15,7 @@ from skerry.monitoring.audit.entries import ApiChange, Entry, PeerChange, api_en
 from skerry.monitoring.audit.shelves import SERIES, FileShelf, MemoryShelf, Series, Shelf
 
 # How long a tenant's entry may be in memory only. An admin's is written and synced at once.
-WRITE_AFTER_S = 2.0
+WRITE_AFTER_S = 5.0
 # A batch holds up the event loop for a few milliseconds at most.
 BATCH_ENTRIES = 128
 BATCH_BYTES = 256 << 10

@@ -9,7 +9,9 @@ import { get } from "./session.js";
 const MAX_TROUBLES_SHOWN = 8;
 // Beyond this many sites the tiles shrink, so that the fleet still fits a screen.
 const MAX_LARGE_TILES = 60;
+const MAX_NAME_SHOWN = 10;
 
+const shortName = (name) => name.replace(/^site-/, "");
 const sum = (items, measure) => items.reduce((total, item) => total + (measure(item) ?? 0), 0);
 
 export async function fleetPage({ all }) {
@@ -18,12 +20,15 @@ export async function fleetPage({ all }) {
 
 function draw(fleet, showsAll) {
   const isDense = fleet.sites.length > MAX_LARGE_TILES;
-  const regions = fleet.regions.map((region) => regionPanel(fleet, region, isDense));
+  const panels = fleet.regions.map((region) => regionPanel(fleet, region, isDense));
+  const regions = div(isDense ? "regions dense" : "regions", panels);
+  const longest = Math.max(...fleet.sites.map((site) => shortName(site.name).length));
+  regions.style.setProperty("--name-length", Math.min(longest, MAX_NAME_SHOWN));
+  const troubles = attention(fleet, showsAll);
   return [
     fleet.is_cut_off && cutOff(fleet),
     figures(fleet),
-    attention(fleet, showsAll),
-    div(isDense ? "regions dense" : "regions", regions),
+    ...(isDense && !showsAll ? [regions, troubles] : [troubles, regions]),
     el(
       "p",
       { className: "note" },
@@ -61,7 +66,7 @@ function figures({ sites, bound_ms: bound }) {
       others.map((state) => `${having(state)} ${state}`).join(", ") || "none degraded",
       down ? "critical" : "",
     ),
-    figure("Out of reach", number(cut), cut ? "cut off, or without power" : "", cut && "critical"),
+    figure("Out of reach", number(cut), cut ? "cut off, or without power" : "none", cut && "critical"),
     figure("Listing age", age(oldest), `${counted(past, "site")} past the ${bound / 1000} s bound`),
     figure(
       "Cores claimed",
@@ -93,12 +98,15 @@ function attention(fleet, showsAll) {
 
 function regionPanel(fleet, region, isDense) {
   const sites = fleet.sites.filter((site) => site.region === region.name);
-  const servers = sum(sites, (site) => site.servers);
+  const counts = [counted(sites.length, "site")];
+  if (sites.every((site) => site.servers != null)) {
+    counts.push(counted(sum(sites, (site) => site.servers), "server"));
+  }
   return panel(
     [
       link(region.name, "group", { name: region.name }),
       badge(region.state),
-      span("note", `${counted(sites.length, "site")}, ${counted(servers, "server")}`),
+      span("note", counts.join(", ")),
     ],
     div("tiles", sites.map((site) => tile(fleet, site, isDense))),
   );
@@ -114,13 +122,16 @@ function tile(fleet, site, isDense) {
     ...site.troubles.map((trouble) => `${trouble.subject}: ${trouble.message}`),
   ];
   const title = facts.filter(Boolean).join("\n");
-  const className = `tile ${toneOf(state)} ${state}${name === fleet.site ? " here" : ""}`;
-  const word = state !== "unreachable" ? state : fleet.is_cut_off ? "unseen" : "cut off";
+  // From a cut site, the silence of the others says nothing about them.
+  const isUnseen = state === "unreachable" && fleet.is_cut_off;
+  const tone = isUnseen ? "plain" : toneOf(state);
+  const className = `tile ${tone} ${state}${name === fleet.site ? " here" : ""}`;
+  const word = isUnseen ? "unseen" : state === "unreachable" ? "cut off" : state;
   const caption = state === "ok" ? `${percent(used, cores)} full` : span("state", word);
   return el(
     "a",
     { className, title, ariaLabel: title, href: route("group", { name }) },
-    span("name", isDense ? name.replace(/^site-/, "") : name),
+    span("name", isDense ? shortName(name) : name),
     fullness(used / cores),
     !isDense && span("facts", caption, span("", age(site.listing_age_ms))),
   );
