@@ -12,7 +12,7 @@ queries, without any call that costs more than it looks or does less than it say
 | Option | Why not, or why |
 |---|---|
 | SQLAlchemy over the store, as ROME | Its interface promises joins, locks and arbitrary filters, and most of them would be a hidden scan. Not built. |
-| SQLite as each replica's state | Transactions must read writes that are still in flight and drop them on a lost election, and the log must hold plain puts and deletes. Not built as a state machine; as a log it is measured in [storage](storage.md). |
+| SQLite as each replica's state | Transactions must read writes that are still in flight and drop them on a lost election, and the log must hold plain puts and deletes. Not built as a state machine; as a log it is measured in [store-files.md](store-files.md). |
 | Raw keys in every service | Each service would write its own index upkeep, which is where ROME's stale entries came from. |
 | A thin mapper after FoundationDB's Record Layer | Chosen. About 600 lines. |
 

@@ -1,0 +1,66 @@
+# Where a node's CPU goes, and why 24 cores is out of reach
+
+## The problem
+
+The first run of the peak load used 7.3 cores for 30 sites, where the target allows 2.4. That is about 3 ms of CPU for
+each API call, though a status call's handler takes some tens of microseconds in a loop. `perf` put 59% in the
+interpreter and 20% in the kernel. The profile was flat: no function of ours reached 5%.
+
+All figures are from one shared 32-core AMD EPYC virtual machine, one run each unless said otherwise.
+
+## Guesses that were wrong
+
+| Guess | Test | Result |
+|---|---|---|
+| The interpreter was built without profile-guided optimisation | Debian's build against it, 20 sites | 4.51 against 4.68 cores |
+| TLB misses, which nested paging makes dear | Collapsed half the nodes' heaps into huge pages during a run, and compared the halves | 2% less CPU, 8 MB more a node. Dropped |
+| Idle cores lose their caches, so a fuller machine is cheaper | Pinned 20 sites to 4 cores | 3.71 cores, and a p99 four times worse |
+| `aiohttp`'s long path through a request | A 230-line server on `httptools` | Kept, but the fleet went only from about 0.24 to 0.23 cores a site |
+
+The server stayed because it also gave us the limits on slow and idle connections in one place.
+
+## What a wake-up costs
+
+A node sleeps between nearly all of its messages, so it runs everything on cold caches. `experiments/wake_ups` times an
+echo server in that state (µs of CPU a request, three servers of each kind):
+
+| | µs | over the bare loop |
+|---|---|---|
+| uvloop, plain TCP | 166-185 | |
+| and a `call_soon` | 187-216 | +30 |
+| and a timer set and cancelled | 199-207 | +30 |
+| and a new task | 225-255 | +70 |
+| and a task with `asyncio.timeout` | 310-338 | +155 |
+| and a hop to a thread and back | 347-366 | +185 |
+| and an `O_DSYNC` write | 448-459 | +280 |
+| uvloop's TLS transport | 370-413 | +220 |
+| an `SSLSocket` under `add_reader` | 233-251 | +70 |
+
+So TLS now runs straight on the socket, handlers run on tasks that are kept, and all requests share one deadline timer.
+From the table we expected a quarter off. Side by side on the same seed, 8 sites went from 2.13 to 2.03 cores: **5%**.
+The table's costs do not add up, because much of each is the first touch of memory that the next layer would have paid for
+anyway.
+
+## The floor
+
+Counted from `/proc` on 8 sites, for one site and one second:
+
+| | CPU, ms | wake-ups of the event loops | of the disk threads |
+|---|---|---|---|
+| Idle | 14 | 33 | 0 |
+| Launches and deletes, each followed by one status call | 123 | 208 | 239 |
+| The whole peak | 220 | 370 | 248 |
+
+A linearizable read without a lease is three wake-ups: the request, the other replica, and its answer. At the table's
+prices for servers that do nothing (170 + 2 × 245 µs), 18,000 a second are 12 cores. A transaction is at least three
+more and two synced writes (660 + 2 × 280 µs), and 8,000 a second are 10 cores. Heartbeats, listings, agents and regions
+come on top, so **echo servers with this message pattern already need about 24 cores on this machine**, before any of
+Skerry's logic runs.
+
+## What would reach the target, and why we did not
+
+- **Read leases** remove two of a read's three wake-ups. Safety would then rest on clocks.
+- **Many sites in one process** would keep caches warm, but a node is its own process and its own failure.
+- **A native core** for the network and Raft. It would be most of the store, not a small module.
+
+In a real fleet each node has a machine of its own, and uses about a twentieth of one core.
