@@ -60,7 +60,7 @@ class TaskWithTimeout(Task):
 class ThreadHop(Echo):
     def connection_made(self, transport):
         work = queue.SimpleQueue()
-        self.data_received = work.put
+        self.write = work.put
 
         def answer():
             while True:
