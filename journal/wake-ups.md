@@ -1,4 +1,4 @@
-# Where a node's CPU goes, and why 24 cores is out of reach
+# Where a node's CPU goes
 
 ## The problem
 
@@ -22,19 +22,20 @@ The server stayed because it also gave us the limits on slow and idle connection
 ## What a wake-up costs
 
 A node sleeps between nearly all of its messages, so it runs everything on cold caches. `experiments/wake_ups` times an
-echo server in that state (µs of CPU a request, three servers of each kind):
+echo server in that state, in µs of CPU a request. We measured it twice, and the machine's state changed the answer
+threefold: a core that has gone idle is much dearer to wake.
 
-| | µs | over the bare loop |
+| | cores partly idle | every core busy |
 |---|---|---|
-| uvloop, plain TCP | 166-185 | |
-| and a `call_soon` | 187-216 | +30 |
-| and a timer set and cancelled | 199-207 | +30 |
-| and a new task | 225-255 | +70 |
-| and a task with `asyncio.timeout` | 310-338 | +155 |
-| and a hop to a thread and back | 347-366 | +185 |
-| and an `O_DSYNC` write | 448-459 | +280 |
-| uvloop's TLS transport | 370-413 | +220 |
-| an `SSLSocket` under `add_reader` | 233-251 | +70 |
+| uvloop, plain TCP | 166-185 | 61 |
+| and a `call_soon` | 187-216 | 74 |
+| and a timer set and cancelled | 199-207 | 82 |
+| and a new task | 225-255 | 114-118 |
+| and a task with `asyncio.timeout` | 310-338 | 177-184 |
+| and a hop to a thread and back | 347-366 | 128 |
+| and an `O_DSYNC` write | 448-459 | 235-239 |
+| uvloop's TLS transport | 370-413 | 214-220 |
+| an `SSLSocket` under `add_reader` | 233-251 | 84-88 |
 
 So TLS now runs straight on the socket, handlers run on tasks that are kept, and all requests share one deadline timer.
 From the table we expected a quarter off. Side by side on the same seed, 8 sites went from 2.13 to 2.03 cores: **5%**.
@@ -51,11 +52,12 @@ Counted from `/proc` on 8 sites, for one site and one second:
 | Launches and deletes, each followed by one status call | 123 | 208 | 239 |
 | The whole peak | 220 | 370 | 248 |
 
-A linearizable read without a lease is three wake-ups: the request, the other replica, and its answer. At the table's
-prices for servers that do nothing (170 + 2 × 245 µs), 18,000 a second are 12 cores. A transaction is at least three
-more and two synced writes (660 + 2 × 280 µs), and 8,000 a second are 10 cores. Heartbeats, listings, agents and regions
-come on top, so **echo servers with this message pattern already need about 24 cores on this machine**, before any of
-Skerry's logic runs.
+A linearizable read without a lease is three wake-ups: the request, the other replica, and its answer. A transaction is
+at least three and two synced writes. Servers that did nothing but exchange those messages, 18,000 reads and 8,000
+transactions a second, would need **22 cores at the first column's prices and 9 at the second's**, before heartbeats,
+listings, agents and regions. We first saw only the first column, and took it for proof that 24 cores is impossible. It
+is not proof. It shows that the target leaves between nothing and 15 cores for all of Skerry's logic, in Python, on cold
+caches, and Skerry needs more.
 
 ## What would reach the target, and why we did not
 
