@@ -104,10 +104,13 @@ class HostAdmin:
         found, silent = await self.everywhere(caller)
         for host in found:
             if host.name == wanted:
-                return await self._calls.read(caller, host.site, FIND, wanted)
+                return await self.detail(caller, host)
         if silent and site is None:
             raise Unavailable(f"Host {wanted[:255]} may be at {silent[0]}, which is unreachable.")
         raise NotFound(f"Compute host {wanted[:255]} could not be found.")
+
+    async def detail(self, caller: Caller | None, host: Host) -> HostDetail:
+        return await self._calls.read(caller, host.site, FIND, host.name)
 
     async def change(self, caller: Caller | None, host: Host, change: HostChange) -> Host:
         return await self._calls.write(caller, host.site, CHANGE, (host.name, change))

@@ -1,17 +1,23 @@
 """Projects, users, and the roles that join them."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import TypeVar
 
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
 from skerry.directory.placement import HEX_ID, hex_id_beside
-from skerry.mapper import Homes, replace
+from skerry.mapper import Homes, Record, replace
 from skerry.models.directory import ROLES, Grant, Project, Role, User
 from skerry.runtime.errors import Conflict, NotFound
 
 Account = TypeVar("Account", Project, User)
+R = TypeVar("R", bound=Record)
+
+# A list of everything is made in slices, so that a leader that serves one keeps its heartbeat.
+SLICE_ROWS = 1000
+SLICE_PAUSE_S = 0.001
 
 
 class Accounts:
@@ -30,8 +36,9 @@ class Accounts:
     async def named(self, kind: type[Account], name: str) -> Account | None:
         return await self._copy.find_named(kind, name)
 
-    def all(self, kind: type[Account]) -> list[Account]:
-        return self._homes.local.query(kind).order_by("name").all()
+    async def all(self, kind: type[Account]) -> list[Account]:
+        found = [account async for rows in self._slices(kind) for account in rows]
+        return sorted(found, key=lambda account: account.name)
 
     async def create(self, caller: Caller, account: Account) -> Account:
         """Store it under a fresh id."""
@@ -60,11 +67,12 @@ class Accounts:
     def grants(
         self, project_id: str | None, user_id: str | None
     ) -> list[tuple[Grant, Project, User]]:
-        local = self._homes.local
         named = {"project_id": project_id, "user_id": user_id}
-        query = local.query(Grant).where(**{k: v for k, v in named.items() if v is not None})
-        joined = ((g, local.get(Project, g.project_id), local.get(User, g.user_id)) for g in query)
-        return [(grant, project, user) for grant, project, user in joined if project and user]
+        given = {field: value for field, value in named.items() if value is not None}
+        return self._joined(self._homes.local.query(Grant).where(**given))
+
+    async def all_grants(self) -> list[tuple[Grant, Project, User]]:
+        return [row async for grants in self._slices(Grant) for row in self._joined(grants)]
 
     async def grant(self, caller: Caller, project_id: str, user_id: str, role: Role) -> None:
         await self.get(Project, project_id)
@@ -79,6 +87,21 @@ class Accounts:
             return replace(grant, roles=left) if left else None
 
         await self._editor.edit(caller.token, Grant, (project_id, user_id), remove)
+
+    async def _slices(self, kind: type[R]) -> AsyncIterator[list[R]]:
+        """In order of key, so that a record renamed meanwhile still comes exactly once."""
+        cursor = None
+        while True:
+            rows, cursor = self._homes.local.query(kind).page(SLICE_ROWS, cursor)
+            yield rows
+            if cursor is None:
+                return
+            await asyncio.sleep(SLICE_PAUSE_S)
+
+    def _joined(self, grants: Iterable[Grant]) -> list[tuple[Grant, Project, User]]:
+        local = self._homes.local
+        joined = ((g, local.get(Project, g.project_id), local.get(User, g.user_id)) for g in grants)
+        return [(grant, project, user) for grant, project, user in joined if project and user]
 
 
 async def add_role(

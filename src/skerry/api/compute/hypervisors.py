@@ -28,10 +28,10 @@ class _ShowOptions(Fields):
 
 def add_routes(routes: ComputeRoutes) -> None:
     path = "/os-hypervisors"
-    routes.add("GET", path, list_brief, Access.ADMIN)
-    routes.add("GET", path + "/detail", list_detail, Access.ADMIN)
+    routes.add("GET", path, list_brief, Access.ADMIN, takes=None)
+    routes.add("GET", path + "/detail", list_detail, Access.ADMIN, takes=None)
     routes.add("GET", path + "/statistics", show_statistics, Access.ADMIN)
-    routes.add("GET", path + "/{host}", show, Access.ADMIN)
+    routes.add("GET", path + "/{host}", show, Access.ADMIN, takes=None)
     routes.add("GET", path + "/{host}/uptime", show_uptime, Access.ADMIN)
     routes.add("GET", path + "/{host}/search", search, Access.ADMIN, until=52)
     routes.add("GET", path + "/{host}/servers", search_with_servers, Access.ADMIN, until=52)
@@ -139,8 +139,8 @@ async def _rows(
     if with_servers:
         if len(hosts) > MAX_HOSTS_WITH_SERVERS:
             raise Invalid(f"Servers are shown for at most {MAX_HOSTS_WITH_SERVERS} hosts at once.")
-        find, caller = call.services.compute.hosts.find, call.request.caller
-        details = await asyncio.gather(*(find(caller, host.id) for host in hosts))
+        admin, caller = call.services.compute.hosts, call.request.caller
+        details = await asyncio.gather(*(admin.detail(caller, host) for host in hosts))
         for row, detail in zip(rows, details, strict=True):
             if detail.servers or call.version >= 75:
                 row["servers"] = [{"uuid": uuid, "name": name} for uuid, name in detail.servers]

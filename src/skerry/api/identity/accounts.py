@@ -100,13 +100,13 @@ class AccountRoutes:
 
     async def _list_projects(self, request: Request) -> Response:
         wanted = views.filters(request, _PROJECT_FILTERS)
-        return _projects(request, await self._candidates(request, Project, wanted), wanted)
+        return await _projects(request, await self._candidates(request, Project, wanted), wanted)
 
     async def _projects_of_user(self, request: Request) -> Response:
         request.caller.require_user(request.params["id"])
         user = await self._accounts.get(User, request.params["id"])
         projects = [project for _, project, _ in self._accounts.grants(None, user.id)]
-        return _projects(request, projects, views.filters(request, _PROJECT_FILTERS))
+        return await _projects(request, projects, views.filters(request, _PROJECT_FILTERS))
 
     async def _create_project(self, request: Request) -> Response:
         fields = _named(_project_fields(request))
@@ -114,6 +114,7 @@ class AccountRoutes:
         return json_response({"project": views.project(request, project)}, 201)
 
     async def _show_project(self, request: Request) -> Response:
+        views.take_no_query(request)
         return json_response({"project": views.project(request, await self._project(request))})
 
     async def _update_project(self, request: Request) -> Response:
@@ -125,6 +126,7 @@ class AccountRoutes:
         return Response(204)
 
     async def _show_tags(self, request: Request) -> Response:
+        views.take_no_query(request)
         return json_response({"tags": (await self._project(request)).tags})
 
     async def _set_tags(self, request: Request) -> Response:
@@ -133,10 +135,9 @@ class AccountRoutes:
 
     async def _list_users(self, request: Request) -> Response:
         wanted = views.filters(request, _ACCOUNT_FILTERS)
-        users = [
-            user for user in await self._candidates(request, User, wanted) if _passes(user, wanted)
-        ]
-        return views.collection(request, "users", [views.user(request, user) for user in users])
+        users = await self._candidates(request, User, wanted)
+        rows = (views.user(request, user) for user in users if _passes(user, wanted))
+        return await views.long_collection(request, "users", rows)
 
     async def _create_user(self, request: Request) -> Response:
         fields = _named(await self._user_fields(request))
@@ -144,6 +145,7 @@ class AccountRoutes:
         return json_response({"user": views.user(request, user)}, 201)
 
     async def _show_user(self, request: Request) -> Response:
+        views.take_no_query(request)
         request.caller.require_user(request.params["id"])
         user = await self._accounts.get(User, request.params["id"])
         return json_response({"user": views.user(request, user)})
@@ -179,7 +181,7 @@ class AccountRoutes:
                 return [own]
         caller.require("admin")
         if "name" not in wanted:
-            return self._accounts.all(kind)
+            return await self._accounts.all(kind)
         found = await self._accounts.named(kind, wanted["name"])
         return [] if found is None else [found]
 
@@ -215,7 +217,7 @@ def _named(fields: Json) -> Json:
 
 
 def _passes(account: Project | User, wanted: dict[str, str]) -> bool:
-    return (
+    return not wanted or (
         wanted.get("name", account.name) == account.name
         and ("enabled" not in wanted or views.is_true(wanted["enabled"]) == account.enabled)
         and all(wanted.get(name, "default") == DOMAIN["id"] for name in ("domain_id", "parent_id"))
@@ -223,13 +225,13 @@ def _passes(account: Project | User, wanted: dict[str, str]) -> bool:
     )
 
 
-def _projects(request: Request, projects: list[Project], wanted: dict[str, str]) -> Response:
+async def _projects(request: Request, projects: list[Project], wanted: dict[str, str]) -> Response:
     every, some = (set(filter(None, wanted.get(n, "").split(","))) for n in ("tags", "tags-any"))
-    rows = [
+    rows = (
         views.project(request, project)
         for project in projects
         if _passes(project, wanted)
         and every.issubset(project.tags)
         and (not some or some.intersection(project.tags))
-    ]
-    return views.collection(request, "projects", rows)
+    )
+    return await views.long_collection(request, "projects", rows)

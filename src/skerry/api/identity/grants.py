@@ -33,10 +33,12 @@ class GrantRoutes:
             )
 
     async def _list(self, request: Request) -> Response:
+        views.take_no_query(request)
         held = await self._accounts.roles(*_pair(request))
         return views.collection(request, "roles", [views.role(request, role) for role in held])
 
     async def _check(self, request: Request) -> Response:
+        views.take_no_query(request)
         if _role(request) not in await self._accounts.roles(*_pair(request)):
             raise NotFound("The user does not have that role in that project.")
         return Response(204)
@@ -54,14 +56,16 @@ class GrantRoutes:
         is_effective, with_names = (
             views.is_true(wanted.get(flag, "false")) for flag in ("effective", "include_names")
         )
-        grants = self._accounts.grants(wanted.get("scope.project.id"), wanted.get("user.id"))
-        rows = [
+        pair = wanted.get("scope.project.id"), wanted.get("user.id")
+        is_everybody = pair == (None, None)
+        grants = await self._accounts.all_grants() if is_everybody else self._accounts.grants(*pair)
+        rows = (
             _assignment(request, project, user, role, with_names)
             for grant, project, user in grants
             for role in (implied_roles(strongest(grant.roles)) if is_effective else grant.roles)
             if wanted.get("role.id", role) == role and wanted.keys().isdisjoint(_NEVER_MATCHED)
-        ]
-        return views.collection(request, "role_assignments", rows)
+        )
+        return await views.long_collection(request, "role_assignments", rows)
 
 
 def _pair(request: Request) -> tuple[str, str]:

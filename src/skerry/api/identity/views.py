@@ -1,10 +1,15 @@
 """Keystone's shapes for records, lists and the service catalog."""
 
-from collections.abc import Collection
+import asyncio
+from collections.abc import Collection, Iterator
 from datetime import UTC, datetime, timedelta
+from itertools import islice
 from typing import Any
 
+import msgspec
+
 from skerry.api.messages import Request, Response, json_response
+from skerry.directory import accounts
 from skerry.models.directory import Project, User
 from skerry.runtime.errors import Invalid
 
@@ -24,13 +29,28 @@ EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 Json = dict[str, Any]
 
 
+def take_no_query(request: Request) -> None:
+    """For one record. Clients repeat a search's domain when they try its name as an id."""
+    request.take_only("domain_id=default")
+
+
 def links(request: Request, path: str) -> Json:
     return {"self": f"{request.base_url}{V3}/{path}"}
 
 
-def collection(request: Request, name: str, rows: list[Json]) -> Response:
+def collection(request: Request, name: str, rows: list[Json] | msgspec.Raw) -> Response:
     paging = {"self": request.base_url + request.path, "next": None, "previous": None}
     return json_response({name: rows, "links": paging})
+
+
+async def long_collection(request: Request, name: str, rows: Iterator[Json]) -> Response:
+    """Keystone's lists have no pages, so other work runs between the slices of one."""
+    parts = []
+    while some := list(islice(rows, accounts.SLICE_ROWS)):
+        parts.append(msgspec.json.encode(some)[1:-1])
+        if len(some) == accounts.SLICE_ROWS:
+            await asyncio.sleep(accounts.SLICE_PAUSE_S)
+    return collection(request, name, msgspec.Raw(b"[%b]" % b",".join(parts)))
 
 
 def filters(request: Request, supported: Collection[str]) -> dict[str, str]:
