@@ -22,6 +22,22 @@ def write_private(path: Path, data: bytes, *, sync: bool = True) -> None:
             file.flush()
             os.fsync(handle)
     os.replace(draft, path)
+    if sync:
+        sync_directory(path.parent)
+
+
+def rename_durably(source: Path, target: Path) -> None:
+    """Within one directory. A bare rename can be undone by a power cut."""
+    source.replace(target)
+    sync_directory(target.parent)
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def require_private(path: Path) -> Path:

@@ -21,7 +21,7 @@ from skerry.node.care.keyring import next_to
 from skerry.node.care.orders import CARE, Order, Report
 from skerry.node.config import NodeConfig, ProcessConfig
 from skerry.node.install.web_certificates import new_web_key
-from skerry.node.private_files import write_private
+from skerry.node.private_files import rename_durably, write_private
 from skerry.node.wiring import Node
 from skerry.runtime.errors import Conflict, Invalid, SkerryError
 
@@ -225,7 +225,7 @@ class NodeCaretaker(Caretaker):
             raise Conflict(f"That key is not in the fleet map at {self._rpc.name} yet.")
         if keyring.raw_public_key(next_to(key)) == public_key:
             next_to(key).touch()  # Its age counts from its first use.
-            next_to(key).replace(key)
+            rename_durably(next_to(key), key)
         if keyring.raw_public_key(key) != public_key:
             raise Conflict(f"{self._rpc.name} does not have that key. Run the command again.")
         self._node.tokens.rotate(key_from_pem(key.read_bytes()))

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.x509.oid import NameOID
 
 from skerry.net.certificates import key_from_pem, key_to_pem
-from skerry.node.private_files import write_private
+from skerry.node.private_files import rename_durably, write_private
 from skerry.runtime.errors import Conflict, Invalid
 
 
@@ -54,8 +54,8 @@ def use_certificate(certificate: Path, key: Path, pem: bytes) -> None:
 def settle(certificate: Path, key: Path) -> None:
     if next_to(certificate).exists():
         if next_to(key).exists():
-            next_to(key).replace(key)
-        next_to(certificate).replace(certificate)
+            rename_durably(next_to(key), key)
+        rename_durably(next_to(certificate), certificate)
 
 
 def read_certificates(pem: bytes) -> list[x509.Certificate]:

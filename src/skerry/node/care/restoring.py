@@ -11,6 +11,7 @@ import tempfile
 from pathlib import Path
 
 from skerry.net.topology import Group
+from skerry.node.private_files import rename_durably, sync_directory
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, DirectoryDisk
 from skerry.runtime.errors import Conflict, Invalid
@@ -53,8 +54,7 @@ def check_backup(backup: bytes, group: str) -> None:
 
 
 def commit_upload(data_dir: Path) -> None:
-    (data_dir / UPLOAD).replace(data_dir / PENDING)
-    _sync(data_dir)
+    rename_durably(data_dir / UPLOAD, data_dir / PENDING)
 
 
 async def restore_if_pending(
@@ -71,13 +71,5 @@ async def restore_if_pending(
     await restore_replica(disk, boot_memory, group.name, voters, runtime, pending.read_bytes())
     pending.unlink()
     # Were the file to come back after a power cut, the next start would restore again.
-    _sync(data_dir)
+    sync_directory(data_dir)
     log.warning("restored from a backup; the replica that it replaces is in %s", kept)
-
-
-def _sync(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
