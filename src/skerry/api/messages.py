@@ -55,6 +55,18 @@ class Request:
         """The query's fields; the last value of a repeated one."""
         return dict(self.query_pairs) if self.query else {}
 
+    def take_only(self, *accepted: str) -> None:
+        """Refuse other query parameters. "name=value" accepts a name with only that value.
+
+        Stock clients spell an absent parameter as None.
+        """
+        for name, value in self.query_pairs if self.query else ():
+            if not (name in accepted or f"{name}={value}" in accepted or value == "None"):
+                raise Invalid(
+                    f"This request does not take the query parameter {name[:50]!r} with that "
+                    f"value. It takes: {', '.join(accepted) or 'none'}. Nothing was done."
+                )
+
     def json(self, shape: type[T]) -> T:
         try:
             return msgspec.json.decode(self.body, type=shape)

@@ -35,8 +35,8 @@ COLLECTIONS = {
 def add_routes(routes: ComputeRoutes) -> None:
     for path, feature in COLLECTIONS.items():
         for method in ("GET", "POST", "PUT", "DELETE"):
-            routes.add(method, path, _refuse(feature), Access.READER)
-            routes.add(method, path + "/{item}", _refuse(feature), Access.READER)
+            routes.add(method, path, _refuse(feature), Access.READER, takes=None)
+            routes.add(method, path + "/{item}", _refuse(feature), Access.READER, takes=None)
     routes.add("POST", "/servers/{id}/os-volume_attachments", _refuse("volumes"), Access.READER)
 
 

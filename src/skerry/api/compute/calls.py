@@ -70,7 +70,9 @@ class ComputeRoutes:
         access: Access,
         since: int = OLDEST,
         until: int = NEWEST,
+        takes: tuple[str, ...] | None = (),
     ) -> None:
+        """`takes` names its query parameters; None leaves the handler to refuse unknown ones."""
         services = self._services
 
         def negotiate(request: Request) -> Awaitable[Response]:
@@ -83,6 +85,8 @@ class ComputeRoutes:
                 request.reply_headers["X-Compute-Request-Id"] = request.id
             if not since <= version <= until:
                 raise NotFound(f"{method} {path} exists in microversions 2.{since} to 2.{until}.")
+            if request.query and takes is not None:
+                request.take_only(*takes)
             return handler(Call(request, version, services))
 
         self._routes.add(method, ROOT + path, negotiate, access)

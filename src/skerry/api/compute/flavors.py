@@ -92,8 +92,8 @@ class _ManySpecs(Fields):
 
 def add_routes(routes: ComputeRoutes) -> None:
     one, specs = "/flavors/{flavor}", "/flavors/{flavor}/os-extra_specs"
-    routes.add("GET", "/flavors", list_brief, Access.READER)
-    routes.add("GET", "/flavors/detail", list_detail, Access.READER)
+    routes.add("GET", "/flavors", list_brief, Access.READER, takes=None)
+    routes.add("GET", "/flavors/detail", list_detail, Access.READER, takes=None)
     routes.add("POST", "/flavors", create, Access.ADMIN)
     routes.add("GET", one, show, Access.READER)
     routes.add("PUT", one, update, Access.ADMIN, since=55)

@@ -20,7 +20,7 @@ class _Filters(Paged):
 
 def add_routes(routes: ComputeRoutes) -> None:
     path = "/servers/{id}/os-instance-actions"
-    routes.add("GET", path, list_actions, Access.READER)
+    routes.add("GET", path, list_actions, Access.READER, takes=None)
     routes.add("GET", path + "/{request_id}", show_action, Access.READER)
 
 

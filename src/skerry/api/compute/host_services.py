@@ -33,7 +33,7 @@ class _OldChange(Fields):
 
 
 def add_routes(routes: ComputeRoutes) -> None:
-    routes.add("GET", "/os-services", list_services, Access.ADMIN)
+    routes.add("GET", "/os-services", list_services, Access.ADMIN, takes=None)
     routes.add("PUT", "/os-services/{host}", update, Access.ADMIN)
     routes.add("DELETE", "/os-services/{host}", delete, Access.ADMIN)
 

@@ -32,10 +32,10 @@ class _Filters(Paged):
 
 
 def add_routes(routes: ComputeRoutes) -> None:
-    routes.add("GET", "/os-keypairs", list_key_pairs, Access.READER)
+    routes.add("GET", "/os-keypairs", list_key_pairs, Access.READER, takes=None)
     routes.add("POST", "/os-keypairs", create, Access.MEMBER)
-    routes.add("GET", "/os-keypairs/{name}", show, Access.READER)
-    routes.add("DELETE", "/os-keypairs/{name}", delete, Access.MEMBER)
+    routes.add("GET", "/os-keypairs/{name}", show, Access.READER, takes=("user_id",))
+    routes.add("DELETE", "/os-keypairs/{name}", delete, Access.MEMBER, takes=("user_id",))
 
 
 async def list_key_pairs(call: Call) -> Response:

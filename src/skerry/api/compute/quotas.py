@@ -31,12 +31,13 @@ class _Whose(Fields):
 
 def add_routes(routes: ComputeRoutes) -> None:
     path = "/os-quota-sets/{project}"
-    routes.add("GET", path, show, Access.READER)
+    # Each user may use all of the project's limits, so they are also the answer for a user.
+    routes.add("GET", path, show, Access.READER, takes=("user_id",))
     routes.add("GET", path + "/detail", show_usage, Access.READER)
     routes.add("GET", path + "/defaults", show_defaults, Access.READER)
     routes.add("PUT", path, update, Access.ADMIN)
     routes.add("DELETE", path, reset, Access.ADMIN)
-    routes.add("GET", "/limits", show_limits, Access.READER)
+    routes.add("GET", "/limits", show_limits, Access.READER, takes=None)
 
 
 async def show(call: Call) -> Response:
@@ -121,8 +122,6 @@ _USE_LABELS = {
 
 async def _set(call: Call, changes: dict[str, int]) -> Limits:
     request = call.request
-    if "user_id" in request.args:
-        raise Invalid("Quotas belong to projects; Skerry has none for single users.")
     return await call.services.quota.set_limits(
         request.caller, request.params["project"], **changes
     )

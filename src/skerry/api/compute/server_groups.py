@@ -41,9 +41,9 @@ class _Filters(Fields):
 
 def add_routes(routes: ComputeRoutes) -> None:
     path = "/os-server-groups"
-    routes.add("GET", path, list_groups, Access.READER)
+    routes.add("GET", path, list_groups, Access.READER, takes=None)
     routes.add("POST", path, create, Access.MEMBER)
-    routes.add("GET", path + "/{group}", show, Access.READER)
+    routes.add("GET", path + "/{group}", show, Access.READER, takes=("all_projects",))
     routes.add("DELETE", path + "/{group}", delete, Access.MEMBER)
 
 

@@ -74,8 +74,8 @@ class _Filters(Fields):
 
 
 def add_routes(routes: ComputeRoutes) -> None:
-    routes.add("GET", "/servers", list_brief, Access.READER)
-    routes.add("GET", "/servers/detail", list_detail, Access.READER)
+    routes.add("GET", "/servers", list_brief, Access.READER, takes=None)
+    routes.add("GET", "/servers/detail", list_detail, Access.READER, takes=None)
 
 
 async def list_brief(call: Call) -> Response:

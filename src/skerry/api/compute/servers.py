@@ -14,6 +14,8 @@ from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import NotFound, Unavailable
 
 _CURRENT = age_headers(Freshness())
+# Clients repeat a search's `all_projects` here, where an admin sees every project anyway.
+_SHOW_TAKES = ("freshness", "complete", "all_projects", "all_tenants")
 
 
 class ServerChanges(Fields):
@@ -40,7 +42,7 @@ class _Update(Fields):
 
 
 def add_routes(routes: ComputeRoutes) -> None:
-    routes.add("GET", "/servers/{id}", show, Access.READER)
+    routes.add("GET", "/servers/{id}", show, Access.READER, takes=_SHOW_TAKES)
     routes.add("PUT", "/servers/{id}", update, Access.MEMBER)
     routes.add("DELETE", "/servers/{id}", delete, Access.MEMBER)
     routes.add("GET", "/servers/{id}/ips", list_addresses, Access.READER)

@@ -89,6 +89,7 @@ class AuthRoutes:
         return await self._token_response(request, caller, 201)
 
     async def _show(self, request: Request) -> Response:
+        request.take_only("nocatalog")
         return await self._token_response(request, await self._subject(request), 200)
 
     async def _revoke(self, request: Request) -> Response:
@@ -96,14 +97,17 @@ class AuthRoutes:
         return Response(204)
 
     async def _catalog(self, request: Request) -> Response:
+        request.take_only()
         return views.collection(request, "catalog", views.catalog(request))
 
     async def _projects(self, request: Request) -> Response:
+        request.take_only()
         grants = self._accounts.grants(None, request.caller.user_id)
         rows = [views.project(request, project) for _, project, _ in grants if project.enabled]
         return views.collection(request, "projects", rows)
 
     async def _domains(self, request: Request) -> Response:
+        request.take_only()
         return views.collection(request, "domains", [])
 
     async def _login(self, auth: _Auth) -> Login:

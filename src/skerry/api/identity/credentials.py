@@ -74,6 +74,7 @@ class CredentialRoutes:
         return json_response({"application_credential": view}, 201)
 
     async def _show(self, request: Request) -> Response:
+        views.take_no_query(request)
         user_id, credential_id = request.params["user"], request.params["id"]
         credential = await self._credentials.get(request.caller, user_id, credential_id)
         return json_response({"application_credential": _view(request, credential)})

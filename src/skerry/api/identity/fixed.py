@@ -68,6 +68,7 @@ def _add_table(
         return views.collection(request, f"{noun}s", found)
 
     async def show(request: Request) -> Response:
+        views.take_no_query(request)
         for row in rows(request):
             if row["id"] == request.params["id"]:
                 return json_response({noun: row})

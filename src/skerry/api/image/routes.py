@@ -63,6 +63,7 @@ class ImageRoutes:
         return json_response(document.view(image), 201, location)
 
     async def _show(self, request: Request) -> Response:
+        request.take_only()
         image = await self._images.get(request.caller, request.params["id"])
         return json_response(document.view(image))
 

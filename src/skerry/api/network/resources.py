@@ -104,7 +104,7 @@ async def _list(services: Services, kind: str, source: _Source, request: Request
 
 async def _show(services: Services, kind: str, source: _Source, request: Request) -> Response:
     wanted = request.params["id"]
-    for row in (await source(services, request, wanted)).rows:
+    for row in select(request, (await source(services, request, wanted)).rows):
         if row["id"] == wanted:
             return json_response({kind: trim(request, row)})
     raise NotFound(f"There is no {kind.replace('_', ' ')} with the id {wanted[:255]}.")
