@@ -103,8 +103,12 @@ def test_a_cut_site_knows_what_it_knew_even_after_a_restart(wide):
 
 
 def test_a_cut_site_does_not_guess_except_that_a_name_is_no_id(wide):
+    tiny = {"name": "m1.tiny", "vcpus": 1, "ram": 512, "disk": 1}
+    wide.admin.post(f"{COMPUTE}/flavors", {"flavor": tiny}).expect(200)
     wide.world.run_for(BOUND_S)
     wide.cut("site-004")
+    late_flavor = tiny | {"id": "gpu.large", "name": "late"}
+    wide.admin.post(f"{COMPUTE}/flavors", {"flavor": late_flavor}).expect(200)
     late = wide.new_tenant("late")
     admin = wide.admin.at("site-004")
     admin.try_login("late", PASSWORD, "late").expect(503)
@@ -112,6 +116,7 @@ def test_a_cut_site_does_not_guess_except_that_a_name_is_no_id(wide):
     admin.get(f"{V3}/users?name=late").expect(503)
     admin.get(f"/image/v2/images/{IMAGE_ID[:-1]}f").expect(503)
     admin.get(f"{COMPUTE}/flavors/77").expect(503)
+    admin.get(f"{COMPUTE}/flavors/gpu.large").expect(503)
     for named in (f"{V3}/projects/demo", "/image/v2/images/linux", f"{COMPUTE}/flavors/m1.tiny"):
         admin.get(named).expect(404)
     wide.admin.get(f"/image/v2/images/{IMAGE_ID[:-1]}f").expect(404)

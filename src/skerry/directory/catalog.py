@@ -5,10 +5,10 @@ from collections.abc import Callable
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
-from skerry.directory.placement import HEX_ID, UUID_ID, uuid_beside
+from skerry.directory.placement import UUID_ID, uuid_beside
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Flavor, Image
-from skerry.runtime.errors import Conflict, Forbidden, Unavailable
+from skerry.runtime.errors import Conflict, Forbidden
 
 
 class Flavors:
@@ -23,14 +23,10 @@ class Flavors:
         return flavor
 
     async def show(self, caller: Caller, id_or_name: str) -> Flavor:
-        """Like `get`, but it finds a deleted flavor, and a name is NotFound even while cut off."""
+        """Like `get`, but it finds a deleted flavor, and takes a known name for no id."""
         flavor = self._homes.local.get(Flavor, id_or_name)
         if flavor is None and self._copy.named(Flavor, id_or_name) is None:
-            try:
-                flavor = await self._copy.find(Flavor, id_or_name)
-            except Unavailable:
-                if id_or_name.isdigit() or HEX_ID.fullmatch(id_or_name.replace("-", "")):
-                    raise
+            flavor = await self._copy.find(Flavor, id_or_name)
         if flavor is None or not _may_use(caller, flavor):
             raise not_found(Flavor, id_or_name)
         return flavor

@@ -103,6 +103,9 @@ def test_a_cut_sites_servers_are_unknown_and_never_missing(fleet, microversion):
 def test_at_a_cut_site_a_name_tried_as_an_id_is_a_plain_404(fleet):
     tenant = fleet.tenant.at("site-003")
     tenant.boot(site="site-003", name="web")
+    tiny = {"name": "tiny", "vcpus": 1, "ram": 512, "disk": 1}
+    fleet.admin.at("site-003").post(f"{COMPUTE}/flavors", {"flavor": tiny}).expect(200)
+    fleet.world.run_for(5)
     fleet.cut("site-003")
     fleet.world.run_for(10)
     for path in (f"{COMPUTE}/servers/web", f"{COMPUTE}/flavors/tiny", "/image/v2/images/linux"):
