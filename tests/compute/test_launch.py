@@ -150,7 +150,7 @@ def test_a_guest_is_given_its_user_data_key_and_password_and_the_store_drops_the
         return setup.user_data, setup.public_key, setup.admin_password
 
     assert given() == ("aGk=", made.json["keypair"]["public_key"], "first")
-    assert site.store.get(GuestSetup, server_id).admin_password is None
+    assert site.store.get(GuestSetup, server_id).sealed_password is None
 
     rebuild = Rebuild(IMAGE_ID, key_name=None, admin_password="second")
     node.run(node.program.compute.act(caller, server_id, rebuild, "req-2"))

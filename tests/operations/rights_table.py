@@ -31,6 +31,8 @@ RIGHTS = {
     "store.forward": PEER,
     "directory.apply": PEER,
     "compute.advance_route": PEER,
+    "compute.note_key": PEER,
+    "compute.unnote_key": PEER,
     "monitoring.node": PEER,
     "monitoring.audit_node": PEER,
     # A site and its hosts.

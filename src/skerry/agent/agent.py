@@ -7,7 +7,6 @@ guest with its claim, so it needs no memory of its own.
 
 import asyncio
 import logging
-from contextlib import suppress
 
 from skerry.agent.driver import Driver, GuestFailure
 from skerry.compute.lifecycle import STEPS
@@ -22,10 +21,10 @@ from skerry.compute.protocol import (
     Exchange,
     Inventory,
     Report,
+    Setup,
     Welcome,
 )
 from skerry.models.hosts import Guest
-from skerry.models.servers import GuestSetup
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Conflict, SkerryError
 
@@ -172,8 +171,8 @@ class Agent:
             await self._remove(host, wanted)
         elif found != wanted:
             is_fresh = found is None or wanted.task == STEPS["rebuild"].task
-            setup = await self._fetch_setup(key) if is_fresh and wanted.has_setup else None
             try:
+                setup = await self._fetch_setup(key) if is_fresh and wanted.has_setup else None
                 await self._driver.apply(host, wanted, setup)
             except GuestFailure as failure:
                 error = str(failure)[:MAX_ERROR_LENGTH]
@@ -186,15 +185,18 @@ class Agent:
         if self._is_waiting_for_news:
             self._has_late_reports.set()
 
-    async def _fetch_setup(self, guest: tuple[str, str]) -> GuestSetup | None:
+    async def _fetch_setup(self, guest: tuple[str, str]) -> Setup | None:
         rpc = self._rpc
         while True:
-            with suppress(SkerryError):
+            try:
                 async with self._fetches:
                     return await rpc.call_group(
                         rpc.site, SETUP, guest, CALL_TIMEOUT_S, HEDGE_AFTER_S
                     )
-            await asyncio.sleep(MAX_BACKOFF_S)
+            except Conflict as lost:
+                raise GuestFailure(lost.message) from None
+            except SkerryError:
+                await asyncio.sleep(MAX_BACKOFF_S)
 
     async def _remove(self, host: str, wanted: Guest) -> None:
         """A removal has no other way to end: its room stays claimed until it works."""

@@ -3,8 +3,8 @@
 from typing import Protocol
 
 from skerry.compute.orders import HostSpec
+from skerry.compute.protocol import Setup
 from skerry.models.hosts import Guest, Ratios
-from skerry.models.servers import GuestSetup
 
 
 class GuestFailure(Exception):
@@ -22,10 +22,12 @@ class Driver(Protocol):
 
     def allow_overcommit(self, ratios: Ratios) -> None: ...
 
-    async def apply(self, host: str, wanted: Guest, setup: GuestSetup | None = None) -> None:
+    async def apply(self, host: str, wanted: Guest, setup: Setup | None = None) -> None:
         """Create, change or remove the guest, or raise GuestFailure.
 
         `setup` comes with a guest that is to be created or rebuilt, if it has one. A guest that
         does not fit must be refused, whatever the records say. The call is cancelled when a newer
         instruction comes, and must by then have taken effect wholly or not at all.
+
+        A driver must refuse `wanted.options` that it cannot honour, not ignore them.
         """

@@ -10,8 +10,9 @@ import msgspec
 from skerry.agent.driver import GuestFailure
 from skerry.agent.record import Event, RecordFile, read_events
 from skerry.compute.orders import HostSpec
+from skerry.compute.protocol import Setup
 from skerry.models.hosts import Guest, Ratios
-from skerry.models.servers import GuestSetup, Shape
+from skerry.models.servers import Shape
 
 MAX_OVERCOMMIT_ATTEMPTS_KEPT = 1000
 # The record is rewritten when it has this many lines more than it had after the last rewrite.
@@ -39,7 +40,7 @@ class FakeHypervisor:
         self.faults = faults or Faults()
         self.overcommit_attempts: list[Event] = []
         # What each guest was created with, by host and server. It is never written to the record.
-        self.setups: dict[tuple[str, str], GuestSetup] = {}
+        self.setups: dict[tuple[str, str], Setup] = {}
         self._physical = {host.name: host.shape for host in hosts}
         self._ratios = Ratios()
         self._guests: dict[str, dict[str, Guest]] = {host.name: {} for host in hosts}
@@ -67,7 +68,7 @@ class FakeHypervisor:
     def allow_overcommit(self, ratios: Ratios) -> None:
         self._ratios = ratios
 
-    async def apply(self, host: str, wanted: Guest, setup: GuestSetup | None = None) -> None:
+    async def apply(self, host: str, wanted: Guest, setup: Setup | None = None) -> None:
         faults = self.faults
         if wanted.power == "absent":
             verb, delay_ms, fails_on = "remove", faults.remove_ms, faults.remove_fails_on

@@ -10,7 +10,7 @@ from typing import Literal
 
 import msgspec
 
-from skerry.models.hosts import Guest
+from skerry.models.hosts import Guest, GuestOptions
 from skerry.models.servers import Power, Shape
 
 FILE_NAME = "guests.jsonl"
@@ -31,6 +31,7 @@ class Event(msgspec.Struct, frozen=True, gc=False):
     address: str | None
     task: str
     has_setup: bool = False
+    options: GuestOptions | None = None
 
     @classmethod
     def of(

@@ -24,6 +24,7 @@ from skerry.compute.orders import (
 from skerry.compute.progress import Progress
 from skerry.compute.settings import reconciled_settings
 from skerry.directory import Caller, Tokens
+from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.servers import GuestSetup, PastAction, Server, ServerFlavor
 from skerry.net.rpc import any_node
@@ -152,7 +153,9 @@ class Actions:
                 return progress.revert(tx, server)
             case Rebuild():
                 check_image_fits(server.flavor, act.min_ram_mb, act.min_disk_gb)
-                server = _rebuilt(tx, server, action, act.public_key)
+                password = action.admin_password
+                sealed = None if password is None else self._tokens.seal(password)
+                server = _rebuilt(tx, server, action, act.public_key, sealed)
         return progress.begin(tx, server, step)
 
 
@@ -205,10 +208,12 @@ def _reset(server: Server, reset: ResetState) -> Server:
     return replace(server, status=STATUS_AT_REST[server.power], fault=None)
 
 
-def _rebuilt(tx: Transaction, server: Server, rebuild: Rebuild, public_key: str | None) -> Server:
+def _rebuilt(
+    tx: Transaction, server: Server, rebuild: Rebuild, public_key: str | None, sealed: Sealed | None
+) -> Server:
     server = replace(edits.edited(server, rebuild.edit), image_id=rebuild.image_id)
     setup = tx.get(GuestSetup, server.id) or GuestSetup(server_id=server.id)
-    setup = replace(setup, admin_password=rebuild.admin_password)
+    setup = replace(setup, sealed_password=sealed)
     if rebuild.key_name is not UNSET:
         server = replace(server, key_name=rebuild.key_name)
         setup = replace(setup, public_key=public_key)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from skerry.compute import addresses
+from skerry.compute import addresses, keys
 from skerry.compute.claims import host_named
 from skerry.compute.lifecycle import STEPS
 from skerry.compute.limits import check_order
@@ -11,12 +11,13 @@ from skerry.compute.placement import Need, Scheduler
 from skerry.compute.progress import guest_of, hold_for
 from skerry.compute.settings import reconciled_settings
 from skerry.directory import Caller, Tokens
+from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.hosts import Address, Host
 from skerry.models.servers import GroupRule, GuestSetup, LaunchKey, Server, ServerFlavor, new_id
 from skerry.net.rpc import any_node
 from skerry.quota import SiteQuota
-from skerry.runtime.errors import Conflict, NoCapacity
+from skerry.runtime.errors import NoCapacity
 
 
 class Launch(msgspec.Struct, frozen=True, array_like=True):
@@ -50,16 +51,19 @@ class Launches:
         caller = self._tokens.check(launch.token)
         caller.require("member" if launch.order.host is None else "admin")
         check_order(launch.order)
-        key = launch.order.idempotency_key
+        key, password = launch.order.idempotency_key, launch.order.admin_password
+        sealed = None if password is None else self._tokens.seal(password)
         if key is None:
-            return self._launch(tx, caller, launch)
+            return self._launch(tx, caller, launch, sealed)
         seen = tx.get(LaunchKey, caller.project_id, key) or LaunchKey(
-            project_id=caller.project_id, key=key, fingerprint=launch.fingerprint
+            project_id=caller.project_id,
+            key=key,
+            fingerprint=launch.fingerprint,
+            sealed_password=sealed,
         )
-        if seen.fingerprint != launch.fingerprint:
-            raise Conflict(
-                "That idempotency key was used with a different request. Nothing was done."
-            )
+        first_password = self._tokens.unseal(seen.sealed_password) if seen.sealed_password else None
+        if seen.fingerprint != launch.fingerprint or first_password not in (None, password):
+            raise keys.reused()
         if seen.server_ids:
             found = (tx.get(Server, server_id) for server_id in seen.server_ids)
             return Launched(seen.server_ids, seen.reservation_id, tuple(filter(None, found)))
@@ -67,7 +71,7 @@ class Launches:
         if launch.attempt is not None and launch.attempt <= seen.declined.get(entry, -1):
             return f"No valid host was found: {self._site} had no room. Nothing was done."
         try:
-            made = self._launch(tx, caller, launch)
+            made = self._launch(tx, caller, launch, sealed)
         except NoCapacity as refusal:
             if launch.attempt is None:
                 raise
@@ -76,7 +80,9 @@ class Launches:
         tx.put(replace(seen, server_ids=made.server_ids, reservation_id=made.reservation_id))
         return made
 
-    def _launch(self, tx: Transaction, caller: Caller, launch: Launch) -> Launched:
+    def _launch(
+        self, tx: Transaction, caller: Caller, launch: Launch, sealed: Sealed | None
+    ) -> Launched:
         """Room comes before quota, so that a full site never makes a launch wait for rights."""
         order, size = launch.order, launch.flavor.size
         network = reconciled_settings(tx, self._site).network
@@ -86,14 +92,14 @@ class Launches:
             host = self._scheduler.choose(tx, need)
             (address,) = _free_addresses(tx, network, order, 1)
             self._quota.spend(tx, caller.project_id, size)
-            servers = [self._create(tx, caller, launch, host, address, 0, order.name)]
+            servers = [self._create(tx, caller, launch, sealed, host, address, 0, order.name)]
         else:
             hosts = self._scheduler.plan(tx, need, order.min_count, order.max_count)
             free = _free_addresses(tx, network, order, len(hosts))
             count = self._quota.spend_up_to(tx, caller.project_id, size, order.min_count, len(free))
             names = [f"{order.name}-{i + 1}" for i in range(count)] if count > 1 else [order.name]
             servers = [
-                self._create(tx, caller, launch, host_named(tx, hosts[i]), free[i], i, name)
+                self._create(tx, caller, launch, sealed, host_named(tx, hosts[i]), free[i], i, name)
                 for i, name in enumerate(names)
             ]
         ids = tuple(server.id for server in servers)
@@ -104,6 +110,7 @@ class Launches:
         tx: Transaction,
         caller: Caller,
         launch: Launch,
+        sealed: Sealed | None,
         host: Host,
         address: str | None,
         index: int,
@@ -114,7 +121,7 @@ class Launches:
             server_id=new_id(self._site_number, now_ms, tx.random),
             user_data=order.user_data,
             public_key=launch.public_key,
-            admin_password=order.admin_password,
+            sealed_password=sealed,
         )
         server = tx.add(
             Server(

@@ -18,7 +18,7 @@ from skerry.compute.lifecycle import (
 from skerry.compute.placement import Need, Scheduler, suits
 from skerry.compute.protocol import Report
 from skerry.mapper import Transaction, replace
-from skerry.models.hosts import Claim, Guest, Host
+from skerry.models.hosts import Claim, Guest, GuestOptions, Host
 from skerry.models.servers import (
     Fault,
     GuestSetup,
@@ -39,17 +39,23 @@ _LEAVING = STEPS["resize"].task
 
 def guest_of(server: Server, power: Power, flavor: ServerFlavor | None = None) -> Guest:
     """The instruction for the server's current task and generation."""
-    shape = (flavor or server.flavor).shape
+    flavor, options = flavor or server.flavor, None
+    is_plain = not (flavor.extra_specs or flavor.rxtx_factor or server.config_drive)
+    if not is_plain or server.disk_config != "MANUAL":
+        specs = tuple(sorted(flavor.extra_specs.items()))
+        factor = flavor.rxtx_factor or 1.0
+        options = GuestOptions(server.config_drive, server.disk_config, factor, specs)
     return Guest(
         server.id,
         server.project_id,
         server.generation,
         power,
-        shape,
+        flavor.shape,
         server.image_id,
         server.address,
         server.task or "",
         server.has_setup,
+        options,
     )
 
 
@@ -307,8 +313,8 @@ def in_error(tx: Transaction, server: Server, message: str) -> Server:
 
 def _erase_password(tx: Transaction, server: Server) -> None:
     setup = tx.get(GuestSetup, server.id)
-    if setup is not None and setup.admin_password is not None:
-        tx.put(replace(setup, admin_password=None))
+    if setup is not None and setup.sealed_password is not None:
+        tx.put(replace(setup, sealed_password=None))
 
 
 def _with_fault(tx: Transaction, server: Server, message: str) -> Server:

@@ -10,7 +10,7 @@ import msgspec
 
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, Ratios
-from skerry.models.servers import GuestSetup, Power
+from skerry.models.servers import Power
 from skerry.net.rpc import Method
 
 MAX_REPORTS = 256
@@ -58,10 +58,17 @@ class News(msgspec.Struct, frozen=True, array_like=True):
     ratios: Ratios
 
 
+class Setup(msgspec.Struct, frozen=True):
+    """What a hypervisor puts into a guest that it creates or rebuilds."""
+
+    # In base64, as the client sent it.
+    user_data: str | None
+    public_key: str | None
+    admin_password: str | None
+
+
 HELLO = Method[list[HostSpec], Welcome]("agent.hello", list[HostSpec], Welcome)
 ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
 # Takes a host and a server's id, at any replica. User data is too bulky to ride on the feed.
-SETUP = Method[tuple[str, str], GuestSetup | None](
-    "agent.setup", tuple[str, str], GuestSetup | None
-)
+SETUP = Method[tuple[str, str], Setup | None]("agent.setup", tuple[str, str], Setup | None)
 EXCHANGE = Method[Exchange, News]("agent.exchange", Exchange, News)

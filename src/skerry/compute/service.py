@@ -1,13 +1,10 @@
 """The compute service of one node. Any site takes any call, and sends it to the server's home."""
 
 import asyncio
-import hashlib
 from collections.abc import Awaitable
 from typing import TypeVar
 
-import msgspec
-
-from skerry.compute import actions
+from skerry.compute import actions, keys
 from skerry.compute.actions import About, Act, Actions, no_such_server
 from skerry.compute.admin_calls import AdminGate, known_site
 from skerry.compute.affinity import Pin, pinned_site
@@ -27,7 +24,14 @@ from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace
 from skerry.mapper.homes import TIMEOUT_S
 from skerry.models.directory import Image
-from skerry.models.servers import GroupRule, PastAction, Server, ServerFlavor, site_number_of
+from skerry.models.servers import (
+    GroupRule,
+    LaunchKey,
+    PastAction,
+    Server,
+    ServerFlavor,
+    site_number_of,
+)
 from skerry.quota import SiteQuota
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
@@ -48,7 +52,7 @@ class Compute:
     ) -> None:
         self._homes, self._directory, self._listing = homes, directory, listing
         self._clock, self._copy = homes.runtime.clock, tokens.copy
-        self._siting = Siting(homes)
+        self._siting, self._keys = Siting(homes), keys.EntryKeys(homes)
         self.hosts = HostAdmin(homes)
         self.aggregates = Aggregates(homes)
 
@@ -57,7 +61,7 @@ class Compute:
         gate = AdminGate(homes, tokens)
         Launches(homes, tokens, quota, scheduler)
         Actions(homes, tokens, progress)
-        sessions = Sessions(homes, progress, Reconciler(quota, progress))
+        sessions = Sessions(homes, tokens, progress, Reconciler(quota, progress))
         Upkeep(homes, progress)
         serve_host_admin(homes, gate, progress, quota, sessions)
         serve_aggregates(gate, homes.topology.group(homes.site))
@@ -72,12 +76,16 @@ class Compute:
             site = await self._site_of_group(launch, launch.group.id)
         if site is None:
             launched = await self._siting.launch(launch, caller.project_id, deadline)
+        elif site == self._homes.site or order.idempotency_key is None:
+            launched = await self._launch_at(site, launch, deadline)
         else:
-            outcome = await self._homes.write(
-                site, LAUNCH, launch, self._siting.time_left(deadline)
+            key = LaunchKey(
+                project_id=caller.project_id,
+                key=order.idempotency_key,
+                fingerprint=launch.fingerprint,
             )
-            assert isinstance(outcome, Launched)
-            launched = outcome
+            async with self._keys.noted(key):
+                launched = await self._launch_at(site, launch, deadline)
         for server in launched.servers:
             if server.site != self._homes.site:
                 self._listing.note_write(server)
@@ -121,6 +129,11 @@ class Compute:
             self._listing.note_write(server)
         return server
 
+    async def _launch_at(self, site: str, launch: Launch, deadline: float) -> Launched:
+        outcome = await self._homes.write(site, LAUNCH, launch, self._siting.time_left(deadline))
+        assert isinstance(outcome, Launched)
+        return outcome
+
     async def _home_of(self, server_id: str) -> str:
         number, topology = site_number_of(server_id), self._homes.topology
         if number is None:
@@ -145,10 +158,7 @@ class Compute:
                 self._directory.server_groups.get(caller, order.group_id)
             )
             rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1)
-        fingerprint = b""
-        if order.idempotency_key is not None:
-            canonical = msgspec.msgpack.encode(order, order="sorted")
-            fingerprint = hashlib.blake2b(canonical, digest_size=16).digest()
+        fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)
         return Launch(caller.token, request_id, order, flavor, rule, fingerprint, public_key=key)
 
     async def _site_of_group(self, launch: Launch, group_id: str) -> str:
@@ -167,9 +177,9 @@ class Compute:
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
         f = await _named_in_request(self._directory.flavors.get(caller, flavor_id))
-        return ServerFlavor(
-            f.id, f.name, f.vcpus, f.ram_mb, f.disk_gb, f.ephemeral_gb, f.swap_mb, f.extra_specs
-        )
+        sizes = f.vcpus, f.ram_mb, f.disk_gb, f.ephemeral_gb, f.swap_mb
+        factor = None if f.rxtx_factor == 1 else f.rxtx_factor
+        return ServerFlavor(f.id, f.name, *sizes, f.extra_specs, factor)
 
     async def _image(self, caller: Caller, image_id: str) -> Image:
         image = await _named_in_request(self._directory.images.get(caller, image_id))

@@ -22,10 +22,12 @@ from skerry.compute.protocol import (
     Inventory,
     News,
     Report,
+    Setup,
     Welcome,
 )
 from skerry.compute.reconcile import Reconciler
 from skerry.compute.settings import settings_of
+from skerry.directory import Tokens
 from skerry.mapper import Homes, RecordChange, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
 from skerry.models.servers import GuestSetup
@@ -55,7 +57,10 @@ class Session:
 
 
 class Sessions:
-    def __init__(self, homes: Homes, progress: Progress, reconciler: Reconciler) -> None:
+    def __init__(
+        self, homes: Homes, tokens: Tokens, progress: Progress, reconciler: Reconciler
+    ) -> None:
+        self._tokens = tokens
         self._homes, self._progress, self._reconciler = homes, progress, reconciler
         self._sessions: dict[int, Session] = {}
         self._waiting: list[asyncio.Future[None]] = []
@@ -111,13 +116,27 @@ class Sessions:
             instructions = await self._await_instructions(peer, session, exchange.after)
         return News(homes.local.revision, instructions, settings_of(homes.local, homes.site).ratios)
 
-    async def _setup(self, peer: Identity, guest: tuple[str, str]) -> GuestSetup | None:
+    async def _setup(self, peer: Identity, guest: tuple[str, str]) -> Setup | None:
         host, server_id = guest
         _require_hosts(peer, frozenset([host]))
         reader = await self._homes.sync()
         claim = reader.get(Claim, host, server_id)
         is_theirs = claim is not None and not (claim.unknown or claim.tombstone)
-        return reader.get(GuestSetup, server_id) if is_theirs else None
+        stored = reader.get(GuestSetup, server_id) if is_theirs else None
+        if stored is None:
+            return None
+        password = None if stored.sealed_password is None else self._unseal(stored.sealed_password)
+        return Setup(stored.user_data, stored.public_key, password)
+
+    def _unseal(self, sealed: dict[bytes, bytes]) -> str:
+        if (password := self._tokens.unseal(sealed)) is not None:
+            return password
+        if self._tokens.group_can_unseal(sealed):
+            raise Elsewhere(f"{self._homes.rpc.name} cannot read the admin password.", None)
+        raise Conflict(
+            "The site's keys were replaced before the guest got its admin password. "
+            "Rebuild the server, or create it again."
+        )
 
     def _take_reports(self, reports: list[Report], tx: Transaction) -> None:
         for report in reports:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.directory import claims as token_format
-from skerry.directory import log
+from skerry.directory import log, sealing
 from skerry.directory.caller import Caller
 from skerry.directory.claims import Claims
 from skerry.directory.copy import Copy
@@ -86,6 +86,21 @@ class Tokens:
     def rotate(self, signing_key: Ed25519PrivateKey) -> None:
         """Sign with this key from now on. Publish it in the member's `token_keys` first."""
         self._signing_key = signing_key
+
+    def seal(self, secret: str) -> sealing.Sealed:
+        """Encrypt it so that only this group's present members can read it."""
+        return sealing.seal(secret, self._group_keys())
+
+    def unseal(self, sealed: sealing.Sealed) -> str | None:
+        """None if it was sealed before this node had its key."""
+        return sealing.unseal(sealed, self._signing_key)
+
+    def group_can_unseal(self, sealed: sealing.Sealed) -> bool:
+        return any(key in sealed for key in self._group_keys())
+
+    def _group_keys(self) -> list[bytes]:
+        members = self._homes.topology.group(self._homes.group).members
+        return [key for member in members for key in member.token_keys]
 
     def _verify(self, token: str) -> _Verified:
         unverified = token_format.parse(token)

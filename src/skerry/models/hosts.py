@@ -69,6 +69,16 @@ class Host(Record, kw_only=True, frozen=True):
         return self.up and not (self.disabled or self.fenced or self.tombstones)
 
 
+class GuestOptions(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a server and its flavor ask of the hypervisor, which alone gives it meaning."""
+
+    config_drive: bool = False
+    # "AUTO" grows the root file system to fill its disk.
+    disk_config: str = "MANUAL"
+    rxtx_factor: float = 1.0
+    extra_specs: tuple[tuple[str, str], ...] = ()
+
+
 class Guest(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A server as a hypervisor holds it, or is told to. Power "absent" tells it to hold none."""
 
@@ -82,6 +92,8 @@ class Guest(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The task that this generation carries out; it tells a reboot or a rebuild from no change.
     task: str
     has_setup: bool = False
+    # None if all are at their defaults.
+    options: GuestOptions | None = None
 
     @property
     def size(self) -> Size:

@@ -95,6 +95,8 @@ class ServerFlavor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ephemeral_gb: int = 0
     swap_mb: int = 0
     extra_specs: dict[str, str] = {}
+    # None for the usual 1.0, which would add nine bytes to every row.
+    rxtx_factor: float | None = None
 
     @property
     def size(self) -> Size:
@@ -208,18 +210,18 @@ class Server(Record, kw_only=True, frozen=True):
 
 @model("guest_setup", home="site", key=("server_id",))
 class GuestSetup(Record, kw_only=True, frozen=True):
-    """What a hypervisor puts into a guest that it creates or rebuilds."""
+    """What a site keeps for a hypervisor to put into a guest that it creates or rebuilds."""
 
     server_id: str
     # In base64, as the client sent it.
     user_data: str | None = None
     public_key: str | None = None
-    # Erased once a guest has been given it.
-    admin_password: str | None = None
+    # Encrypted to each of the site's nodes, and erased once a guest has been given it.
+    sealed_password: dict[bytes, bytes] | None = None
 
     @property
     def is_empty(self) -> bool:
-        return (self.user_data, self.public_key, self.admin_password) == (None, None, None)
+        return (self.user_data, self.public_key, self.sealed_password) == (None, None, None)
 
 
 class PastAction(msgspec.Struct, frozen=True):
@@ -255,6 +257,7 @@ class LaunchKey(Record, kw_only=True, frozen=True):
     reservation_id: str = ""
     # For each entry site, its last attempt that found no room here. Those can never land.
     declined: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
+    sealed_password: dict[bytes, bytes] | None = None
 
 
 @model("launch_route", home="site", key=("project_id", "key"))
