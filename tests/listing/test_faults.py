@@ -8,7 +8,7 @@ import random
 import pytest
 
 from simulation.world.network import Weather
-from skerry.listing import BOUND_MS, publisher, rows
+from skerry.listing import BOUND_MS, archive, publisher, rows
 from skerry.listing.index import SiteCopy
 from skerry.mapper import replace
 
@@ -273,3 +273,44 @@ def test_age_is_an_upper_bound_through_pauses_delays_and_clock_steps(make_fleet,
                 assert all(at >= page.ended_at - age_ms / 1000 for at in acknowledged[seen + 1 :])
                 checked += 1
     assert checked > 80
+
+
+def reboot_every_index_node(fleet, meanwhile=lambda node: None):
+    nodes = [node for region in fleet.regions for node in index_nodes(fleet, region)]
+    for node in nodes:
+        node.power_off()
+        meanwhile(node)
+    for node in nodes:
+        node.start()
+    fleet.world.run_for(25)
+
+
+@pytest.mark.parametrize("cut_for_s", [0, 10])
+def test_cut_sites_servers_stay_listed_when_every_index_node_reboots(fleet, cut_for_s):
+    fleet.world.run_for(archive.REFRESH_S + 5 if cut_for_s == 0 else 10)
+    fleet.cut("site-003")
+    cut_at = fleet.world.now
+    fleet.world.run_for(cut_for_s)
+    reboot_every_index_node(fleet)
+    for endpoint in ("site-002", "site-006"):
+        assert listed(fleet, endpoint) == all_active_but(fleet, "site-003")
+    (row,) = fleet.tenant.list("freshness=true&name=site-003").json["servers"]
+    assert row["skerry:age_ms"] >= (fleet.world.now - cut_at) * 1000
+
+    fleet.tenant.at("site-003").destroy(fleet.servers["site-003"]).expect(204)
+    fleet.heal()
+    fleet.world.run_for(10)
+    assert listed(fleet, "site-006") == ({s: "ACTIVE" for s in fleet.sites if s != "site-003"}, [])
+    assert "listing-3" not in index_nodes(fleet, "region-02")[0].drive.files
+
+
+def test_a_damaged_saved_copy_is_passed_over_for_a_peers(fleet):
+    def damage(node):
+        if node.name != "region-01/node-1":
+            node.drive.files["listing-3"][-20] ^= 1
+
+    fleet.world.run_for(10)
+    fleet.cut("site-003")
+    fleet.world.run_for(10)
+    reboot_every_index_node(fleet, damage)
+    assert listed(fleet, "site-006") == all_active_but(fleet, "site-003")

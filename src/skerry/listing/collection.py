@@ -9,6 +9,7 @@ import asyncio
 import math
 from dataclasses import dataclass
 
+from skerry.listing.archive import Archive
 from skerry.listing.index import Index
 from skerry.listing.protocol import PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
@@ -16,6 +17,7 @@ from skerry.listing.routes import index_line, index_members
 from skerry.listing.upstream import RENEW_S, Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
+from skerry.runtime.disk import Disk
 
 PUBLISH_EVERY_S = 0.2
 # Watermarks alone go every second time. They are one packet, so they are seldom held up by a loss.
@@ -43,7 +45,7 @@ class _Duty:
 
 
 class Collection:
-    def __init__(self, rpc: Rpc, index: Index, codec: Codec) -> None:
+    def __init__(self, rpc: Rpc, index: Index, codec: Codec, disk: Disk | None = None) -> None:
         self._rpc, self._clock, self._index = rpc, rpc.runtime.clock, index
         self._publisher = Publisher(rpc, index, codec)
         self.intake = Intake(rpc, index, codec, self._publisher.run)
@@ -57,6 +59,7 @@ class Collection:
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
         rpc.receive(PUSH, self._receive, any_node)
         rpc.runtime.spawn(self._run(), "collect and publish listing updates")
+        rpc.runtime.spawn(self._rebuild(disk), "rebuild and archive the listing index")
 
     def _note_map_change(self, _group: Group) -> None:
         self._map_changed = True
@@ -105,8 +108,22 @@ class Collection:
                 upstream.tend(now)
             for duty in self._duties.values():
                 self._tend(duty, now)
-            self.is_ready = self.is_ready or self._is_rebuilt(now)
             await asyncio.sleep(PUBLISH_EVERY_S)
+
+    async def _rebuild(self, disk: Disk | None) -> None:
+        while not self._is_rebuilt(self._clock.monotonic()):
+            await asyncio.sleep(PUBLISH_EVERY_S)
+        if disk is None:
+            self.is_ready = True
+            return
+        archive = Archive(self.intake, disk)
+        await archive.recall()
+        self.is_ready = True
+        await archive.keep(self._sites_of_own_region)
+
+    def _sites_of_own_region(self) -> list[int]:
+        sites = (duty.site for duty in self._duties.values())
+        return [site.number for site in sites if site.region == self._rpc.group]
 
     def _publish(self, now: float) -> None:
         copies, last = self._index.copies, self._published_at

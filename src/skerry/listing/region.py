@@ -24,6 +24,7 @@ from skerry.mapper import Homes
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
+from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, Unavailable
 
 # Older sites are reported one by one, so that the asker can tell which have passed the bound.
@@ -37,12 +38,12 @@ class _Standing(NamedTuple):
 
 
 class RegionListing:
-    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+    def __init__(self, homes: Homes, tokens: Tokens, disk: Disk | None = None) -> None:
         self._rpc, self._runtime, self._tokens = homes.rpc, homes.runtime, tokens
         self._clock = homes.runtime.clock
         self._codec = Codec()
         self.index = Index(self._clock)
-        self.collection = Collection(homes.rpc, self.index, self._codec)
+        self.collection = Collection(homes.rpc, self.index, self._codec, disk)
         self._searcher = Searcher(homes.runtime, self.index)
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(LOOK_UP, self._serve_look_up, any_node)

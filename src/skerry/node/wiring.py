@@ -74,7 +74,7 @@ async def start_node(
     shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode
     if network.identity.role == "region":
-        index = RegionListing(homes, tokens) if member.keeps_index else None
+        index = RegionListing(homes, tokens, disk) if member.keeps_index else None
         serve_pins(homes, tokens)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:

@@ -49,6 +49,8 @@ class DirectoryDisk:
         self._writes: SimpleQueue[tuple[str, int, bytes, asyncio.Future[None]]] = SimpleQueue()
         self._writer: threading.Thread | None = None
         self._open: dict[str, int] = {}
+        # One at a time, so that any partial file that a replacement finds is a crash's leftover.
+        self._replacing = threading.Lock()
 
     async def names(self) -> list[str]:
         return await asyncio.to_thread(os.listdir, self._path)
@@ -65,7 +67,11 @@ class DirectoryDisk:
         return done
 
     async def replace(self, name: str, chunks: Iterable[bytes]) -> None:
-        await asyncio.to_thread(self._replace, name, chunks)
+        def replace_in_turn() -> None:
+            with self._replacing:
+                self._replace(name, chunks)
+
+        await asyncio.to_thread(replace_in_turn)
 
     async def remove(self, name: str) -> None:
         await asyncio.to_thread(self._remove, name)
