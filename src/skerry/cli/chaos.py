@@ -14,6 +14,7 @@ from skerry.lab.bench.workload import FULLNESS
 from skerry.lab.chaos.checks.verdict import check_history
 from skerry.lab.chaos.faults import KINDS
 from skerry.lab.chaos.run import Plan, run_chaos
+from skerry.node.process import allow_many_files
 
 _directory = click.Path(file_okay=False, path_type=Path)
 
@@ -78,6 +79,7 @@ def chaos(
     if check:
         verdict = check_history(check)
     else:
+        allow_many_files()
         name = f"chaos-{plan.seed}" + f"-{plan.part}" * is_shared
         verdict = run_chaos(
             directory, history or directory / name, plan, partial(click.echo, err=True)
