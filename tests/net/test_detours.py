@@ -3,11 +3,13 @@
 import pytest
 from msgspec import Raw
 
+from skerry.net import detours
 from skerry.net.channel import encode
 from skerry.net.detours import BUSY_CALLS, DELIVER, Delivered
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Forbidden, Unavailable
+from skerry.store.routing import HEDGE_AFTER_S
 
 WHO = Method("who", None, str)
 CALLER, HUB = Identity("site", "a", "a/1"), Identity("region", "h", "r/1")
@@ -15,7 +17,8 @@ IDENTITIES = [CALLER, HUB, *(Identity("site", site, f"{site}/1") for site in "bc
 
 
 @pytest.fixture
-def nodes(world):
+def nodes(world, monkeypatch):
+    monkeypatch.setattr(detours, "SMALL_FLEET_SITES", 3)
     groups = [
         Group(i.name[0], i.role, number, "r", (Member(i.name, i.site, i.name, i.name),))
         for number, i in enumerate(IDENTITIES)
@@ -42,10 +45,19 @@ def ask(nodes, target):
 
 def test_a_rare_call_opens_no_connection_and_a_busy_pair_gets_one(world, nodes):
     assert ask(nodes, "b/1") == "a/1"
+    world.run_for(1)
     assert not nodes["a/1"].program.is_connected("b/1")
     for _ in range(BUSY_CALLS):
         ask(nodes, "b/1")
     world.run_until(lambda: nodes["a/1"].program.is_connected("b/1"))
+
+
+def test_in_a_small_fleet_only_the_first_call_goes_through_the_region(world, nodes, monkeypatch):
+    monkeypatch.setattr(detours, "SMALL_FLEET_SITES", 4)
+    assert ask(nodes, "b/1") == "a/1"
+    world.run_until(lambda: nodes["a/1"].program.is_connected("b/1"))
+    assert ask(nodes, "b/1") == "a/1"
+    assert nodes["r/1"].runtime.counts["calls_relayed"] == 1
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -68,3 +80,11 @@ def test_only_a_region_speaks_for_others_and_only_for_other_sites(nodes, sender,
     delivery = Delivered(origin, WHO.name, Raw(encode(None)))
     with pytest.raises(Forbidden):
         nodes[sender].run(nodes[sender].program.call("b/1", DELIVER, delivery, 8))
+
+
+def test_a_hedge_does_not_follow_the_first_attempt_into_a_frozen_region(world, nodes):
+    caller = nodes["a/1"]
+    nodes["r/1"].pause()
+    caller.begin(caller.program.call("b/1", WHO, None, 8))
+    world.run_for(HEDGE_AFTER_S - 0.01)
+    assert caller.run(caller.program.call("c/1", WHO, None, 1)) == "a/1"

@@ -164,6 +164,10 @@ class Channel:
         """Whether a probe is waiting for its answer."""
         return self._dead_at != math.inf
 
+    def is_probe_due_within(self, margin_s: float) -> bool:
+        """Whether nothing has been heard for nearly as long as it takes to start a probe."""
+        return self._clock.monotonic() + margin_s >= self._probe_at
+
     def close(self) -> None:
         if not self.closed:
             self.closed = True

@@ -2,7 +2,8 @@
 
 Most pairs of sites talk too seldom to keep a connection, and a new one costs three round trips. A
 node instead keeps one connection to each region, whose members are connected to their own sites.
-A pair that proves busy gets a connection of its own, as does one whose region is unreachable.
+A pair that proves busy gets a connection of its own, as does one whose region is unreachable. In
+a small fleet every pair that talks gets one, and the region carries only the calls that come first.
 """
 
 from collections import Counter
@@ -15,9 +16,13 @@ from skerry.net.dialer import Dialer
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.runtime import Clock
 
+# Up to this size, links to every site cost a node about 2 MB (see journal/forwarding.md).
+SMALL_FLEET_SITES = 64
 BUSY_CALLS = 4
 BUSY_WITHIN_S = 5.0
 MAX_TIMEOUT_S = 600.0
+# A hub is passed over just before it is probed, which is when a call stuck in it is hedged.
+EARLY_DOUBT_S = 0.2
 
 
 class Relayed(msgspec.Struct, array_like=True, gc=False):
@@ -54,10 +59,11 @@ class Detours:
             self._recent_calls.clear()
             self._counting_until = now + BUSY_WITHIN_S
         self._recent_calls[member] += 1
-        if self._recent_calls[member] >= BUSY_CALLS:
+        is_small_fleet = len(self._topology.sites()) <= SMALL_FLEET_SITES
+        if is_small_fleet or self._recent_calls[member] >= BUSY_CALLS:
             self._dialer.dial(member)
         hubs = self._hubs_of(site.region)
-        if hub := next((name for name in hubs if self._dialer.is_sound(name)), None):
+        if hub := next((name for name in hubs if self._is_answering(name)), None):
             return hub
         # With no connection to a hub, the first call is no quicker through one.
         for name in hubs:
@@ -65,6 +71,10 @@ class Detours:
                 self._dialer.dial(name)
                 break
         return None
+
+    def _is_answering(self, hub: str) -> bool:
+        dialer = self._dialer
+        return dialer.is_sound(hub) and not dialer.open[hub].is_probe_due_within(EARLY_DOUBT_S)
 
     def _hubs_of(self, region_name: str) -> list[str]:
         """Nearest first, but those that are busy keeping the index last."""
