@@ -81,6 +81,15 @@ def test_after_an_unanswered_attempt_giving_up_is_never_a_refusal(world, group):
         call.result()
 
 
+def test_one_members_refusal_does_not_speak_for_anothers_unanswered_attempt(group):
+    for name in ("b/1", "b/2"):
+        rpc = group.nodes[name].program
+        rpc.serve(WORK, None, lambda _: False)
+    with pytest.raises(OutcomeUnknown):
+        group.begin(seconds=2, hedge_after_s=0.3, has_effects=True).result()
+    assert group.served == ["b/3"]
+
+
 def test_a_hedged_call_passes_a_paused_member(group):
     group.nodes["b/3"].pause()
     group.leader = "b/2"
@@ -96,6 +105,15 @@ def test_overlapping_attempts_do_not_become_a_storm(world, group):
     with pytest.raises(OutcomeUnknown):
         call.result()
     assert group.turned_away < 2 * 2 / (NEXT_ROUND_S / 2)
+
+
+def test_a_group_that_stays_leaderless_is_asked_less_and_less(group):
+    group.leader = None
+    call = group.begin(timeout_s=12)
+    with pytest.raises(Unavailable):
+        call.result()
+    assert group.turned_away < len(SERVERS) * 12 / NEXT_ROUND_S / 3
+    assert call.ended_at - call.began_at < 12.5
 
 
 def test_a_cut_group_is_soon_refused_at_once_and_nothing_lands_later(world, group):

@@ -10,11 +10,21 @@ from typing import Any, TypeVar
 
 from skerry.net.channel import Call
 from skerry.runtime import Runtime
-from skerry.runtime.errors import Elsewhere, OutcomeUnknown, Overloaded, SkerryError, Unavailable
+from skerry.runtime.errors import (
+    Elsewhere,
+    OutcomeUnknown,
+    Overloaded,
+    Refused,
+    SkerryError,
+    Unavailable,
+)
 
 Reply = TypeVar("Reply")
 
 NEXT_ROUND_S = 0.08
+# A group that is leaderless for longer than an election takes may stay so, and is asked less often.
+ELECTION_S = 1.0
+LONGEST_ROUND_S = 1.0
 # Three round trips on the slowest link: a connection that takes longer is in trouble.
 SLOW_CONNECT_S = 1.0
 
@@ -26,6 +36,7 @@ async def call_any(
     attempt: Callable[[str, float], Call[Reply]],
     timeout_s: float,
     hedge_after_s: float | None,
+    has_effects: bool,
 ) -> tuple[str, Reply]:
     """Try the members in order, following hints. Returns who answered, and the answer."""
     clock = runtime.clock
@@ -58,8 +69,14 @@ async def call_any(
                     elif isinstance(error, Overloaded):
                         untried.clear()
                         worth_another_round = False
+                except Refused as error:
+                    if has_effects and (may_land or any(other.is_sent for other in running)):
+                        raise OutcomeUnknown(f"An earlier attempt may land: {error}") from None
+                    raise
             if not untried and worth_another_round:
-                pause_s = NEXT_ROUND_S * runtime.random.uniform(0.5, 1.5)
+                left_s = max(0.0, deadline - clock.monotonic())
+                pause_s = _pause_s(timeout_s - left_s) * runtime.random.uniform(0.5, 1.5)
+                pause_s = min(pause_s, left_s)
                 if not running:
                     await asyncio.sleep(pause_s)
                 elif await _first_done(running, pause_s):
@@ -79,6 +96,10 @@ async def call_any(
         raise failure
     details = {name: value for name, value in failure.details.items() if name != "hint"}
     raise Unavailable(f"{group} is unavailable: {failure}", **details)
+
+
+def _pause_s(waited_s: float) -> float:
+    return min(max(NEXT_ROUND_S, (waited_s - ELECTION_S) / 4), LONGEST_ROUND_S)
 
 
 def _may_start(running: list[Call[Any]], hedge_after_s: float | None) -> bool:

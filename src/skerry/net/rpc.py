@@ -167,10 +167,12 @@ class Rpc:
         timeout_s: float,
         hedge_after_s: float | None = None,
         members: list[str] | None = None,
+        has_effects: bool = False,
     ) -> Reply:
         """Send a request that is safe to repeat to a group, or to just those `members` of it.
 
-        With `hedge_after_s`, a member that is that slow is joined by the next.
+        With `hedge_after_s`, a member that is that slow is joined by the next. With
+        `has_effects`, one member's refusal does not speak for another's unanswered attempt.
         """
         members = self._members_of(group) if members is None else members
         last = self._last_answered.get((group, method.name), "")
@@ -182,6 +184,7 @@ class Rpc:
             lambda member, left_s: self._start(member, method, request, left_s),
             timeout_s,
             hedge_after_s,
+            has_effects,
         )
         self._last_answered[group, method.name] = answerer
         return reply

@@ -6,8 +6,11 @@ idle process three times what the encryption does (see journal/wake-ups.md).
 
 import asyncio
 import logging
+import socket
 import ssl
+import struct
 from collections.abc import Callable
+from contextlib import suppress
 
 from skerry.net.framing import FrameReader, framed
 from skerry.net.topology import Identity
@@ -18,6 +21,7 @@ MAX_RECORDS_A_TURN = 64
 # A link that spoke this recently probably has more waiting, so it is worth a read that may fail.
 BUSY_WITHIN_S = 0.0015
 MAX_LONE_FRAMES = 2
+DROP_UNSENT = struct.pack("ii", 1, 0)
 _NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 log = logging.getLogger(__name__)
 
@@ -96,6 +100,9 @@ class TlsLink:
             self._closed = True
             self._loop.remove_reader(self._descriptor)
             self._loop.remove_writer(self._descriptor)
+            # A plain close would have the kernel deliver abandoned requests after a heal.
+            with suppress(OSError):
+                self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, DROP_UNSENT)
             self._connection.close()
             if self._on_close:
                 self._loop.call_soon(self._on_close)

@@ -109,7 +109,9 @@ class RoutingStore:
                     outcome = await self._write_here(replica, rpc.identity, request, deadline)
                 else:
                     request.origin = runtime.request_ids.get(asyncio.current_task(), "")
-                    outcome = await rpc.call_group(group, WRITE, request, left_s, HEDGE_AFTER_S)
+                    outcome = await rpc.call_group(
+                        group, WRITE, request, left_s, HEDGE_AFTER_S, has_effects=True
+                    )
             except Overloaded as error:
                 if not isinstance(present_ms := error.details.get("stamp_ms"), int):
                     raise
