@@ -11,13 +11,20 @@ deal. Tempest and the three clients were the evidence for where to draw each lin
 **Every request shape forbids unknown fields, and every list forbids unknown filters.** Nova ignores
 an unknown filter before 2.75, so `?nmae=web` lists everything, and a clean-up script deletes
 everything. The price of refusing was one Tempest test, on `os-services`, so that one route follows
-Nova. Requests for a single resource ignore extra parameters, which cannot change what is returned.
+Nova. Requests for a single resource first ignored extra parameters, but `DELETE ?dry_run=true` then
+deletes. They now refuse them too. The trap is openstacksdk's `find`: it repeats its search's filters
+when it tries the text as an id, and takes a 400 for "no such id". So those filters stay accepted.
 
 **`adminPass` went from refused to delivered.** The first version refused it, since nothing handed it
 to a guest, and 289 Tempest tests passed. But Tempest sends a password in the set-up of its classes
 for create, reboot, rebuild, resize and lock, so none of those ran. Accepting and dropping it would
 have passed them. Asking where it should go showed a worse fault: user data and the public key were
 stored and shown, but never reached the hypervisor driver. All three now do, and 309 pass.
+
+That left the password readable in the log and in backups. Keeping it only in the leader's memory
+loses it at an election. Encrypting it to the host fails when a boot moves to another. A new key for
+each site needs its own enrolment and rotation. So it is encrypted to the nodes' token keys, which
+have both. The idempotency fingerprint was a second leak: a fast, unsalted hash of the whole request.
 
 **One true security group.** Scripts commonly name `default`, and Ansible compares a server's groups
 with the play's on every run. Refusing the name breaks them; accepting any name promises a firewall

@@ -105,3 +105,20 @@ def run_storm(site, seed):
 )
 def test_nothing_runs_twice_overflows_or_leaks(make_site, seed):
     run_storm(make_site(seed=seed, hosts=4, host_vcpus=12), seed)
+
+
+def test_while_every_disk_stalls_requests_end_in_time_and_the_books_then_balance(site):
+    doomed, world = site.tenant.boot(), site.world
+    site.misbehave(remove_ms=1000)
+    site.tenant.destroy(doomed).expect(204)
+    for node in site.fleet.nodes(site.name):
+        node.drive.stalled_until = world.now + 60
+    launch = site.tenant.begin_launch(1, site.name, key="k")
+    launch.result().expect(504)
+    assert launch.ended_at - launch.began_at < 10
+    world.run_for(70)
+    site.tenant.wait_for(doomed, "DELETED")
+    site.tenant.wait_for(site.tenant.launch(1, site.name, key="k").expect(202).id, "ACTIVE")
+    assert site.cores_that_fit() == sum(host.vcpus for host in site.hypervisor.hosts) - 1
+    world.run_for(2)
+    site.assert_books_balance()
