@@ -1,7 +1,8 @@
 def test_every_node_of_a_sound_site_is_healthy_without_a_token(fleet):
     for node in fleet.nodes("site-001"):
         reply = fleet.anonymous.at(node).get("/healthz").expect(200)
-        assert reply.json == {"node": node.name, "status": "ok", "cause": None}
+        leads = node is fleet.leader("site-001")
+        assert reply.json == {"node": node.name, "status": "ok", "cause": None, "leader": leads}
 
 
 def test_a_cut_site_stays_healthy_as_it_serves_its_own_clients(fleet):

@@ -11,7 +11,9 @@ CONFIRM_TIMEOUT_S = 1.5
 async def check_health(homes: Homes, _request: Request) -> Response:
     cause = await _why_not_serving(homes)
     body = {"node": homes.rpc.name, "status": "unavailable" if cause else "ok", "cause": cause}
-    return json_response(body, 503 if cause else 200, {"Cache-Control": "no-store"})
+    # A balancer can use this to spare a busy site's leader, which also runs every transaction.
+    role = {"leader": homes.is_leader}
+    return json_response(body | role, 503 if cause else 200, {"Cache-Control": "no-store"})
 
 
 async def _why_not_serving(homes: Homes) -> str | None:
