@@ -17,10 +17,12 @@ from collections.abc import Awaitable, Callable
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 
-MAX_TURNS = 32
-MAX_TURNS_A_PROJECT = 16
-# For a project whose queue stands, while others that have none are using the node.
-MAX_TURNS_A_FLOOD = 2
+MAX_TURNS = 48
+MAX_TURNS_A_PROJECT = 24
+# A project floods the node if its queue stands and it sends this share of all requests. While
+# others use the node too, it gets so few turns that the leader is often idle when theirs arrive.
+FLOOD_SHARE = 0.4
+MAX_TURNS_A_FLOOD = 1
 # A project may take only as many places as are still free, so others always find some.
 MAX_WAITING = 2048
 MAX_WAIT_S = 3.0
@@ -45,15 +47,19 @@ class Turn:
 class _Queue:
     """Deletes go first: a site that shed them as readily as launches would fill up."""
 
-    __slots__ = ("deletes", "others", "since")
+    __slots__ = ("arrivals", "deletes", "node_arrivals_before", "others", "since")
 
-    def __init__(self, since: float) -> None:
-        self.since = since
+    def __init__(self, since: float, node_arrivals_before: int) -> None:
+        self.since, self.node_arrivals_before, self.arrivals = since, node_arrivals_before, 0
         self.deletes: deque[Turn] = deque()
         self.others: deque[Turn] = deque()
 
     def __len__(self) -> int:
         return len(self.deletes) + len(self.others)
+
+    def is_flood(self, now: float, node_arrivals: int) -> bool:
+        everybodys = node_arrivals - self.node_arrivals_before
+        return now - self.since > STANDING_S and self.arrivals > FLOOD_SHARE * everybodys
 
 
 class Admission:
@@ -63,7 +69,7 @@ class Admission:
         self._running: dict[Turn, None] = {}
         self._running_of: dict[str, int] = {}
         self._waiting: dict[str, _Queue] = {}
-        self._waiting_count = 0
+        self._waiting_count = self._arrivals = 0
         self._busy_since = math.inf
         self._modest_at = -math.inf
         self._is_marking = False
@@ -71,6 +77,7 @@ class Admission:
     def enter(self, project_id: str, is_delete: bool = False) -> Turn:
         now = self._now()
         turn = Turn(project_id, now)
+        self._arrivals += 1
         queue = self._waiting.get(project_id)
         if queue is None:
             self._modest_at = now
@@ -78,7 +85,8 @@ class Admission:
             if running < MAX_TURNS_A_PROJECT and len(self._running) < MAX_TURNS:
                 self._running[turn], self._running_of[project_id] = None, running + 1
                 return turn
-            queue = _Queue(now)
+            queue = _Queue(now, self._arrivals - 1)
+        queue.arrivals += 1
         if len(queue) >= MAX_WAITING - self._waiting_count:
             raise self._overloaded()
         turn.granted = asyncio.get_running_loop().create_future()
@@ -165,7 +173,7 @@ class Admission:
         if len(self._running) < MAX_TURNS:
             is_shared = now - self._modest_at < STANDING_S
             for project_id, queue in self._waiting.items():
-                is_flood = is_shared and now - queue.since > STANDING_S
+                is_flood = is_shared and queue.is_flood(now, self._arrivals)
                 most = MAX_TURNS_A_FLOOD if is_flood else MAX_TURNS_A_PROJECT
                 if self._running_of.get(project_id, 0) < most:
                     return project_id
