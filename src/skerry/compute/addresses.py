@@ -3,7 +3,7 @@
 import socket
 from functools import lru_cache
 from ipaddress import IPv4Address, IPv4Network
-from itertools import chain
+from itertools import chain, repeat
 
 from skerry.mapper import Transaction
 from skerry.models.hosts import Address
@@ -37,7 +37,7 @@ def usable(network: str) -> range:
 def find_free(tx: Transaction, network: str, count: int) -> list[str]:
     """Up to `count` free addresses."""
     numbers = usable(network)
-    draws = (tx.random.choice(numbers) for _ in range(RANDOM_DRAWS * count))
+    draws = map(tx.random.choice, repeat(numbers, RANDOM_DRAWS * count))
     found: dict[str, None] = {}
     for number in chain(draws, numbers):
         address = socket.inet_ntoa(number.to_bytes(4))

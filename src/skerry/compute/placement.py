@@ -25,6 +25,8 @@ class Need(NamedTuple):
 
 def suits(host: Host, flavor: ServerFlavor) -> bool:
     """Whether the host is in service, and in the aggregates that the flavor asks for."""
+    if not flavor.extra_specs:
+        return host.takes_guests
     return host.takes_guests and all(
         (key.removeprefix(AGGREGATE_SCOPE), value) in host.traits
         for key, value in flavor.extra_specs.items()
@@ -56,7 +58,7 @@ class Scheduler:
         """A host for each of as many guests as fit. Any prefix of the plan is valid too."""
         shape = need.flavor.shape
         hosts = self._eligible(reader, need)
-        free = {host.name: host.free for host in hosts if host.free.covers(shape)}
+        free = {host.name: room for host in hosts if (room := host.free).covers(shape)}
         packs = need.group is None and self._is_tight(hosts)
         if need.group is None and need.named_host is None:
             ranked = sorted(free, key=lambda name: _roominess(free[name]), reverse=packs)
