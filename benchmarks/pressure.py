@@ -22,7 +22,7 @@ import psutil
 import uvloop
 
 from skerry.lab.bench.figures import Figures
-from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
+from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
 from skerry.lab.bench.shares import Shares
 from skerry.lab.control import Lab
 from skerry.lab.status import lab_status
@@ -103,22 +103,23 @@ class Site:
 class Sender:
     """One process's part of the load."""
 
-    def __init__(self, site):
-        self.site, self.fleet, self.random = site, Fleet(site.directory), Random()
+    def __init__(self, site, number, spared):
+        self.site, self.number = site, number
+        self.fleet, self.random = Fleet(site.directory, spared), Random()
 
     async def run(self, start, seconds, loads):
         """`loads` holds a method's name and a rate for each process."""
         self.figures, self.timed_from = Figures(), start + WARMUP_S
-        (kind, rate), running, due = loads[self.number], set(), start
+        async with asyncio.TaskGroup() as running:
+            await self.send(running, *loads[self.number], start, seconds)
+        return self.figures
+
+    async def send(self, running, kind, rate, due, seconds):
         while rate and (due := due + self.random.expovariate(rate)) < self.timed_from + seconds:
             if due > now():
                 await asyncio.sleep(max(0.001, due - now()))
             self.time("lateness", due)
-            task = asyncio.create_task(getattr(self, kind)(due))
-            running.add(task)
-            task.add_done_callback(lambda done: (running.discard(done), done.result()))
-        await asyncio.gather(*running)
-        return self.figures
+            running.create_task(getattr(self, kind)(due))
 
     async def tenants(self, due):
         weights = [1 / rank for rank in range(1, TENANTS + 1)]
@@ -165,13 +166,8 @@ class Pressure:
         self.site, self.wrong = Site(options.dir), []
         uvloop.run(self.site.prepare(STORM_USERS if options.command == "logins" else 0))
         self.terms = self.site.terms()
-        senders = [Sender(self.site) for _ in range(self.processes + 1)]
-        for number, sender in enumerate(senders):
-            sender.number = number
-            if options.spare_leader:
-                leads = [node["leader"] for node in self.site.nodes()]
-                del sender.fleet.endpoints[0][leads.index(True)]
-        self.shares = Shares(senders)
+        spared = leaders_of(options.dir) if options.spare_leaders else []
+        self.shares = Shares([Sender(self.site, n, spared) for n in range(self.processes + 1)])
 
     def hold(self, label, kind, rate, beside=0):
         """The tenants' load `beside` has a process to itself, so the main one cannot delay it."""
@@ -225,7 +221,7 @@ def main():
     parser.add_argument("--rates", type=int, nargs="+", default=[1000, 2000, 3000, 4000, 6000])
     parser.add_argument("--rate", type=int, default=6000, help="of the flood or the logins")
     parser.add_argument("--launches", type=int, default=200, help="a second, by other tenants")
-    parser.add_argument("--spare-leader", action="store_true", help="call only the followers")
+    parser.add_argument("--spare-leaders", action="store_true", help="call only the followers")
     options = parser.parse_args()
     allow_many_files()
     pressure = Pressure(options)

@@ -24,6 +24,7 @@ from skerry.node.process import allow_many_files
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
 @click.option("--follow", type=FloatRange(0, 1), default=1, help="Share of VMs polled to the end.")
+@click.option("--spare-leaders", is_flag=True, help="Call only nodes that do not lead their site.")
 @click.option("--processes", type=IntRange(1, 256), help="Processes that send the load.")
 @click.option("--keep", is_flag=True, help="Leave the VMs running afterwards.")
 @click.option("--json", "json_file", type=click.File("w"), help="Also write the result here.")

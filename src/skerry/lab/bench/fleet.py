@@ -11,7 +11,9 @@ from urllib.parse import urlsplit
 import msgspec
 
 from skerry.lab.bench.client import NOT_SENT, Answer, Endpoint
+from skerry.lab.control import Lab
 from skerry.lab.geography import round_trip_ms
+from skerry.lab.status import lab_status
 from skerry.runtime.errors import Invalid, Unavailable
 
 T = TypeVar("T")
@@ -21,7 +23,8 @@ PATIENCE_S = 120.0
 
 
 class Fleet:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, spared: Container[str] = ()) -> None:
+        """The nodes named in `spared` get no calls, unless their site has no other."""
         try:
             self.cluster = msgspec.json.decode((directory / "cluster.json").read_bytes())
         except (OSError, msgspec.DecodeError) as error:
@@ -29,7 +32,10 @@ class Fleet:
         self.sites: list[dict[str, Any]] = self.cluster["sites"]
         cacert = self.cluster.get("cacert")
         tls = ssl.create_default_context(cafile=cacert) if cacert else None
-        self.endpoints = [[Endpoint(url, tls) for url in site["api"]] for site in self.sites]
+        self.endpoints: list[list[Endpoint]] = []
+        for site in self.sites:
+            urls = [node["api"] for node in site["nodes"] if node["name"] not in spared]
+            self.endpoints.append([Endpoint(url, tls) for url in urls or site["api"]])
         self._random = Random()
 
     def round_trip_ms(self, one: int, other: int) -> float:
@@ -80,6 +86,10 @@ class Fleet:
         path = "/identity/v3/auth/tokens?nocatalog"
         answer = await self.insist(site, "POST", path, "", {"auth": auth}, [201])
         return answer.headers[b"x-subject-token"].decode()
+
+
+def leaders_of(directory: Path) -> list[str]:
+    return [node["name"] for node in lab_status(Lab(directory))["nodes"] if node["leader"]]
 
 
 async def for_each(items: Iterable[T], work: Callable[[T], Awaitable[None]], at_once: int) -> None:

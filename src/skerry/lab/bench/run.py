@@ -14,7 +14,7 @@ from skerry.lab.bench import usage
 from skerry.lab.bench.calls import flavor_id
 from skerry.lab.bench.driver import Access, Driver
 from skerry.lab.bench.figures import Figures
-from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
+from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.shares import Shares, divide
 from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, RAM_MB_PER_CORE, plan_workload
@@ -38,6 +38,8 @@ class Plan:
     reads: bool = True
     # Of the short-lived VMs, those that are polled until ACTIVE and until they are gone.
     follow: float = 1.0
+    # Send nothing to a site's leader, as a load balancer in front of a hot site would.
+    spare_leaders: bool = False
     processes: int | None = None
     keep: bool = False
     # For a run from several machines: this one's number, how many, and when the load begins.
@@ -59,9 +61,10 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
     ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
     tenants = [tenant for share in ours for tenant in share]
     base_vms = sum(len(tenant.base) for tenant in tenants)
+    spared = leaders_of(directory) if plan.spare_leaders else []
     shares = Shares(
         [
-            Driver(Fleet(directory), workload, own, access, f"{plan.seed} {own[0].number}")
+            Driver(Fleet(directory, spared), workload, own, access, f"{plan.seed} {own[0].number}")
             for own in ours
         ]
     )
