@@ -162,6 +162,14 @@ def test_launch_rides_out_a_change_of_the_ledgers_leader(fleet):
     tenant.at(FAR).launch(1, FAR).expect(403)
 
 
+def test_launch_rides_out_a_frozen_ledger_leader(fleet):
+    tenant = fleet.new_tenant("thawed", cores=16)
+    fleet.world.run_for(SETTLE_S)
+    launches = [tenant.at(site).begin_launch(8, site) for site in (NEAR, FAR)]
+    fleet.leader(ledger_of(tenant)).pause()
+    assert [launch.result().status for launch in launches] == [202, 202]
+
+
 def test_multi_create_takes_what_is_left_or_nothing(fleet):
     tenant = fleet.new_tenant("batch", instances=7)
     settle_at(tenant, FAR)

@@ -1,48 +1,79 @@
-"""Carries notes between groups, in batches.
+"""Carries notes between groups, in batches that grow as the fleet gets busier.
 
-Between regions they follow the region tree, whose few connections are kept warm: a cold one costs
-three round trips, and a second to find the leader. Only when the relaying region is down or slow
-does a batch go straight to its destination. Any batch may arrive twice, which is harmless.
+Between regions, notes follow the region tree, whose few connections are kept warm: a cold one costs
+three round trips, and as many again to find the leader. A region passes them on together with
+others for the same next hop. Only a few calls to a hop are open at once, and a queued note gives
+way to a later one on its edge, so a slow leader gets larger batches and never more of them. Notes
+go straight to their receiver only while the relaying region is down, and not when it is just slow.
+Any note may arrive twice, or never.
 """
 
 import asyncio
-from collections import deque
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from itertools import islice
 
 import msgspec
 
 from skerry.mapper import Homes
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity, group_of
-from skerry.quota.notes import Note, is_urgent
+from skerry.quota.notes import Note, is_replaceable, is_urgent
 from skerry.quota.tree import Tree
-from skerry.runtime.errors import Elsewhere, Forbidden, SkerryError
+from skerry.runtime.errors import Elsewhere, OutcomeUnknown, SkerryError, Unavailable
 
 MAX_BATCH = 256
-MAX_QUEUED = 16384
-MAX_CALLS_PER_GROUP = 32
-BACKGROUND_DELAY_S = 0.05
-TIMEOUT_S = 5.0
-RELAY_PATIENCE_S = 1.2
+MAX_QUEUED = 8192
+MAX_CALLS_PER_HOP = 3
+BACKGROUND_DELAY_S = 0.1
+# Long enough for a frozen leader's connection to fall silent, so the next try goes elsewhere.
+ATTEMPT_S = 2.5
+ATTEMPTS = 2
+BYPASS_FOR_S = 5.0
 # Well within the time after which an idle connection is closed.
 KEEP_WARM_S = 120.0
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True):
-    to: str
-    notes: list[Note]
+    notes: list[Note] = []
+    bounced: list[Note] = []
+    """Notes that a region could not pass on, on their way back to their senders."""
 
 
-DELIVER: Method[Batch, list[Note] | None] = Method("quota.deliver", Batch, list[Note] | None)
-"""The reply has the notes that the batch led to at once; None if a relay could not pass it on."""
+DELIVER: Method[Batch, Batch] = Method("quota.deliver", Batch, Batch)
+"""The reply has whatever is then waiting to go to the caller."""
+
+_Key = tuple[str, str, str, int]
 
 
 @dataclass(slots=True)
 class _Outbox:
-    notes: deque[Note] = field(default_factory=lambda: deque(maxlen=MAX_QUEUED))
+    urgent: dict[_Key, Note] = field(default_factory=dict)
+    background: dict[_Key, Note] = field(default_factory=dict)
+    bounced: list[Note] = field(default_factory=list)
     calls: int = 0
+    callers: int = 0
+    """Calls from that hop that are about to be answered."""
     timer: asyncio.TimerHandle | None = None
+
+    def add(self, note: Note) -> None:
+        edge = note.project_id, note.sender, note.receiver
+        key = (*edge, 0 if is_replaceable(note) else note.edge.stamp)
+        queued = self.urgent.get(key) or self.background.get(key)
+        if queued and queued.edge.stamp > note.edge.stamp:
+            return
+        queue = self.urgent if key in self.urgent or is_urgent(note) else self.background
+        self.background.pop(key, None)
+        if key in queue or len(queue) < MAX_QUEUED:
+            queue[key] = note
+
+    def take(self) -> Batch:
+        notes: list[Note] = []
+        for queue in (self.urgent, self.background):
+            notes += [queue.pop(key) for key in list(islice(queue, MAX_BATCH - len(notes)))]
+        bounced, self.bounced = self.bounced, []
+        return Batch(notes, bounced)
 
 
 class Courier:
@@ -50,107 +81,142 @@ class Courier:
         self,
         homes: Homes,
         tree: Tree,
-        on_batch: Callable[[list[Note]], Awaitable[list[Note]]],
-        on_replies: Callable[[list[Note]], object],
-        on_failure: Callable[[list[Note]], object],
+        on_notes: Callable[[list[Note]], Awaitable[bool]],
+        on_failure: Callable[[list[Note]], None],
     ) -> None:
-        self._homes, self._tree, self._rpc = homes, tree, homes.rpc
-        self._on_batch, self._on_replies, self._on_failure = on_batch, on_replies, on_failure
+        """`on_notes` tells whether they were committed, after posting what they led to."""
+        self._homes, self._tree, self._runtime = homes, tree, homes.runtime
+        self._on_notes, self._on_failure = on_notes, on_failure
         self._outboxes: dict[str, _Outbox] = {}
+        self._down_until: dict[str, float] = {}
         homes.rpc.serve(DELIVER, self._serve, any_node)
 
     def post(self, notes: list[Note]) -> None:
-        urgent: dict[str, bool] = {}
-        for note in notes:
-            group = group_of(note.receiver)
-            self._outboxes.setdefault(group, _Outbox()).notes.append(note)
-            urgent[group] = urgent.get(group, False) or is_urgent(note)
-        self._homes.runtime.counts["quota_notes"] += len(notes)
-        for group, is_awaited in urgent.items():
-            outbox = self._outboxes[group]
-            if is_awaited:
-                self._flush(group)
-            elif outbox.timer is None:
-                loop = asyncio.get_running_loop()
-                outbox.timer = loop.call_later(BACKGROUND_DELAY_S, self._flush, group)
+        self._runtime.counts["quota_notes"] += len(notes)
+        self._queue(notes, may_ride=True)
 
     async def keep_warm(self, neighbours: Callable[[], list[str]]) -> None:
         while True:
             for group in neighbours():
-                if group != self._homes.group:
-                    self._homes.runtime.spawn(self._call(group, Batch(group, [])), "quota hello")
-            await asyncio.sleep(KEEP_WARM_S * self._homes.runtime.random.uniform(0.75, 1.25))
+                if group != self._homes.group and not self._outbox(group).calls:
+                    self._send(group, Batch())
+            await asyncio.sleep(KEEP_WARM_S * self._runtime.random.uniform(0.75, 1.25))
 
-    def _flush(self, group: str) -> None:
-        outbox = self._outboxes.get(group)
-        if outbox is None:
-            return
-        if outbox.timer:
-            outbox.timer.cancel()
+    def _hop_to(self, party: str) -> str:
+        """Through the region of whichever end is a site, unless that is also the other end's."""
+        own, group = self._homes.group, group_of(party)
+        here, there = self._tree.region_of(own), self._tree.region_of(group)
+        relay = there if own == here else here
+        is_down = self._down_until.get(relay, -math.inf) > self._runtime.clock.monotonic()
+        return group if here == there or is_down or not relay else relay
+
+    def _outbox(self, hop: str) -> _Outbox:
+        return self._outboxes.get(hop) or self._outboxes.setdefault(hop, _Outbox())
+
+    def _queue(self, notes: list[Note], may_ride: bool = False) -> None:
+        hops: dict[str, _Outbox] = {}
+        for note in notes:
+            hop = self._hop_to(note.receiver)
+            hops.setdefault(hop, self._outbox(hop)).add(note)
+        for hop, outbox in hops.items():
+            if not (may_ride and outbox.callers):
+                self._flush(hop)
+
+    def _flush(self, hop: str, is_due: bool = False) -> None:
+        outbox = self._outbox(hop)
+        if is_due:
             outbox.timer = None
-        while outbox.notes and outbox.calls < MAX_CALLS_PER_GROUP:
-            notes = [outbox.notes.popleft() for _ in range(min(MAX_BATCH, len(outbox.notes)))]
-            outbox.calls += 1
-            self._homes.runtime.spawn(self._deliver(outbox, Batch(group, notes)), "quota notes")
-        if not outbox.notes and not outbox.calls:
-            del self._outboxes[group]
+        while (outbox.urgent or outbox.bounced) and outbox.calls < MAX_CALLS_PER_HOP:
+            self._send(hop, outbox.take())
+        if outbox.background and not outbox.calls:
+            if is_due or len(outbox.background) >= MAX_BATCH:
+                self._send(hop, outbox.take())
+            elif outbox.timer is None:
+                loop = asyncio.get_running_loop()
+                outbox.timer = loop.call_later(BACKGROUND_DELAY_S, self._flush, hop, True)
 
-    async def _deliver(self, outbox: _Outbox, batch: Batch) -> None:
-        relay = self._relay_for(batch.to)
-        replies = await (self._relayed(relay, batch) if relay else self._direct(batch))
+    def _send(self, hop: str, batch: Batch) -> None:
+        self._outbox(hop).calls += 1
+        self._runtime.counts["quota_batches"] += 1
+        self._runtime.spawn(self._deliver(hop, batch), "quota notes")
+
+    async def _deliver(self, hop: str, batch: Batch) -> None:
+        reply = await self._call(hop, batch)
+        outbox = self._outbox(hop)
         outbox.calls -= 1
-        if outbox.timer is None:
-            self._flush(batch.to)
-        if replies is None:
-            self._on_failure(batch.notes)
-        elif replies := [note for note in replies if group_of(note.sender) == batch.to]:
-            self._on_replies(replies)
+        if isinstance(reply, Batch):
+            self._down_until.pop(hop, None)
+            self._accept(hop, reply)
+        elif isinstance(reply, Unavailable) and hop == self._tree.region_of(hop):
+            self._down_until[hop] = self._runtime.clock.monotonic() + BYPASS_FOR_S
+            self._queue([note for note in batch.notes if group_of(note.receiver) != hop])
+            self._bounce([note for note in batch.notes if group_of(note.receiver) == hop])
+        else:
+            self._bounce(batch.notes)
+        self._flush(hop)
 
-    def _relay_for(self, group: str) -> str | None:
-        """The region of whichever end is a site, unless that is also the other end's."""
-        here, there = self._tree.region_of(self._homes.group), self._tree.region_of(group)
-        if here == there:
-            return None
-        return there if here == self._homes.group else here
+    async def _call(self, hop: str, batch: Batch) -> Batch | SkerryError:
+        clock, failure = self._runtime.clock, SkerryError("")
+        is_relay = any(group_of(note.receiver) != hop for note in batch.notes)
+        for _ in range(ATTEMPTS):
+            began = clock.monotonic()
+            try:
+                return await self._homes.rpc.call_group(hop, DELIVER, batch, ATTEMPT_S)
+            except OutcomeUnknown as error:
+                failure = error
+            except SkerryError as error:
+                failure = error
+                # Only a receiver that seems to be electing a leader is worth waiting for.
+                if is_relay or clock.monotonic() - began < ATTEMPT_S / 2:
+                    break
+        return failure
 
-    async def _direct(self, batch: Batch) -> list[Note] | None:
-        outcome = await self._call(batch.to, batch)
-        return None if isinstance(outcome, SkerryError) else outcome
+    def _bounce(self, notes: list[Note]) -> None:
+        own, hops = self._homes.group, dict[str, None]()
+        if mine := [note for note in notes if group_of(note.sender) == own]:
+            self._on_failure(mine)
+        for note in notes:
+            if self._is_relay_for(own, note) and group_of(note.sender) != own:
+                hop = self._hop_to(note.sender)
+                if len(bounced := self._outbox(hop).bounced) < MAX_BATCH:
+                    bounced.append(note)
+                    hops[hop] = None
+        for hop in hops:
+            self._flush(hop)
 
-    async def _relayed(self, relay: str, batch: Batch) -> list[Note] | None:
-        spawn = self._homes.runtime.spawn
-        attempts = [spawn(self._call(relay, batch), "quota relay")]
-        done, _ = await asyncio.wait(attempts, timeout=RELAY_PATIENCE_S)
-        if not done or isinstance(attempts[0].result(), SkerryError):
-            attempts.append(spawn(self._call(batch.to, batch), "quota bypass"))
-        while True:
-            for attempt in attempts:
-                if attempt.done() and isinstance(replies := attempt.result(), list):
-                    return replies
-            if not (running := [attempt for attempt in attempts if not attempt.done()]):
-                return None
-            await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+    def _is_relay_for(self, region: str, note: Note) -> bool:
+        return region in map(self._tree.region_of, (note.sender, note.receiver))
 
-    async def _call(self, group: str, batch: Batch) -> list[Note] | SkerryError | None:
-        # A relay gives up first, so that its sender learns which of the two is at fault.
-        timeout_s = TIMEOUT_S if group == batch.to else TIMEOUT_S + 0.5
-        try:
-            return await self._rpc.call_group(group, DELIVER, batch, timeout_s)
-        except SkerryError as error:
-            return error
-
-    async def _serve(self, peer: Identity, batch: Batch) -> list[Note] | None:
-        homes, origin = self._homes, group_of(peer.name)
-        if not homes.is_leader:
-            raise Elsewhere(f"{self._rpc.name} does not lead {homes.group}.", hint=homes.leader)
+    def _accept(self, origin: str, batch: Batch) -> Awaitable[bool] | None:
+        """Take in the notes for this group, and pass on the others."""
+        own, mine, passing = self._homes.group, list[Note](), list[Note]()
         for note in batch.notes:
-            is_relayed = peer.role == "region" and origin in map(
-                self._tree.region_of, (note.sender, note.receiver)
-            )
-            if group_of(note.sender) != origin and not is_relayed:
-                raise Forbidden(f"{peer.name} may not speak for {note.sender[:100]!r}.")
-        if batch.to == homes.group:
-            return await self._on_batch(batch.notes) if batch.notes else []
-        if homes.group not in map(self._tree.region_of, (origin, batch.to)):
-            raise Forbidden(f"{homes.group} does not relay from {origin} to {batch.to[:100]!r}.")
-        return await self._direct(batch)
+            is_vouched = group_of(note.sender) == origin or self._is_relay_for(origin, note)
+            if is_vouched and group_of(note.receiver) == own:
+                mine.append(note)
+            elif is_vouched and self._is_relay_for(own, note) and self._tree.has_edge_for(note):
+                passing.append(note)
+            else:
+                self._runtime.counts["quota_notes_dropped"] += 1
+        self._queue(passing)
+        if batch.bounced:
+            vouched = (note for note in batch.bounced if self._is_relay_for(origin, note))
+            mine_back = (note for note in vouched if group_of(note.sender) == own)
+            self._bounce([note for note in mine_back if self._tree.has_edge_for(note)])
+        return self._on_notes(mine) if mine else None
+
+    async def _serve(self, peer: Identity, batch: Batch) -> Batch:
+        homes, origin = self._homes, group_of(peer.name)
+        outbox = self._outbox(origin)
+        is_taken = homes.is_leader
+        if is_taken and (commit := self._accept(origin, batch)):
+            outbox.callers += 1
+            try:
+                is_taken = await asyncio.shield(commit)
+            finally:
+                outbox.callers -= 1
+        reply = outbox.take() if is_taken else None
+        self._flush(origin)
+        if reply is None:
+            raise Elsewhere(f"{homes.rpc.name} cannot write to {homes.group}.", hint=homes.leader)
+        return reply

@@ -10,13 +10,12 @@ from typing import TypeVar
 
 from skerry.mapper import Homes, Record, Transaction
 from skerry.models.quota import Loan
-from skerry.net.topology import group_of
 from skerry.quota.courier import Courier
 from skerry.quota.holder import Holder
 from skerry.quota.notes import Note, is_well_formed
 from skerry.quota.step import Party, Step
 from skerry.quota.tree import Tree
-from skerry.runtime.errors import Elsewhere, Overloaded, SkerryError
+from skerry.runtime.errors import Overloaded
 
 R = TypeVar("R", bound=Record)
 Work = Callable[[Step], None]
@@ -44,7 +43,10 @@ class Desk:
         self._parties: dict[str, Party] = {}
         self._timers: dict[tuple[str, str], asyncio.TimerHandle] = {}
         self._due: dict[tuple[str, str], None] = {}
-        self._courier = Courier(homes, tree, self._answer, self._receive, self._undelivered)
+        self._inbox: list[Note] = []
+        self._failed: list[Note] = []
+        self._turn: asyncio.Future[bool] | None = None
+        self._courier = Courier(homes, tree, self._receive, self._undelivered)
 
     def party(self, name: str) -> Party:
         """Also right after an election, when a transaction may run before `lead` has started."""
@@ -62,9 +64,8 @@ class Desk:
 
     def nudge(self, party: str, project_id: str) -> None:
         """Wake a party once the running transaction is over, along with any others."""
-        if not self._due:
-            asyncio.get_running_loop().call_soon(self._wake_due)
         self._due[party, project_id] = None
+        self._next_turn()
 
     def wake_at(self, party: str, project_id: str, at: float | None) -> None:
         if timer := self._timers.pop((party, project_id), None):
@@ -80,14 +81,30 @@ class Desk:
             delay_s + 0.001, self.nudge, party, project_id
         )
 
-    def run(self, work: Work) -> None:
-        self._start(work, self._courier.post)
+    def _receive(self, notes: list[Note]) -> asyncio.Future[bool]:
+        self._inbox += notes
+        return self._next_turn()
 
-    def _wake_due(self) -> None:
-        due, self._due = self._due, {}
-        if not due:
-            return
-        commit = self._start(partial(self._wake, list(due)), self._courier.post)
+    def _next_turn(self) -> asyncio.Future[bool]:
+        """All that comes up in one turn of the event loop shares one transaction."""
+        if self._turn is None:
+            loop = asyncio.get_running_loop()
+            self._turn = loop.create_future()
+            loop.call_soon(self._take_turn, self._turn)
+        return self._turn
+
+    def _take_turn(self, turn: asyncio.Future[bool]) -> None:
+        notes, failed, due = self._inbox, self._failed, list(self._due)
+        self._turn, self._inbox, self._failed, self._due = None, [], [], {}
+
+        def work(step: Step) -> None:
+            self._hand_over(notes, step)
+            for note in failed:
+                self.party(note.sender).undelivered(step, note)
+            self._wake([key for key in due if key not in step.wakes], step)
+
+        commit = self._start(work)
+        commit.add_done_callback(lambda _: turn.set_result(_has_succeeded(commit)))
         if commit.done() and isinstance(commit.exception(), Overloaded):
             # Nothing else would wake them.
             for key in due:
@@ -97,15 +114,9 @@ class Desk:
         for party, project_id in due:
             self.party(party).wake(step, project_id)
 
-    def _receive(self, notes: list[Note]) -> None:
-        self.run(partial(self._hand_over, notes))
-
     def _undelivered(self, notes: list[Note]) -> None:
-        def work(step: Step) -> None:
-            for note in notes:
-                self.party(note.sender).undelivered(step, note)
-
-        self.run(work)
+        self._failed += notes
+        self._next_turn()
 
     def _hand_over(self, notes: list[Note], step: Step) -> None:
         for note in notes:
@@ -115,26 +126,9 @@ class Desk:
                 self._homes.runtime.counts["quota_notes_dropped"] += 1
 
     def _is_acceptable(self, note: Note) -> bool:
-        is_mine = group_of(note.receiver) == self._homes.group
-        return is_mine and is_well_formed(note) and self._tree.has_edge_for(note)
+        return is_well_formed(note) and self._tree.has_edge_for(note)
 
-    async def _answer(self, notes: list[Note]) -> list[Note]:
-        """Take in a batch. What it leads to for its own sender rides back on the reply."""
-        origin, replies = group_of(notes[0].sender), list[Note]()
-
-        def route(outgoing: list[Note]) -> None:
-            replies.extend(note for note in outgoing if group_of(note.receiver) == origin)
-            self._courier.post([note for note in outgoing if group_of(note.receiver) != origin])
-
-        commit = self._start(partial(self._hand_over, notes), route)
-        try:
-            await asyncio.shield(commit)
-        except SkerryError as error:
-            raise Elsewhere(error.message, hint=self._homes.leader) from None
-        self._homes.runtime.counts["quota_notes"] += len(replies)
-        return replies
-
-    def _start(self, work: Work, send: Callable[[list[Note]], None]) -> asyncio.Future[Step]:
+    def _start(self, work: Work) -> asyncio.Future[Step]:
         """Run a step, then the launches that it frees, with nothing else in between."""
         steps: list[Step] = []
 
@@ -150,8 +144,8 @@ class Desk:
             return step
 
         def committed(commit: asyncio.Future[Step]) -> None:
-            if not commit.cancelled() and commit.exception() is None:
-                send(commit.result().notes)
+            if _has_succeeded(commit):
+                self._courier.post(commit.result().notes)
 
         commit = self._homes.write_now(transaction)
         commit.add_done_callback(committed)
@@ -164,5 +158,9 @@ class Desk:
                 for project_id, idle in step.resumes.items():
                     holder.resume(project_id, idle)
                 due = [(holder.name, project_id) for project_id in step.resumes]
-                commit = self._start(partial(self._wake, due), send)
+                commit = self._start(partial(self._wake, due))
         return commit
+
+
+def _has_succeeded(commit: asyncio.Future[Step]) -> bool:
+    return not commit.cancelled() and commit.exception() is None

@@ -27,6 +27,11 @@ RAID_PATIENCE_S = 0.8
 PENDING_RETRY_S = 2.0
 SHUN_S = 30.0
 SPREAD_GAP_S = 0.2
+# Planning costs CPU for each holder, and is optional. Past this pace, plans wait their turn...
+PLANNED_HOLDERS_PER_S = 1000
+PLANNING_BURST_S = 0.5
+# ...unless their project sends so many reports that it costs more without one.
+REPORTS_THAT_JUMP_THE_QUEUE = 12
 # Long enough for the answers to a trim or a recall to come in.
 SETTLE_S = 0.6
 
@@ -57,6 +62,9 @@ class _Case:
     askers: dict[str, None] = field(default_factory=dict)
     is_spread_due: bool = False
     spread_at: float = 0.0
+    planning_turn: float | None = None
+    reports: int = 0
+    """Since the last spread."""
 
 
 def read_ledger(reader: Reader | Books, project_id: str) -> Ledger:
@@ -81,6 +89,7 @@ class Ledgers:
     def __init__(self, name: str, tree: Tree, policy: Policy) -> None:
         self.name, self.tree, self.policy = name, tree, policy
         self.shunned_until: dict[str, float] = {}
+        self._planning_until = -math.inf
         self._cases: dict[str, _Case] = {}
         # Finished, but remembered until their next spread is allowed. That saves a timer.
         self._resting: dict[str, _Case] = {}
@@ -101,6 +110,12 @@ class Ledgers:
 
     def wake(self, step: Step, project_id: str) -> None:
         self._close(self._open(step, project_id))
+
+    def book_planning(self, holders: int, now: float) -> float:
+        """When a plan for that many holders may be made."""
+        start = max(self._planning_until, now - PLANNING_BURST_S)
+        self._planning_until = start + holders / PLANNED_HOLDERS_PER_S
+        return start
 
     def _open(self, step: Step, project_id: str) -> "_Sitting":
         if project_id not in self._cases:
@@ -127,7 +142,7 @@ class _Sitting:
         self.step, self.case = step, case
         self.ledger = self._stored = read_ledger(step.books, project_id)
         self._tree, self._policy = ledgers.tree, ledgers.policy
-        self._shunned = ledgers.shunned_until
+        self._shunned, self._book_planning = ledgers.shunned_until, ledgers.book_planning
         self._loans = Loans(step, self._tree, ledgers.name, project_id, self.ledger.out, case.poll)
 
     @property
@@ -165,6 +180,7 @@ class _Sitting:
         if report.is_drifting:
             case.askers[report.sender] = None
         case.is_spread_due = True
+        case.reports += bool(report.wants or report.is_drifting)
 
     def decide(self) -> None:
         loans, case = self._loans, self.case
@@ -196,13 +212,22 @@ class _Sitting:
             for site, size in case.expected.items():
                 loans.grant(site, loans.shortfall(site, size).at_most(self._reserve))
         case.expected, self.ledger = {}, replace(self.ledger, out=loans.out)
-        if self._may_spread and self.step.now >= case.spread_at:
+        if self._may_spread and self.step.now >= case.spread_at and self._has_planning_turn():
             share, has_trimmed = spread(
                 loans, self.ledger, case.askers, self._is_out_of_reach, self._tree, self._policy
             )
             self.ledger = replace(self.ledger, share=share)
-            case.askers, case.is_spread_due = {}, False
+            case.askers, case.is_spread_due, case.planning_turn, case.reports = {}, False, None, 0
             case.spread_at = self.step.now + (SETTLE_S if has_trimmed else SPREAD_GAP_S)
+
+    def _has_planning_turn(self) -> bool:
+        case, now = self.case, self.step.now
+        if case.planning_turn is None:
+            # A guess that needs no scan: a project's sites grow as the root of its servers.
+            sites = min(len(self._tree.sites()), math.isqrt(self._loans.out.instances // 3))
+            holders = len(self._tree.pools()) + sites + 1
+            case.planning_turn = self._book_planning(holders, now)
+        return now >= case.planning_turn or case.reports >= REPORTS_THAT_JUMP_THE_QUEUE
 
     def close(self) -> float | None:
         """Store and send the outcome. Returns when to look again, if at all."""
@@ -220,7 +245,9 @@ class _Sitting:
             return case.poll.due
         if ledger.pending:
             return case.retry_at
-        return case.spread_at if self._may_spread else None
+        if not self._may_spread:
+            return None
+        return case.spread_at if case.spread_at > self.step.now else case.planning_turn
 
     @property
     def _may_spread(self) -> bool:

@@ -113,6 +113,13 @@ def is_urgent(note: Note) -> bool:
     return note.is_recall or note.is_short or note.is_awaited
 
 
+def is_replaceable(note: Note) -> bool:
+    """Whether a later note on its edge says all that this one does."""
+    if isinstance(note, Report):
+        return not (note.answers or note.is_drifting)
+    return not (note.verdicts or note.is_short or note.is_trim or note.share)
+
+
 def is_well_formed(note: Note) -> bool:
     edge = note.edge
     sizes = [edge.returned, edge.balance]

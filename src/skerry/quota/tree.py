@@ -26,6 +26,8 @@ class Tree:
         self.ledger_of = ledger_of
         self._topology = topology
         self._members: dict[str, tuple[list[str], tuple[str, ...]]] = {}
+        self._sites: list[str] | None = None
+        self._pools: list[str] | None = None
         topology.watch(self._forget)
 
     def region_of(self, party: str) -> str:
@@ -38,7 +40,9 @@ class Tree:
         return group is not None and group.retired
 
     def sites(self) -> list[str]:
-        return [site.name for site in self._topology.sites()]
+        if self._sites is None:
+            self._sites = [site.name for site in self._topology.sites()]
+        return self._sites
 
     def sites_near(self, party: str) -> list[str]:
         return self._region(self.region_of(party))[0]
@@ -48,8 +52,10 @@ class Tree:
         return pool_at(sites[0]) if len(sites) > 1 else None
 
     def pools(self) -> list[str]:
-        found = (self.pool_near(region.name) for region in self._topology.regions())
-        return [pool for pool in found if pool]
+        if self._pools is None:
+            found = (self.pool_near(region.name) for region in self._topology.regions())
+            self._pools = [pool for pool in found if pool]
+        return self._pools
 
     def closed_pools_near(self, party: str) -> tuple[str, ...]:
         return self._region(self.region_of(party))[1]
@@ -82,4 +88,4 @@ class Tree:
         return self._members[region]
 
     def _forget(self, _changed: Group) -> None:
-        self._members.clear()
+        self._members, self._sites, self._pools = {}, None, None
