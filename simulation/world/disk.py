@@ -96,6 +96,9 @@ class Drive:
 
     def sync(self, name: str) -> None:
         self.syncs += 1
+        self.flush(name)
+
+    def flush(self, name: str) -> None:
         self._unsynced = [write for write in self._unsynced if write.name != name]
 
     def file(self, name: str) -> bytearray:
@@ -116,6 +119,7 @@ class SimulatedDisk:
     def __init__(self, drive: Drive, loop: Loop) -> None:
         self._drive = drive
         self._loop = loop
+        self._opened: set[str] = set()
 
     def names(self) -> asyncio.Future[list[str]]:
         return self._later(lambda: sorted(self._drive.files))
@@ -128,6 +132,10 @@ class SimulatedDisk:
         drive = self._drive
         fails = drive.full
         if self._loop.alive and name in drive.files:
+            if name not in self._opened:
+                # Like the real disk, it first syncs what an earlier process left in the page cache.
+                self._opened.add(name)
+                drive.flush(name)
             drive.write(name, offset, data[: drive.chance.randint(0, len(data))] if fails else data)
 
         def finish() -> None:

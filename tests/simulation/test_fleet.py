@@ -21,3 +21,11 @@ def test_a_server_outlives_a_power_cut_of_the_whole_fleet(make_fleet):
         process.start()
     fleet.wait_until_serving()
     assert fleet.tenant.wait_for(server_id, "ACTIVE").server["id"] == server_id
+
+
+def test_a_cut_site_deletes_its_own_server_after_losing_its_leader(fleet):
+    tenant = fleet.tenant.at("site-002")
+    server_id = tenant.boot(cores=2, site="site-002")
+    fleet.cut("site-002")
+    fleet.leader("site-002").power_off()
+    assert tenant.destroy(server_id).status == 204

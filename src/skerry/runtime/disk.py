@@ -23,7 +23,11 @@ class Disk(Protocol):
     def read(self, name: str, offset: int = 0, length: int | None = None) -> Awaitable[bytes]: ...
 
     def write_synced(self, name: str, offset: int, data: bytes) -> Awaitable[None]:
-        """Write into an existing file and sync it. A crash before the end may tear the write."""
+        """Write into an existing file and sync it. A crash before the end may tear the write.
+
+        What an earlier process wrote to the file is synced first. Otherwise a power cut could keep
+        this write and lose that one, which would look like damage.
+        """
 
     def replace(self, name: str, chunks: Iterable[bytes]) -> Awaitable[None]:
         """Create or replace a whole file, durably and atomically."""
