@@ -287,7 +287,7 @@ def reboot_every_index_node(fleet, meanwhile=lambda node: None):
 
 @pytest.mark.parametrize("cut_for_s", [0, 10])
 def test_cut_sites_servers_stay_listed_when_every_index_node_reboots(fleet, cut_for_s):
-    fleet.world.run_for(archive.REFRESH_S + 5 if cut_for_s == 0 else 10)
+    fleet.world.run_for(archive.REFRESH_S + 10 if cut_for_s == 0 else 10)
     fleet.cut("site-003")
     cut_at = fleet.world.now
     fleet.world.run_for(cut_for_s)
@@ -301,7 +301,17 @@ def test_cut_sites_servers_stay_listed_when_every_index_node_reboots(fleet, cut_
     fleet.heal()
     fleet.world.run_for(10)
     assert listed(fleet, "site-006") == ({s: "ACTIVE" for s in fleet.sites if s != "site-003"}, [])
-    assert "listing-3" not in index_nodes(fleet, "region-02")[0].drive.files
+
+
+def test_index_node_that_reboots_at_a_cut_site_still_lists_what_it_knew(fleet):
+    fleet.world.run_for(10)
+    fleet.cut("site-001")
+    fleet.world.run_for(7)
+    node = fleet["region-01/node-1"]
+    node.power_off()
+    node.start()
+    fleet.world.run_for(15)
+    assert listed(fleet, "site-001") == all_active_but(fleet, *fleet.sites[1:])
 
 
 def test_a_damaged_saved_copy_is_passed_over_for_a_peers(fleet):

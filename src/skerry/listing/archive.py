@@ -1,4 +1,4 @@
-"""Sites' last known rows on an index node's disk, in case every index restarts during a cut.
+"""Sites' last known rows on an index node's disk, in case it restarts with no peer to ask.
 
 A saved copy is used only for a site that nobody can supply. No monotonic clock spans a reboot, so
 its age is given as UNKNOWN_AGE_S: too great rather than too small, and any live copy outranks it.
@@ -8,7 +8,7 @@ import asyncio
 import logging
 import math
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 
 import msgspec
@@ -19,10 +19,11 @@ from skerry.listing.protocol import COMPRESSION_LEVEL
 from skerry.listing.upstream import Intake
 from skerry.runtime.disk import Disk
 
-# At most one site is saved in each round.
-ROUND_S = 0.5
-# How stale the saved copy of a nearby site may be if it fails together with every index node.
-REFRESH_S = 120.0
+ROUND_S = 1.0
+# In one round. Sites past the bound are saved in haste, and the others in the background.
+MAX_LAGGING_SAVES = 32
+MAX_OTHER_SAVES = 1
+REFRESH_S = 300.0
 # A site that lags keeps changing, and the node is probably busy already.
 LAGGING_REFRESH_S = 10.0
 UNKNOWN_AGE_S = 10 * 365 * 86_400.0
@@ -55,30 +56,33 @@ class Archive:
                 update.as_of = self._runtime.clock.monotonic() - UNKNOWN_AGE_S
                 intake.index.apply(update)
 
-    async def keep(self, nearby_sites: Callable[[], list[int]]) -> None:
-        """Save any site once it passes the bound, and the nearby ones from time to time."""
+    async def keep(self) -> None:
+        """Save each site once it passes the bound, and otherwise from time to time."""
+        intake = self._intake
         while True:
             await asyncio.sleep(ROUND_S)
             try:
-                await self._save_one(nearby_sites())
+                for retired in [site for site in self._saved if site not in intake.live_sites]:
+                    await self._disk.remove(_name(retired))
+                    del self._saved[retired]
+                await self._save(intake.lacking(), LAGGING_REFRESH_S, MAX_LAGGING_SAVES)
+                await self._save(list(intake.live_sites), REFRESH_S, MAX_OTHER_SAVES)
             except OSError as error:
                 log.warning("cannot save a site's listing: %s", error)
                 await asyncio.sleep(REFRESH_S)
 
-    async def _save_one(self, nearby: list[int]) -> None:
+    async def _save(self, sites: list[int], gap_s: float, most: int) -> None:
         copies, now = self._intake.index.copies, self._runtime.clock.monotonic()
-        wanted = dict.fromkeys(self._intake.lacking(), LAGGING_REFRESH_S)
-        wanted |= {site: REFRESH_S for site in nearby if site not in wanted}
-        for site in [site for site in self._saved if site not in wanted]:
-            await self._disk.remove(_name(site))
-            del self._saved[site]
-        for site, gap_s in wanted.items():
-            copy, (digest, saved_at) = copies.get(site), self._saved.get(site, _NEVER)
-            if copy is not None and copy.digest != digest and now - saved_at > gap_s:
+        due = []
+        for site in sites:
+            digest, saved_at = self._saved.get(site, _NEVER)
+            if now - saved_at > gap_s and site in copies and copies[site].digest != digest:
+                due.append((saved_at, site))
+        for _, site in sorted(due)[:most]:
+            if copy := copies.get(site):
                 update = copy.whole()
                 await self._disk.replace(_name(site), _packed(update))
                 self._saved[site] = update.digest, now
-                return
 
 
 def _name(site: int) -> str:

@@ -9,7 +9,7 @@ import asyncio
 import math
 from dataclasses import dataclass
 
-from skerry.listing.archive import Archive
+from skerry.listing.archive import UNKNOWN_AGE_S, Archive
 from skerry.listing.index import Index
 from skerry.listing.protocol import PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
@@ -119,11 +119,7 @@ class Collection:
         archive = Archive(self.intake, disk)
         await archive.recall()
         self.is_ready = True
-        await archive.keep(self._sites_of_own_region)
-
-    def _sites_of_own_region(self) -> list[int]:
-        sites = (duty.site for duty in self._duties.values())
-        return [site.number for site in sites if site.region == self._rpc.group]
+        await archive.keep()
 
     def _publish(self, now: float) -> None:
         copies, last = self._index.copies, self._published_at
@@ -170,9 +166,10 @@ class Collection:
         return len(self.intake.live_sites) - len(self._index.copies)
 
     def may_lack_known_rows(self) -> bool:
-        """Whether a site that this node has never heard of may be held by another."""
-        if not self.unheard_sites():
-            return False
+        """Whether a site that this node has not heard of in this run may be held by another."""
         now = self._clock.monotonic()
         is_alone = bool(self._peers) and now - self.intake.peer_answered_at > OFFER_STANDS_S
-        return is_alone or now - self.intake.offered_at < OFFER_STANDS_S
+        if self.unheard_sites():
+            return is_alone or now - self.intake.offered_at < OFFER_STANDS_S
+        copies = self._index.copies.values()
+        return is_alone and any(now - copy.as_of >= UNKNOWN_AGE_S for copy in copies)
