@@ -25,7 +25,7 @@ from skerry.directory.procedures import (
     may_read,
 )
 from skerry.directory.tokens import Tokens
-from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record
+from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, NameClaim
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
@@ -66,7 +66,7 @@ class DirectoryHome:
             raise Conflict(f"The {_noun(kind)} {key[-1]!r} already exists.", exists=True)
         if change.basis is not None and change.basis != log.version(tx, kind, key):
             raise Conflict(f"The {_noun(kind)} was changed meanwhile. Try again.", stale=True)
-        after = None if change.body is None else _decode(kind, key, change.body)
+        after = None if change.body is None else _decode(kind, key, change.body, before)
         if before is None and after is None:
             raise NotFound(f"There is no such {_noun(kind)}.")
         after = rules.vet(context, before, after)
@@ -141,8 +141,13 @@ def _take(tx: Transaction, claim: Claim) -> None:
     tx.put(NameClaim(kind=claim.kind, name=claim.name, owner_id=owner_id, basis=basis))
 
 
-def _decode(kind: type[DirectoryRecord], key: log.Key, body: bytes) -> DirectoryRecord:
+def _decode(
+    kind: type[DirectoryRecord], key: log.Key, body: bytes, before: DirectoryRecord | None
+) -> DirectoryRecord:
+    """Fields that an older editor does not know keep their values."""
     try:
+        if before is not None:
+            body = carried_over(body, encode_record(before))
         record = decode_record(kind, body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Invalid(f"The {_noun(kind)} is not valid: {error}") from None

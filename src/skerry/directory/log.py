@@ -6,11 +6,10 @@ take the rest from any region, in any number of overlapping batches, and never n
 """
 
 from collections.abc import Mapping
-from typing import Any
 
 import msgspec
 
-from skerry.mapper import Reader, Transaction, decode_record, encode_record, replace
+from skerry.mapper import Reader, Transaction, carried_over, encode_record, replace
 from skerry.models import directory as models
 from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition, Republication
 
@@ -95,10 +94,12 @@ def append(
 ) -> bytes | None:
     """At its home, store a record or delete it, and log that. Returns it as logged."""
     sequence = next_sequence(tx, origin)
+    body = None
     if record is not None:
-        record = replace(record, sequence=sequence, revision=0)
-    _store(tx, kind, key, record)
-    body = None if record is None else encode_record(record)
+        body = encode_record(replace(record, sequence=sequence, revision=0))
+        if old_row := tx.row(kind, *key):
+            body = carried_over(body, old_row)
+    _store(tx, kind, key, body)
     _log(tx, origin, sequence, kind.schema.name, key, body)
     return body
 
@@ -143,8 +144,7 @@ def apply(tx: Transaction, batch: Batch, keep_log: bool) -> list[LogEntry]:
     for entry in fresh:
         # A kind from a later version is passed on to others, but not stored as a record.
         if kind := KINDS.get(entry.kind):
-            record = None if entry.body is None else decode_record(kind, entry.body)
-            _store(tx, kind, () if record else entry_key(entry), record)
+            _store(tx, kind, entry_key(entry), entry.body)
         if keep_log:
             tx.put(entry)
     sequence = fresh[-1].sequence if fresh else held.sequence
@@ -166,8 +166,8 @@ def _log(
     tx.put(LogPosition(origin=origin, sequence=sequence, settled=sequence))
 
 
-def _store(tx: Transaction, kind: type[Any], key: Key, record: DirectoryRecord | None) -> None:
-    if record is not None:
-        tx.put(record)
+def _store(tx: Transaction, kind: type[DirectoryRecord], key: Key, body: bytes | None) -> None:
+    if body is not None:
+        tx.put_row(kind, body)
     elif old := tx.get(kind, *key):
         tx.delete(old)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from skerry.mapper.homes import Homes, Procedure, RecordChange
 from skerry.mapper.query import Page, Query, UnindexedQuery
-from skerry.mapper.schema import Record, decode_record, encode_record, model
+from skerry.mapper.schema import Record, carried_over, decode_record, encode_record, model
 from skerry.mapper.transaction import Reader, Transaction
 from skerry.store.interface import Parked, Postponed
 
@@ -20,6 +20,7 @@ __all__ = [
     "RecordChange",
     "Transaction",
     "UnindexedQuery",
+    "carried_over",
     "decode_record",
     "encode_record",
     "model",

@@ -33,6 +33,16 @@ def decode_record(kind: type[R], row: bytes) -> R:
     return cast(R, kind.schema.decode(row))
 
 
+def carried_over(row: bytes, old_row: bytes) -> bytes:
+    """The row, with any later fields of the old one that its writer did not know."""
+    fields = _decode_fields(row)
+    return msgspec.msgpack.encode(fields + _decode_fields(old_row)[len(fields) :])
+
+
+def with_revision(row: bytes, revision: int) -> bytes:
+    return msgspec.msgpack.encode([revision, *_decode_fields(row)[1:]])
+
+
 @dataclass(frozen=True)
 class Index:
     """An order of a model's rows. `fields` ends with whatever it takes to make entries unique."""
@@ -64,10 +74,7 @@ class Schema:
 
     def encode_over(self, record: Record, old_row: bytes) -> bytes:
         row = encode_record(record)
-        if _field_count(old_row) <= len(self.fields):
-            return row
-        unknown = _decode_fields(old_row)[len(self.fields) :]
-        return msgspec.msgpack.encode(_decode_fields(row) + unknown)
+        return row if _field_count(old_row) <= len(self.fields) else carried_over(row, old_row)
 
 
 def model(

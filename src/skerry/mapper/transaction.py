@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from skerry.mapper.keys import KeyPart, pack
 from skerry.mapper.query import Query
-from skerry.mapper.schema import Record, Schema, encode_record
+from skerry.mapper.schema import Record, Schema, encode_record, with_revision
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict
 from skerry.store.interface import View, Writes
@@ -37,6 +37,10 @@ class Reader:
         schema = kind.schema
         row = self._view.get(schema.primary.prefix + pack(key))
         return None if row is None else schema.decode(row)
+
+    def row(self, kind: type[Record], *key: KeyPart) -> bytes | None:
+        """A record as it is stored, with any fields that this version does not know."""
+        return self._view.get(kind.schema.primary.prefix + pack(key))
 
     def query(self, kind: type[R]) -> Query[R]:
         return Query(self._view, kind)
@@ -84,6 +88,11 @@ class Transaction(Reader):
             self._reindex(schema, key, old_row and schema.decode(old_row), record)
         writes.put(key, row)
         return record
+
+    def put_row(self, kind: type[Record], row: bytes) -> None:
+        """Store a copy of a record that any version encoded, losing none of its fields."""
+        record = self.put(kind.schema.decode(row))
+        self._writes.put(kind.schema.key_of(record), with_revision(row, record.revision))
 
     def delete(self, record: Record) -> None:
         """Remove whatever has this record's key."""
