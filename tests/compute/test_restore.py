@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.mapper import replace
 from skerry.runtime.errors import NotFound
 from skerry.store import restore_replica
 from skerry.store.operations import download_backup
@@ -148,3 +149,12 @@ def test_agents_notice_disks_that_were_all_rolled_back_unannounced(site):
     power_cycle(lambda node: node.drive.restore(images[node]))
     assert kinds(site) == {unknown: "unknown_guest"}
     assert site.cores_that_fit() == 32 - 9
+
+
+def test_a_cross_check_waits_until_the_comparison_of_guests_is_committed(site):
+    server_id = site.tenant.boot()
+    (host, guest), *_ = site.guests_of(server_id).items()
+    site.hypervisor._place(host, replace(guest, power="absent"))
+    for node in site.fleet.nodes(site.name):
+        node.drive.sync_s = (0.2, 0.2)
+    assert kinds(site) == {server_id: "missing_guest"}

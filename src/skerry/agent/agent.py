@@ -26,6 +26,7 @@ from skerry.compute.protocol import (
 )
 from skerry.models.hosts import Guest
 from skerry.net.rpc import Rpc
+from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Conflict, SkerryError
 
 log = logging.getLogger(__name__)
@@ -57,18 +58,17 @@ class Agent:
         self._runtime.spawn(self._run(), "agent")
 
     async def _run(self) -> None:
-        backoff_s = FIRST_BACKOFF_S
+        backoff = Backoff(self._runtime.random, FIRST_BACKOFF_S, MAX_BACKOFF_S)
         while True:
             try:
                 await self._session()
             except SkerryError as error:
                 if self.attached.is_set():
-                    backoff_s = FIRST_BACKOFF_S
-                if backoff_s < MAX_BACKOFF_S:
+                    backoff.reset()
+                if not backoff.is_at_longest:
                     log.info("no session with %s: %s", self._rpc.site, error)
             self.attached.clear()
-            await asyncio.sleep(backoff_s * self._runtime.random.uniform(0.5, 1.0))
-            backoff_s = min(MAX_BACKOFF_S, backoff_s * 2)
+            await backoff.pause()
 
     async def _session(self) -> None:
         rpc, driver = self._rpc, self._driver
@@ -200,11 +200,10 @@ class Agent:
 
     async def _remove(self, host: str, wanted: Guest) -> None:
         """A removal has no other way to end: its room stays claimed until it works."""
-        backoff_s = MAX_BACKOFF_S
+        backoff = Backoff(self._runtime.random, MAX_BACKOFF_S, MAX_REMOVAL_BACKOFF_S)
         while self._driver.guest(host, wanted.server_id) is not None:
             try:
                 await self._driver.apply(host, wanted)
             except GuestFailure as failure:
                 log.warning("cannot remove %s from %s yet: %s", wanted.server_id, host, failure)
-                await asyncio.sleep(backoff_s)
-                backoff_s = min(MAX_REMOVAL_BACKOFF_S, backoff_s * 2)
+                await backoff.pause()

@@ -8,8 +8,7 @@ import msgspec
 
 from skerry.directory import Caller, Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction
-from skerry.net.rpc import any_node, operators
-from skerry.net.topology import Identity
+from skerry.net.rpc import nodes_and_operators, operators
 from skerry.runtime.errors import Forbidden, Invalid, SkerryError, Unavailable
 
 Body = TypeVar("Body")
@@ -28,10 +27,6 @@ class Signed(msgspec.Struct, Generic[Body], frozen=True, array_like=True):
 
 def admin_procedure(name: str, body: Any, result: Any) -> Procedure[Signed[Any], Any]:
     return Procedure(name, Signed[body], result)
-
-
-def nodes_and_operators(peer: Identity) -> bool:
-    return any_node(peer) or operators(peer)
 
 
 class AdminGate:

@@ -9,7 +9,6 @@ from skerry.compute.admin_calls import (
     Signed,
     admin_procedure,
     known_site,
-    nodes_and_operators,
 )
 from skerry.compute.emptying import Batch
 from skerry.compute.orders import (
@@ -28,6 +27,7 @@ from skerry.directory import Caller
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
 from skerry.models.servers import site_number_of
+from skerry.net.rpc import nodes_and_operators
 from skerry.quota import SiteQuota
 from skerry.runtime.errors import NotFound, OutcomeUnknown, Refused, Unavailable
 

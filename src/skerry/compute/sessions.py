@@ -6,7 +6,7 @@ in the leader's memory, so a heartbeat writes nothing and a new leader reconcile
 
 import asyncio
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from skerry.compute import hosts
@@ -31,7 +31,7 @@ from skerry.directory import Tokens
 from skerry.mapper import Homes, RecordChange, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
 from skerry.models.servers import GuestSetup
-from skerry.net.rpc import Method, any_node
+from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 
@@ -53,6 +53,8 @@ class Session:
     revision: int
     hosts: frozenset[str]
     unattached: set[str]
+    # Hosts whose comparison with their claims is committed.
+    reconciled: set[str] = field(default_factory=set)
     is_heard: bool = True
 
 
@@ -69,7 +71,7 @@ class Sessions:
         homes.rpc.serve(ATTACH, self._attach, self._is_own_agent)
         homes.rpc.serve(EXCHANGE, self._exchange, self._is_own_agent)
         homes.rpc.serve(SETUP, self._setup, self._is_own_agent)
-        homes.rpc.serve(RECHECK, self._recheck, lambda p: any_node(p) or p.role == "operator")
+        homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
         homes.watch(Claim, self._wake)
         homes.while_leading(self._watch_liveness)
 
@@ -103,7 +105,9 @@ class Sessions:
             hosts.existing(tx, host)
             return self._reconciler.reconcile(tx, host, inventory.guests, session.revision)
 
-        return await self._homes.write_now(reconcile)
+        due = await self._homes.write_now(reconcile)
+        session.reconciled.add(host)
+        return due
 
     async def _exchange(self, peer: Identity, exchange: Exchange) -> News:
         homes, session = self._homes, self._session(peer, exchange.session)
@@ -214,7 +218,7 @@ class Sessions:
         return unattached
 
     def _unattached_hosts(self) -> list[str]:
-        attached = {host for s in self._sessions.values() for host in s.hosts - s.unattached}
+        attached = {host for s in self._sessions.values() for host in s.reconciled}
         expected = (host for host in self._homes.local.query(Host) if host.up and not host.fenced)
         return [host.name for host in expected if host.name not in attached]
 

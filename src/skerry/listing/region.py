@@ -22,7 +22,7 @@ from skerry.listing.query import BOUND_MS, SiteSummary
 from skerry.listing.search import Found, Searcher
 from skerry.mapper import Homes
 from skerry.models.servers import site_number_of
-from skerry.net.rpc import any_node
+from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, Unavailable
@@ -47,7 +47,7 @@ class RegionListing:
         self._searcher = Searcher(homes.runtime, self.index)
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(LOOK_UP, self._serve_look_up, any_node)
-        homes.rpc.serve(SUMMARIES, self._serve_summaries, _nodes_and_operators)
+        homes.rpc.serve(SUMMARIES, self._serve_summaries, nodes_and_operators)
         gauges = homes.runtime.gauges
         gauges["listing_index_servers"] = lambda: len(self.index)
         gauges["listing_index_ready"] = lambda: self.collection.is_ready
@@ -122,7 +122,3 @@ class RegionListing:
         now = self._clock.monotonic()
         ages = (at_most_ms(now - copy.as_of) for copy in self.index.copies.values())
         return max((age for age in ages if age <= BOUND_MS), default=0)
-
-
-def _nodes_and_operators(peer: Identity) -> bool:
-    return any_node(peer) or peer.role == "operator"

@@ -10,12 +10,11 @@ from typing import Literal
 
 from msgspec import Struct
 
-from skerry.compute.admin_calls import nodes_and_operators
 from skerry.mapper import Homes
 from skerry.models.hosts import Host
 from skerry.monitoring.access import Onlookers
 from skerry.monitoring.reports import Room
-from skerry.net.rpc import Method
+from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
 
 # The launch targets of 3, 10 and 50 ms are bounds, so a share above one is exact.

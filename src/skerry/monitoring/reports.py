@@ -5,12 +5,11 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from skerry.compute.admin_calls import nodes_and_operators
 from skerry.mapper import Homes
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape
 from skerry.monitoring.access import Onlookers
-from skerry.net.rpc import Method
+from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
 from skerry.store.interface import Status

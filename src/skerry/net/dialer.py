@@ -15,6 +15,7 @@ from skerry.net.channel import Call, Channel, Envelope
 from skerry.net.link import Link, Network
 from skerry.net.topology import Group, Topology
 from skerry.runtime import Runtime
+from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Overloaded
 
 CONNECT_TIMEOUT_S = 3.0
@@ -115,7 +116,7 @@ class Dialer:
             channel.close()
 
     async def _keep_dialling(self, target: str, dial: _Dial) -> None:
-        backoff_s = MIN_BACKOFF_S
+        backoff = Backoff(self._runtime.random, MIN_BACKOFF_S, MAX_BACKOFF_S)
         while self._dials.get(target) is dial:
             if self._runtime.clock.monotonic() - dial.wanted_at > REDIAL_FOR_S and dial.fault:
                 del self._dials[target]
@@ -133,8 +134,7 @@ class Dialer:
             calls, dial.calls = dial.calls, []
             for call in calls:
                 call.give_up(fault)
-            await asyncio.sleep(backoff_s * self._runtime.random.uniform(0.5, 1.5))
-            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+            await backoff.pause()
 
     async def _connect(self, target: str) -> Link:
         member = self._topology.member(target)

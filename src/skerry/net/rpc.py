@@ -61,6 +61,10 @@ def operators(peer: Identity) -> bool:
     return peer.role == "operator"
 
 
+def nodes_and_operators(peer: Identity) -> bool:
+    return any_node(peer) or operators(peer)
+
+
 class _Handler(NamedTuple):
     method: Method[Any, Any]
     run: Callable[[Identity, Any], Any]

@@ -49,7 +49,7 @@ class DirectoryDisk:
     def __init__(self, path: Path | str) -> None:
         self._path = Path(path)
         self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        _sync_directory(self._path.parent)
+        sync_directory(self._path.parent)
         self._writes: SimpleQueue[tuple[str, int, bytes, asyncio.Future[None]]] = SimpleQueue()
         self._writer: threading.Thread | None = None
         self._open: dict[str, int] = {}
@@ -119,7 +119,7 @@ class DirectoryDisk:
             leftover.unlink()
         partial = self._path / (name + PARTIAL_SUFFIX)
         try:
-            with open(partial, "wb", opener=_private) as file:
+            with open(partial, "wb", opener=private_opener) as file:
                 unsynced = 0
                 for chunk in chunks:
                     unsynced += file.write(chunk)
@@ -132,7 +132,7 @@ class DirectoryDisk:
         finally:
             partial.unlink(missing_ok=True)
         self._close(name)
-        _sync_directory(self._path)
+        sync_directory(self._path)
 
     def _remove(self, name: str) -> None:
         self._close(name)
@@ -148,7 +148,7 @@ class FileBootMemory:
 
     def __init__(self, path: Path | str) -> None:
         Path(path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._descriptor = _private(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW)
+        self._descriptor = private_opener(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW)
         # Where the system does not name its boots, no mark outlives its process.
         self._boot = BOOT_ID.read_bytes() if BOOT_ID.exists() else os.urandom(16)
 
@@ -161,11 +161,11 @@ class FileBootMemory:
         os.pwrite(self._descriptor, self._boot + bytes((len(data),)) + data, 0)
 
 
-def _private(path: Path | str, flags: int) -> int:
+def private_opener(path: Path | str, flags: int) -> int:
     return os.open(path, flags, 0o600)
 
 
-def _sync_directory(path: Path) -> None:
+def sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -8,13 +8,12 @@ from typing import Annotated
 
 import msgspec
 
-from skerry.compute.admin_calls import nodes_and_operators
 from skerry.mapper import Homes
 from skerry.monitoring.access import Onlookers
 from skerry.monitoring.audit.entries import Entry
 from skerry.monitoring.audit.shelves import SERIES, Series, Shelf
 from skerry.monitoring.audit.trail import Trail
-from skerry.net.rpc import Method
+from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 

@@ -11,6 +11,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal, Protocol
 
+from skerry.runtime.disk import private_opener
+
 Series = Literal["admins", "tenants"]
 SERIES: tuple[Series, ...] = ("admins", "tenants")
 
@@ -53,7 +55,7 @@ class FileShelf:
         with self._lock:
             # After a failure, as after a start, the file is looked for and checked again.
             path = self._current.pop(series, None) or self._resume(series)
-            with open(path, "ab", buffering=0, opener=_private) as file:
+            with open(path, "ab", buffering=0, opener=private_opener) as file:
                 if file.write(lines) != len(lines):
                     raise OSError(f"{path} took only part of a write")
                 if series == "admins":
@@ -88,7 +90,3 @@ class FileShelf:
 
     def _files(self, series: Series) -> list[Path]:
         return sorted(self._directory.glob(f"{series}-{'[0-9]' * 8}.jsonl"))
-
-
-def _private(path: str, flags: int) -> int:
-    return os.open(path, flags, 0o600)
