@@ -5,6 +5,7 @@ import stat
 import tempfile
 from pathlib import Path
 
+from skerry.runtime.disk import sync_directory
 from skerry.runtime.errors import Invalid
 
 
@@ -30,14 +31,6 @@ def rename_durably(source: Path, target: Path) -> None:
     """Within one directory. A bare rename can be undone by a power cut."""
     source.replace(target)
     sync_directory(target.parent)
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def require_private(path: Path) -> Path:

@@ -11,9 +11,9 @@ import tempfile
 from pathlib import Path
 
 from skerry.net.topology import Group
-from skerry.node.private_files import rename_durably, sync_directory
+from skerry.node.private_files import rename_durably
 from skerry.runtime import Runtime
-from skerry.runtime.disk import BootMemory, DirectoryDisk
+from skerry.runtime.disk import BootMemory, DirectoryDisk, sync_directory
 from skerry.runtime.errors import Conflict, Invalid
 from skerry.store import restore_replica
 from skerry.store.frames import Damaged
