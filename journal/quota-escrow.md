@@ -1,0 +1,89 @@
+# The shape of the escrow
+
+## The problem
+
+A launch has to commit at one site, a cut site has to keep launching, and the limit has to hold
+exactly. Escrow gives all three. The open questions were how a region's pool fits in, and what it takes
+for a 403 to be true.
+
+## Two lenders for every site
+
+| option | why not |
+|---|---|
+| Pool in the region's store | It survives a cut site, but a loan is a round trip to the leader plus a commit across sites: 40-80 ms, so nearly every wait misses 50 ms. |
+| A strict tree: ledger, pool at a hub site, sites | One edge protocol and a tiny ledger. But a cut hub would stop its whole region from getting rights. |
+| The same, with the ledger as a fallback | A path that runs only in a disaster. |
+
+So a site borrows from both, every day. The pool is only a cache: it never queues, and declines at
+once. The ledger alone arbitrates.
+
+The design carried the standing share as one number in the project's record. It became an ordinary
+grant from each pool to its sites. That costs a note to every site when it changes, and saves a second
+kind of debit with its own recall. Unlimited is likewise only a limit of 2^48.
+
+## Asks carry no memory
+
+An ask lists everything that is waiting, with the site's idle rights and totals. The ledger adds the
+grants that the site has not seen yet, and funds the difference. So a repeated ask is granted once,
+and a new leader needs nothing from the old one.
+
+## What makes a 403 true
+
+"A poll of every holder that began after the request arrived" was not enough, twice.
+
+- The ledger serves waiting launches as returns come in. If one of those launches was meanwhile served
+  by its pool, its grant sits idle and somebody else is refused: 499 of 500. Found by thinking the race
+  through. Now any grant during a poll puts that holder back on the list.
+- Spin found the second in the first run of the model, after 1.2 million states. Rights were fungible
+  at a site, so an idle one could go back over either edge. The site answers one lender while using
+  that lender's right; a delayed grant from the other arrives; the first lender trims it; the other's
+  recall finds nothing idle. Both have heard "all in use", and one right is in the post. Now each
+  right in use counts against one edge. That also cut notes a launch from 0.72 to 0.62, as sites no
+  longer repaid the pool for long-lived servers with the ledger's rights.
+
+The model keeps eleven rules, and fails without each. With two delayed notes the search was stopped
+unfinished, after eight minutes and 4.8 GB. Stamps are reduced to the two comparisons that
+are made on them, which is what keeps it finite. I first wanted to assert that a 403 implies the sum of
+each site's *peak* use. A delete and a launch that both race with the poll break that, and no protocol
+short of freezing every site could keep it. The promise is now stated as it holds: a 403 counts every
+server that existed at some moment of the request.
+
+## Restores
+
+Both ends of an edge send both totals and keep the larger, so either end repairs the other. A note's
+stamp is never below the store's revision, which a restore moves far ahead, so notes from before the
+restore are ignored. A restored holder is sure of an edge once the lender echoes a new stamp. A restored
+lender cannot know whom it forgot, so it asks everybody.
+
+The first test of a restored site minted a right. The ledger computed a debt as "what is owed, less
+grants in flight". A restored site believes in a larger balance than it has, so grants in flight were
+negative and a debt appeared from nothing.
+
+## What real processes found
+
+- A site gave back its surplus by itself after a delete. Cut off, it could then not replace the server
+  that it had just deleted. It now only reports a surplus, and returns it when told to: three notes for
+  one. For the same reason the ledger now tells holders when a drain ends, and no longer waits for
+  their next ask.
+- Five hundred launches at one site, on a 30-site lab with 1% loss, got 340 202s and 160 503s. Every
+  ask listed up to 256 launches, 5 kB, on a link that carries about 70 kB/s. The simulator has no
+  bandwidth and passed. Like launches now travel as one run, asks back off to 64 ms, and a steady stream
+  gets doubling grants. In the simulated race, reports fell from 535 kB to 55 kB, and the lab then
+  granted all 500 in four runs of four.
+
+## Notes follow the region tree
+
+A first call from a site to a far ledger costs three round trips to connect, one to be redirected and
+three more to the leader: two seconds at 250 ms. Notes therefore go through the leader of the site's own
+region, which keeps a connection to every other region's. That adds 20-40 ms to a wait that has missed
+50 ms anyway, and a site needs two connections however large the fleet is. If its region is down,
+a site goes direct.
+
+The first courier relayed each batch as its own call, allowed 32 calls to a group at once, and went
+direct after 1.2 s. That was fine at 30 sites. Filling 300 sites saturated the regions' leaders and the
+fill failed: a fifth of their time went on planning, and most of the rest on a call and a transaction
+for each tiny batch. Going direct added duplicates and TLS handshakes just when they were slowest. Now
+a relay merges notes for the same next hop, three calls to a hop are open at most, a queued note gives
+way to a later one, one turn of the event loop is one transaction, and planning has a budget. That
+version has passed the tests, the simulator and a 30-site lab; its effect at 300 sites is not measured
+here.
