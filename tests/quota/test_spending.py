@@ -200,3 +200,16 @@ def test_leader_that_wakes_deposed_returns_no_rights(make_fleet):
     assert [first.result().status, second.result().status].count(202) == 1
     fleet.world.run_for(35)
     assert len(fill(tenant, "site-001")) == 2
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.3, 0.6])
+def test_poll_reaches_the_successor_of_a_frozen_site_leader(make_fleet, delay_s):
+    fleet = make_fleet(hosts=2, host_vcpus=32)
+    tenant = fleet.new_tenant("polled", instances=-1, cores=-1, ram=-1)
+    fleet.world.run_for(SETTLE_S)
+    tenant.at("site-002").boot(1, "site-002")
+    fleet.admin.set_limits(tenant.project_id, cores=17).expect(200)
+    fleet.world.run_for(SETTLE_S + delay_s)
+    fleet.leader("site-002").pause()
+    launches = [tenant.at("site-003").begin_launch(16, "site-003") for _ in range(2)]
+    assert sorted(launch.result().status for launch in launches) == [202, 403]

@@ -22,7 +22,9 @@ from skerry.quota.spread import spread
 from skerry.quota.step import Books, Step
 from skerry.quota.tree import Tree, is_pool
 
-POLL_PATIENCE_S = 3.0
+POLL_PATIENCE_S = 4.0
+# A launch that joined a failed poll this late has time for one of its own.
+LATECOMER_S = 2.0
 RAID_PATIENCE_S = 0.8
 PENDING_RETRY_S = 2.0
 SHUN_S = 30.0
@@ -40,6 +42,7 @@ SETTLE_S = 0.6
 class _Ask:
     site: str
     want: Want
+    since: float
     predates_poll: bool = False
     has_raided: bool = False
 
@@ -172,7 +175,7 @@ class _Sitting:
             if ask.site == report.sender and ticket not in wants:
                 del case.queue[ticket]
         for want in wants.values():
-            case.queue.setdefault(want.ticket, _Ask(report.sender, want)).want = want
+            case.queue.setdefault(want.ticket, _Ask(report.sender, want, self.step.now)).want = want
         if report.expects:
             case.expected[report.sender] = report.expects
         else:
@@ -269,7 +272,7 @@ class _Sitting:
     def _start_poll(self) -> Poll:
         tree, case = self._tree, self.case
         loans = [loan for loan in self._loans.every().values() if loan.edge.balance]
-        victims = self._worth_raiding(loans)
+        victims = [] if case.missing else self._worth_raiding(loans)
         case.is_raid = bool(victims)
         if victims:
             return self._loans.start_poll(victims, RAID_PATIENCE_S)
@@ -320,8 +323,11 @@ class _Sitting:
             # Either the totals are within the limit, or every holder is now draining.
             counted_at = self.step.books.restored_at
             self.ledger = replace(self.ledger, enforced=self.ledger.limit, counted_at=counted_at)
-        # A 503 may be given to anybody; a 403 only to those who were waiting when the poll began.
-        due = [ask for ask in case.queue.values() if silent or ask.predates_poll]
+        # A 403 is only for those who were waiting when the poll began.
+        late = self.step.now - LATECOMER_S
+        due = [
+            ask for ask in case.queue.values() if ask.predates_poll or (silent and ask.since < late)
+        ]
         for ask in due:
             if self._affordable(ask) < ask.want.least:
                 self._pass_verdict(ask, 0, silent)

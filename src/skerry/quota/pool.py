@@ -21,8 +21,9 @@ from skerry.quota.poll import Poll
 from skerry.quota.step import Step
 from skerry.quota.tree import Tree
 
-# Shorter than the ledger's, so that a refusal names the silent site and not its hub.
-POLL_PATIENCE_S = 2.0
+# Enough to get past a frozen leader. Less than the ledger's, so that a refusal names the silent
+# site and not its hub.
+POLL_PATIENCE_S = 3.3
 
 
 @dataclass(slots=True)

@@ -20,7 +20,7 @@ LONGEST_ASK_GAP_S = 0.064
 POOL_PATIENCE_S = 0.1
 # A ledger that changed its leader has forgotten the wants.
 RESEND_S = 1.0
-# Two polls in a row fit in this, and it leaves a forwarded request time to be answered.
+# A latecomer's second poll fits in this, and it leaves a forwarded request time to be answered.
 GIVE_UP_S = 6.5
 
 
