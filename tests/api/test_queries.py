@@ -26,6 +26,9 @@ def test_a_change_with_an_unknown_parameter_does_nothing(fleet):
     server_id = fleet.tenant.boot()
     fleet.tenant.delete(f"{COMPUTE}/servers/{server_id}?dry_run=true").expect(400)
     assert fleet.tenant.show(server_id).server["OS-EXT-STS:task_state"] is None
+    for path in (f"/identity/v3/users/{fleet.tenant.user_id}", f"/image/v2/images/{IMAGE_ID}"):
+        fleet.admin.delete(f"{path}?dry_run=true").expect(400)
+        fleet.admin.get(path).expect(200)
 
 
 def test_what_a_client_repeats_from_its_search_is_accepted_if_it_holds(fleet):

@@ -102,6 +102,8 @@ class Gateway:
             request.authenticated = caller = await self._tokens.authenticate(token)
             _check_role(caller, route.access)
             project_id = caller.project_id or ""
+        if request.query and not route.checks_query:
+            request.take_only()
         turn = self._admission.enter(project_id, request.method == "DELETE")
         try:
             if turn.granted:

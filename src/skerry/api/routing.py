@@ -29,6 +29,7 @@ class Route:
     handler: Handler
     access: Access
     names: tuple[str, ...]
+    checks_query: bool
 
 
 @dataclass
@@ -45,7 +46,16 @@ class Routes:
         self.all: list[Route] = []
         self._root = _Branch()
 
-    def add(self, method: str, pattern: str, handler: Handler, access: Access) -> None:
+    def add(
+        self,
+        method: str,
+        pattern: str,
+        handler: Handler,
+        access: Access,
+        checks_query: bool = False,
+    ) -> None:
+        """A change with a query string is refused, unless its handler checks that as reads do."""
+        checks_query = checks_query or method == "GET" or access is Access.PUBLIC
         branch, names = self._root, []
         for segment in _segments(pattern):
             if segment.startswith("{"):
@@ -55,7 +65,7 @@ class Routes:
             else:
                 branch = branch.literals.setdefault(segment, _Branch())
         assert method not in branch.routes, f"{method} {pattern} is routed twice"
-        branch.routes[method] = Route(method, pattern, handler, access, tuple(names))
+        branch.routes[method] = Route(method, pattern, handler, access, tuple(names), checks_query)
         self.all.append(branch.routes[method])
 
     def match(self, method: str, path: str) -> tuple[Route, dict[str, str]]:

@@ -89,7 +89,7 @@ class ComputeRoutes:
                 request.take_only(*takes)
             return handler(Call(request, version, services))
 
-        self._routes.add(method, ROOT + path, negotiate, access)
+        self._routes.add(method, ROOT + path, negotiate, access, checks_query=True)
 
 
 @contextmanager
