@@ -71,6 +71,12 @@ def test_at_twice_its_capacity_a_site_stays_busy_and_refuses_the_rest_quickly(wo
     assert site.longest_queue_s <= (limits.MAX_TURNS + 1) * WORK_S
 
 
+def test_a_moment_with_no_queue_does_not_end_an_overload(world):
+    load = [request for request in steady(2000, 3, "launch", "abcd") if not 1.5 < request[0] < 1.7]
+    fates = Site(world).serve(load)
+    assert max(fate.took_s for fate in fates if fate.sent > 1.7) < 3 * limits.SHORT_WAIT_S
+
+
 def test_a_flood_is_shed_and_hardly_delays_another_project(world):
     fates = Site(world).serve(steady(2000, 3, "flood") + steady(50, 3, "launch", ["other"]))
     others = [fate for fate in fates if fate.kind == "launch"]

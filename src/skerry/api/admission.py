@@ -5,8 +5,8 @@ leader's) stay short whoever floods it. A request that waits for something far a
 nothing, and must not keep its turn. A clock cannot tell it from one that is stuck in those queues,
 so a marker is sent through them: once that is back, whatever began before it has had its work done.
 
-A burst may wait for seconds. A queue that has stood for STANDING_S is no burst, and from then on
-whatever waits longer than SHORT_WAIT_S is refused.
+A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
+longer than SHORT_WAIT_S is then refused, until nothing has been for as long again.
 """
 
 import asyncio
@@ -71,7 +71,7 @@ class Admission:
         self._waiting: dict[str, _Queue] = {}
         self._waiting_count = self._arrivals = 0
         self._busy_since = math.inf
-        self._modest_at = -math.inf
+        self._modest_at = self._shed_at = -math.inf
         self._is_marking = False
 
     def enter(self, project_id: str, is_delete: bool = False) -> Turn:
@@ -138,10 +138,13 @@ class Admission:
 
     def _shed(self) -> None:
         now = self._now()
-        patience_s = SHORT_WAIT_S if now - self._busy_since > STANDING_S else MAX_WAIT_S
+        # Shedding can empty the queue, which must not pass for the end of the overload.
+        is_overloaded = now - self._busy_since > STANDING_S or now - self._shed_at < STANDING_S
+        patience_s = SHORT_WAIT_S if is_overloaded else MAX_WAIT_S
         for project_id, queue in list(self._waiting.items()):
             for turns, wait_s in ((queue.deletes, MAX_WAIT_S), (queue.others, patience_s)):
                 while turns and now - turns[0].since > wait_s:
+                    self._shed_at = now
                     if granted := self._take(turns):
                         granted.set_exception(self._overloaded())
             if not queue:
