@@ -113,3 +113,36 @@ def test_idle_connections_cannot_lock_a_client_out(monkeypatch):
 def test_a_damaged_request_is_served_or_refused(place, noise):
     answer = exchange(GET[:place] + noise + GET[place:])
     assert answer == b"" or answer.split()[1] in (b"200", b"400")
+
+
+def test_a_drain_answers_what_has_begun_closes_the_idle_and_refuses_the_new():
+    async def run():
+        arrived, may_answer = asyncio.Event(), asyncio.Event()
+
+        async def slow(request):
+            arrived.set()
+            await may_answer.wait()
+            return await echo(request)
+
+        listener = await server.serve_http(slow, "127.0.0.1:0", "")
+        address = listener.sockets[0].getsockname()
+        idle, halfway, waiting = [await asyncio.open_connection(*address) for _ in range(3)]
+        halfway[1].write(GET[:9])
+        waiting[1].write(GET + GET)
+        await arrived.wait()
+        draining = asyncio.create_task(listener.drain())
+        assert await idle[0].read() == b""
+        with pytest.raises(ConnectionRefusedError):
+            await asyncio.open_connection(*address)
+        assert not draining.done()
+        halfway[1].write(GET[9:])
+        may_answer.set()
+        for (reader, _), requests in ((halfway, 1), (waiting, 2)):
+            answers = await reader.read()
+            assert answers.count(b"HTTP/1.1 200") == requests
+            assert answers.count(b"Connection: close") == 1
+        await draining
+        for _, writer in (idle, halfway, waiting):
+            writer.close()
+
+    uvloop.run(asyncio.wait_for(run(), 30))

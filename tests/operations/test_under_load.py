@@ -148,7 +148,9 @@ def test_every_process_is_restarted_in_turn(desk):
     def restart():
         assert sorted(desk.run("restart")["restarted"]) == sorted(names)
 
-    desk.under_load(restart)
+    counts = desk.under_load(restart)
+    failed = {kind for kind in counts if kind.startswith("calls") and counts[kind]}
+    assert failed <= {"calls that found no listener"}, counts
     for name in names:
         assert desk.folder.log(name).read_text().count('"started"') == 2
 

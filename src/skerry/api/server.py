@@ -23,14 +23,16 @@ MAX_CONNECTIONS = 4096
 REQUEST_TIMEOUT_S = 10.0
 IDLE_TIMEOUT_S = 300.0
 SWEEP_EVERY_S = 5.0
+DRAIN_TIMEOUT_S = 6.0
+DRAIN_STEP_S = 0.25
 _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus}
 
 
 async def serve_http(
     handle: Handle, address: str, base_url: str, tls: ssl.SSLContext | None = None
-) -> asyncio.AbstractServer:
+) -> "HttpServer":
     connections = _Connections()
-    return await asyncio.get_running_loop().create_server(
+    listener = await asyncio.get_running_loop().create_server(
         lambda: _Connection(handle, base_url, connections),
         *split_address(address),
         ssl=tls,
@@ -38,6 +40,31 @@ async def serve_http(
         backlog=LISTEN_BACKLOG,
         reuse_address=True,
     )
+    return HttpServer(listener, connections)
+
+
+class HttpServer:
+    def __init__(self, listener: asyncio.Server, connections: "_Connections") -> None:
+        self._listener, self._connections = listener, connections
+        self.sockets = listener.sockets
+
+    def close(self) -> None:
+        self._listener.close()
+
+    async def drain(self) -> None:
+        """Refuse new connections, and end the open ones without leaving a request unanswered.
+
+        Closing an idle connection races with its client's next request. So busy clients first get
+        a step's time to be told by an answer, and only those that stay silent are closed on.
+        """
+        self.close()
+        self._connections.is_draining = True
+        for _ in range(round(DRAIN_TIMEOUT_S / DRAIN_STEP_S)):
+            await asyncio.sleep(DRAIN_STEP_S)
+            for connection in list(self._connections.open):
+                connection.close_if_idle()
+            if not self._connections.open:
+                return
 
 
 class _Connections:
@@ -46,6 +73,7 @@ class _Connections:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self.open: set[_Connection] = set()
+        self.is_draining = False
         # Clients must never take the descriptors that peers, agents and the log need.
         files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._most = MAX_CONNECTIONS if files < 0 else min(MAX_CONNECTIONS, files // 2)
@@ -99,6 +127,12 @@ class _Connection(asyncio.Protocol):
                 self._refuse(408, f"A request must arrive within {REQUEST_TIMEOUT_S:g} s.")
         elif waited_s > (IDLE_TIMEOUT_S if self._is_reading else 2 * REQUEST_TIMEOUT_S):
             self.drop()
+
+    def close_if_idle(self) -> None:
+        is_receiving = self._bytes and self._is_reading
+        if not (self.is_answering or is_receiving or self._transport.get_write_buffer_size()):
+            self._connections.open.discard(self)
+            self._transport.close()
 
     def drop(self) -> None:
         self._connections.open.discard(self)
@@ -206,6 +240,8 @@ class _Connection(asyncio.Protocol):
                 response = await self._handle(item) if isinstance(item, Request) else item
                 if transport.is_closing():
                     return
+                if self._connections.is_draining and not (self._queue or self._bytes):
+                    keep_alive = False
                 is_head = isinstance(item, Request) and item.method == "HEAD"
                 transport.writelines(
                     (_head(response, keep_alive), b"" if is_head else response.body)

@@ -121,7 +121,8 @@ async def _node(
     if isinstance(node, SiteNode):
         AgentDesk(node.homes)
         if config.api is not None:
-            await serve_http(node.api.handle, config.api.listen, config.api.url, api_context)
+            api = config.api
+            caretaker.api = await serve_http(node.api.handle, api.listen, api.url, api_context)
     yield
     await caretaker.prepare_to_leave()
 

@@ -13,6 +13,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from msgspec.structs import replace
 
+from skerry.api.server import HttpServer
 from skerry.net.certificates import identity_in, key_from_pem
 from skerry.net.rpc import Rpc, operators
 from skerry.net.tls import TlsNetwork
@@ -190,6 +191,7 @@ class NodeCaretaker(Caretaker):
         super().__init__(node.homes.rpc, network, config, path)
         self._node, self._token_key, self._api_context = node, config.token_key, api_context
         self._api_files = fleet_api_files(config)
+        self.api: HttpServer | None = None
         self._rpc.serve(CARE, lambda _, order: self.obey(order), operators)
 
     async def _carry_out(self, order: Order) -> None:
@@ -231,6 +233,8 @@ class NodeCaretaker(Caretaker):
         self._node.tokens.rotate(key_from_pem(key.read_bytes()))
 
     async def prepare_to_leave(self) -> None:
+        if self.api is not None:
+            await self.api.drain()
         with contextlib.suppress(TimeoutError, SkerryError):
             await asyncio.wait_for(self._node.homes.replica.hand_over(), HAND_OVER_TIMEOUT_S)
 
