@@ -1,5 +1,6 @@
 """`skerry lab`, as a script uses it."""
 
+import asyncio
 import json
 import os
 import shutil
@@ -15,6 +16,7 @@ from click.testing import CliRunner, Result
 
 from skerry.cli import main
 from skerry.lab import launch
+from skerry.lab.bench.fleet import Fleet
 from skerry.lab.client import Client
 from skerry.lab.plan import Plan, extend, region_sizes
 from skerry.lab.reservations import AddressBlock, Reservations
@@ -243,7 +245,7 @@ def test_copies_of_one_directory_make_one_fleet_over_several_machines(tmp_path):
     machines = tuple(block.ip(number) for number in (1, 2, 3))
     launch.create(tmp_path / "made", print, sites=2, hosts=2, machines=machines, wan="direct")
     copies = [shutil.copytree(tmp_path / "made", tmp_path / f"copy-{n}") for n in range(3)]
-    shutil.rmtree(tmp_path / "made")
+    desk = (tmp_path / "made").rename(tmp_path / "desk")
     with ThreadPoolExecutor(3) as pool:
         labs = list(
             pool.map(lambda n: launch.up(copies[n], machine=n, owner=os.getpid()), range(3))
@@ -251,6 +253,7 @@ def test_copies_of_one_directory_make_one_fleet_over_several_machines(tmp_path):
     try:
         tenant = RealFleet(labs[1]).new_tenant("spread")
         first = tenant.boot("site-001", site="site-002")
+        assert asyncio.run(Fleet(desk).call(0, "GET", "/healthz")).status == 200
         labs[2].down()
         assert eventually(lambda: tenant.show("site-002", first).expect(200))
         assert eventually(lambda: tenant.launch("site-002").expect(202))

@@ -12,6 +12,7 @@ import msgspec
 
 from skerry.lab.bench.client import NOT_SENT, Answer, Endpoint
 from skerry.lab.control import Lab
+from skerry.lab.folder import Folder
 from skerry.lab.geography import round_trip_ms
 from skerry.lab.status import lab_status
 from skerry.runtime.errors import Invalid, Unavailable
@@ -30,8 +31,10 @@ class Fleet:
         except (OSError, msgspec.DecodeError) as error:
             raise Invalid(f"No lab in {directory} ({error}). Run `skerry lab up` first.") from None
         self.sites: list[dict[str, Any]] = self.cluster["sites"]
-        cacert = self.cluster.get("cacert")
-        tls = ssl.create_default_context(cafile=cacert) if cacert else None
+        tls = None
+        if cacert := self.cluster.get("cacert"):
+            # A copy that has never been up still names the place where the lab was made.
+            tls = ssl.create_default_context(cafile=Folder(directory).fleet / Path(cacert).name)
         self.endpoints: list[list[Endpoint]] = []
         for site in self.sites:
             urls = [node["api"] for node in site["nodes"] if node["name"] not in spared]
