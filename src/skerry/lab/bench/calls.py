@@ -158,12 +158,13 @@ class Calls:
         order = {"resize": {"flavorRef": flavor_id(new)}}
         answer = await self._fleet.call(entry, "POST", path, books.token, order)
         self._time("resize", due, (now() - due) * 1000)
+        was_refused = answer.status in (403, *_NOTHING_DONE)
         if answer.status == 202 and await self._wait_for(books, vm, "VERIFY_RESIZE", FIRST_POLL_S):
             order_done = {"confirmResize": None}
             answer = await self._fleet.call(vm.site, "POST", path, books.token, order_done)
             if answer.status == 204 and await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):
                 vm.cores = new
-        if vm.cores == old and answer.status not in (403, *_NOTHING_DONE):
+        if vm.cores == old and not was_refused:
             return self._failed("resize", answer, due)
         books.free(0, old + new - vm.cores)
         self._check(books.charge(0, vm.cores - min(old, new)))
