@@ -19,7 +19,7 @@ site homing's medians. Latencies are p50 / p95 / p99 in ms, for calls that enter
 |---|---|---|---|---|
 | mean round trip to the centre | | 67 | | 95 |
 | launch | 10 / 81 / 450 | 63 / 211 / 380 | 11 / 102 / 483 | 153 / 324 / 652 |
-| launches that waited for rights | 6.2% | 2.3% | 6.3% | 2.6% |
+| waited for rights, or refused over quota | 6.2% | 2.3% | 6.3% | 2.6% |
 | status | 4 / 11 / 19 | 56 / 140 / 262 | 4 / 14 / 25 | 117 / 247 / 354 |
 | WAN kbit/s sent, a site | 285 | 609 | 321 | 629 |
 
