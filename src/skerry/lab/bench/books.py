@@ -125,7 +125,8 @@ class Books:
             return None
         newer_than = -NEVER
         if len(rows) == limit:
-            last = self.live.get(rows[-1].id) or self._gone.get(rows[-1].id)
+            known = (self.live.get(row.id) or self._gone.get(row.id) for row in reversed(rows))
+            last = next(filter(None, known), None)
             newer_than = last.acked_at + CLOCK_SKEW_S if last else NEVER
         for vm in reversed(self.live.values()):
             if vm.acked_at < newer_than:

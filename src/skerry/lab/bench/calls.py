@@ -53,7 +53,7 @@ class Calls:
         self, books: Books, site: int, cores: int, entry: int, due: float
     ) -> Vm | None:
         server = {
-            "name": f"vm-{self._random.getrandbits(48):012x}",
+            "name": f"{books.tenant.prefix}{self._random.getrandbits(48):012x}",
             "flavorRef": flavor_id(cores),
             "imageRef": self._image_id,
             "availability_zone": self._fleet.sites[site]["name"],

@@ -119,7 +119,8 @@ class Driver:
 
         async def compare(books: Books) -> None:
             path, site = f"{SERVERS}?limit=1000&complete=true", books.tenant.sites[0]
-            listed = {row["id"] for row in await self._fleet.rows(site, path, books.token)}
+            rows = await self._fleet.rows(site, path, books.token)
+            listed = {row["id"] for row in rows if row["name"].startswith(books.tenant.prefix)}
             kept = {vm.id for vm in books.live.values() if vm.delete_sent_at == NEVER}
             for lost in kept - listed:
                 self.calls.figures.wrong(f"{lost} was acknowledged but is not listed at the end")

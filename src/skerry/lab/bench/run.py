@@ -17,11 +17,12 @@ from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.shares import Shares, divide
-from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, RAM_MB_PER_CORE, plan_workload
+from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, RAM_MB_PER_CORE, Tenant, plan_workload
 from skerry.lab.wan.routes import RelayReport, combine
 from skerry.runtime.errors import Invalid
 
 LAUNCHES_PER_PROCESS_S = 200
+LAUNCHES_PER_TENANT_PROCESS_S = 90
 DISK_GB_PER_CORE = 10
 PROGRESS_EVERY_S = 10.0
 # Past the 5 s in which a listing must catch up.
@@ -59,12 +60,20 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
     rate = workload.launches_per_s / plan.parts
     count = plan.processes or math.ceil(rate / LAUNCHES_PER_PROCESS_S)
     ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
+    if plan.reads:
+        ours = [part for share in ours for part in _spread(share, workload.launches_per_s)]
     tenants = [tenant for share in ours for tenant in share]
     base_vms = sum(len(tenant.base) for tenant in tenants)
     spared = leaders_of(directory) if plan.spare_leaders else []
     shares = Shares(
         [
-            Driver(Fleet(directory, spared), workload, own, access, f"{plan.seed} {own[0].number}")
+            Driver(
+                Fleet(directory, spared),
+                workload,
+                own,
+                access,
+                f"{plan.seed} {own[0].number}{own[0].prefix}",
+            )
             for own in ours
         ]
     )
@@ -93,6 +102,14 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
         shares.close()
     sites = len(fleet.sites)
     return Result(plan.seed, plan.seconds, sites, figures, cores, memory_mb, step_seconds)
+
+
+def _spread(share: list[Tenant], launches_per_s: float) -> list[list[Tenant]]:
+    """A tenant that is too much for one process is sent by several."""
+    count = math.ceil(share[0].share * launches_per_s / LAUNCHES_PER_TENANT_PROCESS_S)
+    if len(share) > 1 or count == 1:
+        return [share]
+    return [[part] for part in share[0].sliced(count)]
 
 
 def _hold(

@@ -7,7 +7,7 @@ site equally.
 
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate
 from random import Random
 from typing import NamedTuple
@@ -51,6 +51,15 @@ class Tenant:
     base: list[tuple[int, int]]  # The site and cores of each long-lived VM.
     instances_limit: int
     cores_limit: int
+    # Starts the names of its VMs. Each slice of a tenant has its own.
+    prefix: str = "vm-"
+
+    def sliced(self, count: int) -> list["Tenant"]:
+        """The same project as several senders, each with a part of its rate and of its VMs."""
+        return [
+            replace(self, share=self.share / count, base=self.base[n::count], prefix=f"vm{n}-")
+            for n in range(count)
+        ]
 
     @property
     def burst_size(self) -> int:
