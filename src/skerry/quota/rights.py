@@ -46,6 +46,11 @@ def idle_by_lender(rights: Rights, restored_at: int) -> dict[str, Size]:
     return found
 
 
+def idle_from_pools(rights: Rights, restored_at: int) -> Size:
+    by_lender = idle_by_lender(rights, restored_at)
+    return sum((size for lender, size in by_lender.items() if is_pool(lender)), NOTHING)
+
+
 def pinned(rights: Rights, restored_at: int) -> Rights:
     """Record which use is on the pool's edge, before a change of balances could move it."""
     for lender, free in idle_by_lender(rights, restored_at).items():
