@@ -23,6 +23,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "listing.publisher.MAX_PUSH_BYTES": (1500,),
     "listing.shelf.MAX_BLOCK_ROWS": (4,),
     "directory.log.MAX_BATCH_ENTRIES": (2,),
+    "net.detours.SMALL_FLEET_SITES": (0,),
 }
 
 

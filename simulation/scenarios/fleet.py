@@ -29,8 +29,8 @@ STORM_S = 15.0
 MEAN_FAULT_GAP_S = 0.6
 MEAN_REQUEST_GAP_S = 0.12
 SLOW_PACE = 5.0
-# Long enough for whatever the storm held back to arrive.
-STRAGGLERS_S = 3.5
+# A request that the storm held back may take 3 s to arrive, and then wait 8 s for quota.
+STRAGGLERS_S = 11.5
 # Every connected site has a change to the directory within this long.
 DIRECTORY_SPREAD_S = 5.0
 LONGEST_CUT_S = 12.0

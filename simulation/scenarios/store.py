@@ -146,6 +146,8 @@ class StoreScenario:
         group, deadline = self.group, self.world.now + RECOVERY_S
         for request in (group.bump, group.read):
             for process in (*group.members(), group.client):
+                # A member that was added at the last moment may still be reading a stalled disk.
+                self.world.run_until(lambda p=process: p.program, RECOVERY_S, "a member to start")
                 while error := process.run(request(process, 8.0)):
                     if process not in (*(group.members() or group.nodes), group.client):
                         break
