@@ -84,6 +84,5 @@ direct after 1.2 s. That was fine at 30 sites. Filling 300 sites saturated the r
 fill failed: a fifth of their time went on planning, and most of the rest on a call and a transaction
 for each tiny batch. Going direct added duplicates and TLS handshakes just when they were slowest. Now
 a relay merges notes for the same next hop, three calls to a hop are open at most, a queued note gives
-way to a later one, one turn of the event loop is one transaction, and planning has a budget. That
-version has passed the tests, the simulator and a 30-site lab; its effect at 300 sites is not measured
-here.
+way to a later one, one turn of the event loop is one transaction, and planning has a budget. With
+that, the same 2,000 senders filled 300 sites in about half a minute ([full-peak.md](full-peak.md)).
