@@ -113,7 +113,7 @@ class Holder:
                     rights = held.with_source(rights, pool, void)
             step.books.put(rights)
         if line := self._lines.get(project_id):
-            self._hear_verdicts(line, note, held.idle_from_pools(rights, step.books.restored_at))
+            self._hear_verdicts(line, note)
         self.wake(step, project_id)
 
     def undelivered(self, step: Step, note: Note) -> None:
@@ -219,18 +219,14 @@ class Holder:
         self._runtime.counts["quota_waits"] += 1
         self._wake_at(project_id, _NOW)
 
-    def _hear_verdicts(self, line: Line, notice: Notice, unseen: Size) -> None:
-        """`unseen` was freed after this site answered its pool, so the ledger took it to be in use.
-
-        A launch that it would make room for is not refused, but asks again for a new poll.
-        """
+    def _hear_verdicts(self, line: Line, notice: Notice) -> None:
         if notice.is_short:
             line.turn_to(self._tree.ledger_of(notice.project_id))
         for verdict in notice.verdicts:
             if waiter := line.waiters.get(verdict.ticket):
                 if verdict.count:
                     waiter.want = replace(waiter.want, most=verdict.count)
-                elif verdict.silent or not _makes_room(unseen, verdict.free, waiter.want):
+                else:
                     waiter.refusal = refusal_for(verdict, waiter.want, notice.project_id)
 
     def _tend(self, project_id: str, now: float) -> Line | None:
@@ -270,8 +266,3 @@ class Holder:
 
     def _chores_of(self, project_id: str) -> Chores:
         return self._chores.setdefault(project_id, Chores())
-
-
-def _makes_room(more: Size, free: Size, want: Want) -> bool:
-    least = want.unit * want.least
-    return not free.covers(least) and (free + more).covers(least)

@@ -90,7 +90,9 @@ def _obey(rights: Rights, restored_at: int, chores: Chores) -> Rights:
     """A site gives up rights only when told to, so a site that is cut off keeps all it has."""
     for lender, source in rights.sources.items():
         notice = chores.notices.get(lender)
-        if source.is_draining or (notice and notice.is_recall):
+        if notice and notice.is_recall and not is_pool(lender):
+            rights = held.give_back_all(rights, restored_at, lender)
+        elif source.is_draining or (notice and notice.is_recall):
             rights = held.give_back(rights, restored_at, lender)
         elif notice and notice.is_trim and not chores.wants:
             rights = held.give_back(rights, restored_at, lender, keep=notice.band.target)

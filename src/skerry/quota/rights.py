@@ -46,11 +46,6 @@ def idle_by_lender(rights: Rights, restored_at: int) -> dict[str, Size]:
     return found
 
 
-def idle_from_pools(rights: Rights, restored_at: int) -> Size:
-    by_lender = idle_by_lender(rights, restored_at)
-    return sum((size for lender, size in by_lender.items() if is_pool(lender)), NOTHING)
-
-
 def pinned(rights: Rights, restored_at: int) -> Rights:
     """Record which use is on the pool's edge, before a change of balances could move it."""
     for lender, free in idle_by_lender(rights, restored_at).items():
@@ -75,6 +70,20 @@ def owed(rights: Rights, restored_at: int) -> Size:
 
 def give_back(rights: Rights, restored_at: int, lender: str, keep: Size = NOTHING) -> Rights:
     amount = edges.beyond(idle_by_lender(rights, restored_at)[lender], keep)
+    return _returning(rights, lender, amount)
+
+
+def give_back_all(rights: Rights, restored_at: int, lender: str) -> Rights:
+    """Return as much as is idle on any edge, by moving use onto the others.
+
+    A site answers its pool and the ledger at different moments. What a delete frees on the pool's
+    edge between the two would otherwise count as used, and a launch could get a false 403.
+    """
+    balance = _balance(rights.sources[lender], restored_at)
+    return _returning(rights, lender, idle(rights, restored_at).at_most(balance))
+
+
+def _returning(rights: Rights, lender: str, amount: Size) -> Rights:
     if not amount:
         return rights
     source = rights.sources[lender]
