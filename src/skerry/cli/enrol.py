@@ -62,5 +62,6 @@ def enrol(directory: Path, data_dir: Path | None) -> None:
         f"Enrolled {name}. Start it, as root, with:\n"
         f"  cp {shlex.quote(str(unit))} /etc/systemd/system/\n"
         f"  systemctl enable --now {unit.name}\n"
-        f"or in the foreground with:\n  skerry {command} run {shlex.quote(str(config_path))}"
+        "or in the foreground, as the user who enrolled it, with:\n"
+        f"  skerry {command} run {shlex.quote(str(config_path))}"
     )
