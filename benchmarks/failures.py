@@ -3,8 +3,8 @@
     python benchmarks/failures.py run failures.json --dir lab
     python benchmarks/failures.py read failures.json
 
-`run` needs a lab on this machine. On several machines, give the same faults by hand at the seconds
-below, beside `skerry bench --seconds 210`, and pass its JSON to `read`.
+`run` needs a lab on this machine. Over several, run `inject --seed S --timing-starts T` on each,
+beside its part of `skerry bench --seed S --seconds 210`, and pass the combined JSON to `read`.
 """
 
 import argparse
@@ -35,20 +35,25 @@ def victims(site_count, seed):
 
 
 def run(directory, result, seed):
-    lab = Lab(directory)
-    hottest, cut = victims(len(lab.cluster["sites"]), seed)
     options = f"--dir {directory} --seed {seed} --seconds {END_S} --json {result}".split()
     bench = subprocess.Popen(
         [sys.executable, "-m", "skerry", "bench", *options], stderr=subprocess.PIPE, text=True
     )
     if not any("Timing starts" in line for line in bench.stderr):
         sys.exit("The load did not start. Run `skerry bench` alone to see why.")
-    began = time.monotonic()
+    inject(directory, seed, time.time())
+    bench.communicate()
+
+
+def inject(directory, seed, began):
+    lab = Lab(directory)
+    hottest, cut = victims(len(lab.cluster["sites"]), seed)
 
     def wait_until(second):
-        time.sleep(max(0, began + second - time.monotonic()))
+        time.sleep(max(0, began + second - time.time()))
 
-    wait_until(KILL_AT_S - 2)
+    here = [process.name for process in lab.processes()]
+    wait_until(KILL_AT_S - 5)
     leader = leader_of(lab, hottest)
     for second, action, names in (
         (KILL_AT_S, lab.kill, [leader]),
@@ -57,8 +62,8 @@ def run(directory, result, seed):
         (HEAL_AT_S, lab.heal, []),
     ):
         wait_until(second)
-        action(*names)
-    bench.communicate()
+        if names != [leader] or leader in here:
+            action(*names)
 
 
 def read(result):
@@ -97,11 +102,14 @@ def read(result):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("action", choices=["run", "read"])
-    parser.add_argument("json", type=Path)
+    parser.add_argument("action", choices=["run", "inject", "read"])
+    parser.add_argument("json", type=Path, nargs="?", default=Path("failures.json"))
     parser.add_argument("--dir", type=Path, default=Path("lab"))
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
+    parser.add_argument("--timing-starts", type=float, help="a Unix time")
     given = parser.parse_args()
+    if given.action == "inject":
+        sys.exit(inject(given.dir, given.seed, given.timing_starts))
     if given.action == "run":
         run(given.dir, given.json, given.seed)
     sys.exit(1 if read(given.json) else 0)
