@@ -20,7 +20,7 @@ from skerry.lab.bench.calls import PERIOD_S
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.workload import plan_workload
 from skerry.lab.control import Lab
-from skerry.lab.status import leader_of
+from skerry.lab.status import lab_status
 
 KILL_AT_S, RESTART_AT_S, CUT_AT_S, HEAL_AT_S, END_S = 65, 80, 120, 180, 210
 
@@ -52,17 +52,17 @@ def inject(directory, seed, began):
     def wait_until(second):
         time.sleep(max(0, began + second - time.time()))
 
-    here = [process.name for process in lab.processes()]
     wait_until(KILL_AT_S - 5)
-    leader = leader_of(lab, hottest)
+    nodes = lab_status(lab)["nodes"]
+    leader = [n["name"] for n in nodes if n["leader"] and n["name"].startswith(f"{hottest}/")]
     for second, action, names in (
-        (KILL_AT_S, lab.kill, [leader]),
-        (RESTART_AT_S, lab.start, [leader]),
+        (KILL_AT_S, lab.kill, leader),
+        (RESTART_AT_S, lab.start, leader),
         (CUT_AT_S, lab.cut, cut),
-        (HEAL_AT_S, lab.heal, []),
+        (HEAL_AT_S, lab.heal, cut),
     ):
         wait_until(second)
-        if names != [leader] or leader in here:
+        if names:  # The leader is on one machine only.
             action(*names)
 
 
