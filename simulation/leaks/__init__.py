@@ -1,0 +1,1 @@
+"""Whether anything in a process grows with the work that it has done."""

@@ -1,0 +1,38 @@
+"""Prints what held more at the end of hours of churn than at half time.
+
+python -m simulation.leaks --minutes 120
+"""
+
+import argparse
+
+from simulation.fleet import Fleet, Layout
+from simulation.leaks.census import fleet_census
+from simulation.leaks.churn import Churn
+from simulation.world import World
+
+SAMPLES = 8
+LEAST_GROWTH_BYTES = 20_000
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("--minutes", type=float, default=120, help="of virtual time")
+    parser.add_argument("--users", type=int, default=8)
+    parser.add_argument("--passing-projects", action="store_true", help="make and delete them too")
+    options = parser.parse_args()
+    with World(seed=1) as world:
+        fleet = Fleet(world, Layout(hosts=8)).start()
+        churn, samples = Churn(fleet, options.users, options.passing_projects), []
+        for _ in range(SAMPLES):
+            world.run_for(options.minutes * 60 / SAMPLES)
+            samples.append(fleet_census(fleet))
+            total_mb = samples[-1].total() / 1e6
+            print(f"minute {world.now / 60:.0f}: {churn.launches} launches, {total_mb:.1f} MB held")
+    print("kB at each of those times, summed over the role's processes:")
+    for holder, growth in (samples[-1] - samples[SAMPLES // 2 - 1]).most_common():
+        if growth >= LEAST_GROWTH_BYTES:
+            print(f"{holder:36}", *(f"{sample[holder] // 1000:7}" for sample in samples))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,48 @@
+"""With its limits shrunk, a fleet reaches in seconds the level that takes production hours."""
+
+import pytest
+
+from simulation.leaks.census import fleet_census
+from simulation.leaks.churn import Churn
+
+SMALL_LIMITS = {
+    "compute.upkeep.KEY_LIFE_S": 1.0,
+    "compute.upkeep.ROUND_S": 1.0,
+    "directory.tokens.MAX_CACHED_TOKENS": 8,
+    "listing.forwarded.MAX_NOTES": 4,
+    "listing.index.MAX_TOMBSTONES_PER_SITE": 2,
+    "monitoring.audit.shelves.BLOCKS_IN_MEMORY": 1,
+    "store.compaction.KEPT_ENTRIES": 8,
+    "store.feeds.MIN_KEPT_CHANGES": 4,
+    "store.outcomes.GENERATION_S": 2.0,
+}
+# Less than one server's id.
+LEAK_BYTES_A_LAUNCH = 60
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("lifted", "expected"),
+    [(None, []), ("directory.tokens.MAX_CACHED_TOKENS", ["site Tokens._verified"])],
+)
+def test_under_churn_only_what_has_no_limit_grows(make_fleet, monkeypatch, lifted, expected):
+    for path, value in SMALL_LIMITS.items():
+        if path != lifted:
+            monkeypatch.setattr(f"skerry.{path}", value)
+    fleet = make_fleet(hosts=4)
+    churn = Churn(fleet, users=6)
+
+    def sample():
+        fleet.world.run_for(3.3)
+        return fleet_census(fleet)
+
+    fleet.world.run_for(30)
+    most_before = sample() | sample() | sample()
+    launches = churn.launches
+    fleet.world.run_for(120)
+    allowed = (churn.launches - launches) * LEAK_BYTES_A_LAUNCH
+    least_after = sample() & sample() & sample()
+    growth = least_after - most_before
+    assert {200, 201, 202, 204, 400, 401, 403, 404} <= churn.statuses.keys()
+    grown = [name for name, size in growth.items() if size > allowed]
+    assert [name for name in grown if not (lifted and name.startswith("region Tokens"))] == expected, growth.most_common(8)
