@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import fcntl
 import gc
 import hashlib
@@ -48,6 +49,9 @@ from skerry.runtime.errors import Conflict, Invalid, SkerryError
 # Nearly all garbage goes by reference counting, so collections can be rare. A full one walks the
 # whole heap and stalls every request, and is made rarer still.
 GC_THRESHOLDS = (10_000, 10, 100)
+# The allocator maps a block this large by itself, and so returns it as soon as it is freed.
+LARGE_BLOCK_BYTES = 2 << 20
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 READY = "READY=1"
 ATTACHED = "STATUS=attached to its site"
 
@@ -102,6 +106,13 @@ def open_boot_memory(config: NodeConfig) -> FileBootMemory:
 def allow_many_files() -> None:
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def _return_large_blocks() -> None:
+    """Left to tune itself, glibc keeps a password hash's 16 MiB in every thread that ran one."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, LARGE_BLOCK_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, 2 * LARGE_BLOCK_BYTES)
 
 
 @contextlib.asynccontextmanager
@@ -173,6 +184,7 @@ def _run(
     allow_many_files()
     log_as(network.identity.name, config.log_level)
     gc.set_threshold(*GC_THRESHOLDS)
+    _return_large_blocks()
 
     async def serve() -> None:
         loop, stopping = asyncio.get_running_loop(), asyncio.Event()
