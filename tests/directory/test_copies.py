@@ -7,7 +7,7 @@ from simulation.fleet.fleet import PASSWORD
 from skerry.directory import log
 from skerry.directory.bootstrap import bootstrap
 from skerry.directory.placement import home_of
-from skerry.models.directory import Grant, KeyPair, Project, User
+from skerry.models.directory import Grant, KeyPair, Project, Revocation, User
 
 V3 = "/identity/v3"
 BOUND_S = 5.0
@@ -168,3 +168,18 @@ def test_a_second_bootstrap_changes_the_password_only_if_asked(fleet, reset):
     right, wrong = ("second", PASSWORD) if reset else (PASSWORD, "second")
     fleet.anonymous.try_login("admin", wrong, "admin").expect(401)
     assert fleet.anonymous.login("admin", right, "admin").user_id == fleet.admin.user_id
+
+
+def test_a_deleted_users_revocations_go_and_its_tokens_stay_void(fleet):
+    tenant = fleet.tenant
+    tenant.delete(f"{V3}/auth/tokens", {"X-Subject-Token": tenant.token}).expect(204)
+    nodes = [node for group in fleet.groups for node in fleet.nodes(group)]
+
+    def revocations():
+        return {node.program.homes.local.query(Revocation).count() for node in nodes}
+
+    fleet.world.run_until(lambda: revocations() == {1}, BOUND_S)
+    fleet.admin.delete(f"{V3}/users/{tenant.user_id}").expect(204)
+    fleet.world.run_until(lambda: revocations() == {0}, BOUND_S)
+    for site in fleet.sites:
+        tenant.at(site).list().expect(401)

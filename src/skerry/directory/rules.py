@@ -91,7 +91,7 @@ def casualties(
         return [old for old in revocations if _has_lapsed(tx, old)]
     owned: tuple[type[DirectoryRecord], ...]
     if after is None and isinstance(before, User):
-        owned = (Grant, KeyPair, ApplicationCredential)
+        owned = (Grant, KeyPair, ApplicationCredential, Revocation)
         return [row for kind in owned for row in tx.query(kind).where(user_id=before.id)]
     if after is None and isinstance(before, Project):
         owned = (Grant, ServerGroup)
