@@ -94,7 +94,9 @@ class Churn:
         chance, name = self._chance, self._new_name()
         site = chance.choice([*self._fleet.sites, None])
         key = name if chance.random() < 0.5 else None
-        reply = yield self._anywhere(client).begin_launch(chance.choice((1, 2)), site, key, name=name)
+        reply = yield self._anywhere(client).begin_launch(
+            chance.choice((1, 2)), site, key, name=name
+        )
         if reply.status != 202:
             yield POLL_S
             return

@@ -16,14 +16,14 @@ SMALL_LIMITS = {
     "store.feeds.MIN_KEPT_CHANGES": 4,
     "store.outcomes.GENERATION_S": 2.0,
 }
-# Less than one server's id.
+# A server's id, as a string, takes more.
 LEAK_BYTES_A_LAUNCH = 60
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("lifted", "expected"),
-    [(None, []), ("directory.tokens.MAX_CACHED_TOKENS", ["site Tokens._verified"])],
+    [(None, set()), ("directory.tokens.MAX_CACHED_TOKENS", {"Tokens._verified"})],
 )
 def test_under_churn_only_what_has_no_limit_grows(make_fleet, monkeypatch, lifted, expected):
     for path, value in SMALL_LIMITS.items():
@@ -44,5 +44,5 @@ def test_under_churn_only_what_has_no_limit_grows(make_fleet, monkeypatch, lifte
     least_after = sample() & sample() & sample()
     growth = least_after - most_before
     assert {200, 201, 202, 204, 400, 401, 403, 404} <= churn.statuses.keys()
-    grown = [name for name, size in growth.items() if size > allowed]
-    assert [name for name in grown if not (lifted and name.startswith("region Tokens"))] == expected, growth.most_common(8)
+    grown = {name.split()[1] for name, size in growth.items() if size > allowed}
+    assert grown == expected, growth.most_common(8)
