@@ -324,3 +324,25 @@ def test_a_damaged_saved_copy_is_passed_over_for_a_peers(fleet):
     fleet.world.run_for(10)
     reboot_every_index_node(fleet, damage)
     assert listed(fleet, "site-006") == all_active_but(fleet, "site-003")
+
+
+def test_index_that_restarted_at_a_cut_site_drops_no_row_as_the_link_returns(fleet):
+    internet, node = fleet.world.internet, fleet["region-01/node-1"]
+    fleet.world.run_for(10)
+    fleet.cut("site-001")
+    fleet.tenant.at("site-006").boot(name="made meanwhile")
+    node.kill()
+    node.start()
+    fleet.world.run_for(15)
+    # Its neighbours come back before the other index nodes do.
+    peers = [fleet["region-01/node-2"], *index_nodes(fleet, "region-02")]
+    far = [peer.name for peer in peers] + [f"{site}/node-1" for site in fleet.sites[3:]]
+    internet.heal()
+    internet.partition([node.name, "site-001/node-1"], far)
+    for _ in range(30):
+        fleet.world.run_for(0.2)
+        statuses, unavailable = listed(fleet, "site-001")
+        assert "made meanwhile" in statuses or unavailable == fleet.sites[1:]
+    internet.heal()
+    fleet.world.run_for(10)
+    assert listed(fleet, "site-001")[0]["made meanwhile"] == "ACTIVE"

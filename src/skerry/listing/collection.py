@@ -54,6 +54,7 @@ class Collection:
         self._peers: dict[str, Upstream] = {}
         self._duties: dict[str, _Duty] = {}
         self._map_changed = False
+        self._cut_off_at = -math.inf
         self._read_fleet_map()
         rpc.topology.watch(self._note_map_change)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
@@ -103,6 +104,8 @@ class Collection:
             if self._map_changed:
                 self._read_fleet_map()
             now = self._clock.monotonic()
+            if self._is_cut_off():
+                self._cut_off_at = now
             self._publish(now)
             for upstream in self._peers.values():
                 upstream.tend(now)
@@ -165,11 +168,29 @@ class Collection:
     def unheard_sites(self) -> int:
         return len(self.intake.live_sites) - len(self._index.copies)
 
-    def may_lack_known_rows(self) -> bool:
-        """Whether a site that this node has not heard of in this run may be held by another."""
+    def is_rebuilding(self) -> bool:
+        """Also just after its own link returns, if it restarted while that was cut.
+
+        It then has some sites afresh and others not at all, and its answer would pass for whole.
+        """
+        if not self.is_ready:
+            return True
         now = self._clock.monotonic()
+        is_back = now - self._cut_off_at < REBUILD_PATIENCE_S and not self._is_cut_off()
+        return is_back and self._has_unheard_or_recalled(now)
+
+    def may_lack_known_rows(self) -> bool:
+        """Whether another node may hold rows that this one does not."""
+        now = self._clock.monotonic()
+        if now - self._cut_off_at < REBUILD_PATIENCE_S and self.intake.lacking():
+            return True
         is_alone = bool(self._peers) and now - self.intake.peer_answered_at > OFFER_STANDS_S
-        if self.unheard_sites():
-            return is_alone or now - self.intake.offered_at < OFFER_STANDS_S
+        is_offered = now - self.intake.offered_at < OFFER_STANDS_S
+        return (is_alone or is_offered) and self._has_unheard_or_recalled(now)
+
+    def _is_cut_off(self) -> bool:
+        return self.is_ready and 0 < len(self.intake.live_sites) - 1 <= len(self.intake.lacking())
+
+    def _has_unheard_or_recalled(self, now: float) -> bool:
         copies = self._index.copies.values()
-        return is_alone and any(now - copy.as_of >= UNKNOWN_AGE_S for copy in copies)
+        return bool(self.unheard_sites()) or any(now - c.as_of >= UNKNOWN_AGE_S for c in copies)

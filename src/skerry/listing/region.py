@@ -89,7 +89,7 @@ class RegionListing:
         return summaries
 
     def _require_ready(self) -> None:
-        if not self.collection.is_ready:
+        if self.collection.is_rebuilding():
             raise Unavailable(f"{self._rpc.name} is rebuilding its listing index.")
 
     def _standing(self, about_sites: list[int]) -> _Standing:

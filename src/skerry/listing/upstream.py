@@ -15,6 +15,7 @@ from skerry.listing.query import BOUND_MS
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
+LONG_OUTDATED_S = 86_400.0
 RENEW_S = 5.0
 RETRY_S = 0.5
 SUBSCRIBE_TIMEOUT_S = 2.0
@@ -32,7 +33,8 @@ class Intake:
         self.rpc, self.index, self.codec, self.run = rpc, index, codec, run
         self.live_sites: dict[int, str] = {}
         self.pulling: set[int] = set()
-        # When a site that this node has no copy of was last on offer, and a peer last answered.
+        # When a site that this node has no copy of, or only a saved one, was last on offer,
+        # and when a peer last answered.
         self.offered_at = self.peer_answered_at = -math.inf
         # Sites heard from directly since this node last published.
         self.collected: dict[int, None] = {}
@@ -122,7 +124,8 @@ class Upstream:
 
     def _take(self, update: Update) -> None:
         if self._apply(update) is Fit.GAP:
-            if update.site not in self._intake.index.copies:
+            held = self._intake.index.copies.get(update.site)
+            if held is None or update.as_of - held.as_of > LONG_OUTDATED_S:
                 self._intake.offered_at = self._runtime.clock.monotonic()
             self._gaps[update.site] = Update(update.site, update.revision, 0, update.as_of)
             if self._pullers < MAX_PULLS_PER_PUBLISHER:
