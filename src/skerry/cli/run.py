@@ -4,11 +4,10 @@ from pathlib import Path
 
 import click
 
-from skerry.node.config import AgentConfig, NodeConfig, load_config
-from skerry.node.process import run_agent, run_node
+from skerry.node.process import check_agent, check_node, run_agent, run_node
 
 config_argument = click.argument("config", type=click.Path(path_type=Path))
-check_option = click.option("--check", is_flag=True, help="Only check that the file is valid.")
+check_option = click.option("--check", is_flag=True, help="Only check it and the files it names.")
 
 
 @click.group()
@@ -27,7 +26,7 @@ def node_run(config: Path, check: bool) -> None:
       skerry node run /etc/skerry/node/skerry.toml
     """
     if check:
-        load_config(config, NodeConfig)
+        check_node(config)
         click.echo(f"{config} is valid.")
     else:
         run_node(config)
@@ -49,7 +48,7 @@ def agent_run(config: Path, check: bool) -> None:
       skerry agent run /etc/skerry/agent/skerry.toml
     """
     if check:
-        load_config(config, AgentConfig)
+        check_agent(config)
         click.echo(f"{config} is valid.")
     else:
         run_agent(config)

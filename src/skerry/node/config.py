@@ -117,7 +117,7 @@ def is_loopback(host: str) -> bool:
 
 def load_config(path: Path, kind: type[Config]) -> Config:
     def to_path(_kind: type, text: Any) -> Path:
-        if not isinstance(text, str) or not text:
+        if not isinstance(text, str) or not text or "\0" in text:
             raise ValueError("Expected a path")
         return path.absolute().parent / text
 

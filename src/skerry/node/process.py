@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 
 import uvloop
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor
@@ -59,19 +60,60 @@ log = logging.getLogger(__name__)
 
 
 def run_node(config_path: Path) -> None:
-    config = load_config(config_path, NodeConfig)
-    network = open_network(config.tls, config.source_host)
-    if network.identity.role not in ("site", "region"):
-        raise Invalid(f"{config.tls.certificate} is not a node's certificate.")
+    config, network = _open_node(config_path)
     _run(config, network, partial(_node, config_path, config, network))
 
 
 def run_agent(config_path: Path) -> None:
+    config, network = _open_agent(config_path)
+    _run(config, network, partial(_agent, config_path, config, network))
+
+
+def check_node(config_path: Path) -> None:
+    """Read every file that a start needs, except the data, which a running node may hold."""
+    config, network = _open_node(config_path)
+    _admitting_topology(config, network)
+    _signing_key(config)
+    if config.api:
+        _api_context(config.api)
+
+
+def check_agent(config_path: Path) -> None:
+    _admitting_topology(*_open_agent(config_path))
+
+
+def _open_node(config_path: Path) -> tuple[NodeConfig, TlsNetwork]:
+    config = load_config(config_path, NodeConfig)
+    network = open_network(config.tls, config.source_host)
+    if network.identity.role not in ("site", "region"):
+        raise Invalid(f"{config.tls.certificate} is not a node's certificate.")
+    return config, network
+
+
+def _open_agent(config_path: Path) -> tuple[AgentConfig, TlsNetwork]:
     config = load_config(config_path, AgentConfig)
     network = open_network(config.tls)
     if network.identity.role != "agent":
         raise Invalid(f"{config.tls.certificate} is not an agent's certificate.")
-    _run(config, network, partial(_agent, config_path, config, network))
+    return config, network
+
+
+def _admitting_topology(config: ProcessConfig, network: TlsNetwork) -> Topology:
+    topology = load_topology(config)
+    if not topology.admits(network.identity):
+        raise Invalid(
+            f"{config.fleet_map} does not list {network.identity.name}, or its certificate is "
+            "revoked. Enrol it again, or see `skerry rejoin`."
+        )
+    return topology
+
+
+def _signing_key(config: NodeConfig) -> Ed25519PrivateKey:
+    pem = require_private(config.token_key).read_bytes()
+    try:
+        return key_from_pem(pem)
+    except Invalid as error:
+        raise Invalid(f"Cannot use {config.token_key}: {error.message}") from None
 
 
 def open_network(files: Tls, source_host: str | None = None) -> TlsNetwork:
@@ -82,7 +124,9 @@ def open_network(files: Tls, source_host: str | None = None) -> TlsNetwork:
         key = require_private(files.key)
         return TlsNetwork(files.authorities, files.certificate, key, source_host)
     except ssl.SSLError as error:
-        raise Invalid(f"Cannot use {files.certificate} with {files.key}: {error}.") from None
+        raise Invalid(
+            f"Cannot use {files.certificate} with {files.key} and {files.authorities}: {error}."
+        ) from None
 
 
 def boot_memory_path(config: NodeConfig) -> Path:
@@ -119,7 +163,7 @@ def _return_large_blocks() -> None:
 async def _node(
     path: Path, config: NodeConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
 ) -> AsyncIterator[None]:
-    signing_key = key_from_pem(require_private(config.token_key).read_bytes())
+    signing_key = _signing_key(config)
     api_context = _api_context(config.api) if config.api else None
     disk, boot_memory = DirectoryDisk(config.data_dir), open_boot_memory(config)
     group = topology.group(group_of(network.identity.name))
@@ -173,12 +217,7 @@ def _run(
     network: TlsNetwork,
     services: Callable[[Runtime, Topology], contextlib.AbstractAsyncContextManager[None]],
 ) -> None:
-    topology = load_topology(config)
-    if not topology.admits(network.identity):
-        raise Invalid(
-            f"{config.fleet_map} does not list {network.identity.name}, or its certificate is "
-            "revoked. Enrol it again, or see `skerry rejoin`."
-        )
+    topology = _admitting_topology(config, network)
     _lock(config.data_dir)
     os.umask(0o077)
     allow_many_files()
