@@ -290,7 +290,7 @@ CASES = [
     _image("member", 204, "POST", "/actions/deactivate"),
     _image("member", 204, "POST", "/actions/reactivate"),
     _image("reader", 400, "GET", "/file"),
-    _image("member", 400, "PUT", "/file"),
+    _image("member", 204, "PUT", "/file"),
     _image("member", 400, "PUT", "/stage"),
     _image("member", 400, "POST", "/import"),
     _image("reader", 400, "GET", "/members"),

@@ -77,3 +77,7 @@ def test_a_list_that_cannot_be_answered_is_refused(cloud, query):
 def test_image_data_is_refused_rather_than_dropped(cloud):
     refusal = cloud.admin.put(f"{IMAGES}/{IMAGE_ID}/file", b"bits").expect(400)
     assert b"no image data" in refusal.body
+
+
+def test_the_empty_upload_of_a_client_without_a_terminal_is_accepted(cloud):
+    cloud.admin.put(f"{IMAGES}/{IMAGE_ID}/file", b"").expect(204)

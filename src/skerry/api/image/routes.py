@@ -38,7 +38,7 @@ class ImageRoutes:
             ("POST", f"{one}/actions/deactivate", self._deactivate, Access.MEMBER),
             ("POST", f"{one}/actions/reactivate", self._reactivate, Access.MEMBER),
             ("GET", f"{one}/file", _no_data, Access.READER),
-            ("PUT", f"{one}/file", _no_data, Access.MEMBER),
+            ("PUT", f"{one}/file", self._upload, Access.MEMBER),
             ("PUT", f"{one}/stage", _no_data, Access.MEMBER),
             ("POST", f"{one}/import", _no_data, Access.MEMBER),
             ("GET", f"{one}/members", _no_members, Access.READER),
@@ -96,6 +96,13 @@ class ImageRoutes:
 
     async def _reactivate(self, request: Request) -> Response:
         await self._update(request, lambda old: replace(old, status="active"))
+        return Response(204)
+
+    async def _upload(self, request: Request) -> Response:
+        """Without a terminal, `openstack image create` uploads its empty standard input."""
+        if request.body:
+            return await _no_data(request)
+        await self._images.get(request.caller, request.params["id"])
         return Response(204)
 
     async def _update(self, request: Request, change: Callable[[Image], Image]) -> Image:
