@@ -7,8 +7,10 @@ from pathlib import Path
 from typing import Any, BinaryIO, TextIO
 
 import click
-from click import FloatRange, IntRange
+from click import IntRange
 
+from skerry.cli.lab import dir_option
+from skerry.cli.numbers import Between
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.run import Plan, run_bench
 from skerry.lab.bench.workload import FULLNESS
@@ -16,21 +18,23 @@ from skerry.node.process import allow_many_files
 
 
 @click.command()
-@click.option("--dir", "directory", type=Path, default="lab", help="The lab's directory.")
-@click.option("--seconds", type=FloatRange(1, 86400), default=60, help="Length of the timing.")
-@click.option("--warmup", "warmup_s", type=FloatRange(0, 3600), default=20, help="Untimed, first.")
-@click.option("--load", type=FloatRange(0.01, 2000), default=1, help="Times the peak's rates.")
-@click.option("--fullness", type=FloatRange(0.05, 0.95), default=FULLNESS, help="Of the cores.")
+@dir_option
+@click.option("--seconds", type=Between(1, 86400), default=60, help="Length of the timing.")
+@click.option("--warmup", "warmup_s", type=Between(0, 3600), default=20, help="Untimed, first.")
+@click.option("--load", type=Between(0.01, 2000), default=1, help="Times the peak's rates.")
+@click.option("--fullness", type=Between(0.05, 0.95), default=FULLNESS, help="Of the cores.")
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
-@click.option("--follow", type=FloatRange(0, 1), default=1, help="Share of VMs polled to the end.")
+@click.option("--follow", type=Between(0, 1), default=1, help="Share of VMs polled to the end.")
 @click.option("--spare-leaders", is_flag=True, help="Call only nodes that do not lead their site.")
 @click.option("--processes", type=IntRange(1, 256), help="Processes that send the load.")
 @click.option("--keep", is_flag=True, help="Leave the VMs running afterwards.")
 @click.option("--json", "json_file", type=click.File("w"), help="Also write the result here.")
 @click.option("--parts", type=IntRange(1, 1000), default=1, help="Machines that share the load.")
 @click.option("--part", type=IntRange(0), default=0, help="Which of them this is, from 0.")
-@click.option("--start-at", type=float, help="The Unix time at which all parts begin the load.")
+@click.option(
+    "--start-at", type=Between(0), help="The Unix time at which all parts begin the load."
+)
 @click.option("--combine", is_flag=True, help="Run nothing; add up the parts' JSON files.")
 @click.argument("files", type=click.File("rb"), nargs=-1)
 def bench(

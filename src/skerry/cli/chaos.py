@@ -10,6 +10,7 @@ from typing import Any, TextIO
 import click
 
 from skerry.cli.lab import dir_option
+from skerry.cli.numbers import Between
 from skerry.lab.bench.workload import FULLNESS
 from skerry.lab.chaos.checks.verdict import check_history
 from skerry.lab.chaos.faults import KINDS
@@ -21,13 +22,11 @@ _directory = click.Path(file_okay=False, path_type=Path)
 
 @click.command()
 @dir_option
-@click.option(
-    "--seconds", type=click.FloatRange(1, 14000), default=300, help="How long faults go on."
-)
+@click.option("--seconds", type=Between(1, 14000), default=300, help="How long faults go on.")
 @click.option("--seed", type=int, help="Repeats a load and its faults. The default is a new one.")
-@click.option("--load", type=click.FloatRange(0.01, 100), default=1, help="Times the peak's rates.")
+@click.option("--load", type=Between(0.01, 100), default=1, help="Times the peak's rates.")
 @click.option(
-    "--fullness", type=click.FloatRange(0.05, 0.95), default=FULLNESS, help="Share of cores in use."
+    "--fullness", type=Between(0.05, 0.95), default=FULLNESS, help="Share of cores in use."
 )
 @click.option("--processes", type=click.IntRange(1, 256), help="Processes that send the load.")
 @click.option(
@@ -42,7 +41,9 @@ _directory = click.Path(file_okay=False, path_type=Path)
     "--parts", type=click.IntRange(1, 1000), default=1, help="Machines that share the load."
 )
 @click.option("--part", type=click.IntRange(0), default=0, help="Which of them this is, from 0.")
-@click.option("--start-at", type=float, help="The Unix time at which all parts begin the load.")
+@click.option(
+    "--start-at", type=Between(0), help="The Unix time at which all parts begin the load."
+)
 @click.option("--history", type=_directory, help="Where to record.  [default: DIR/chaos-SEED]")
 @click.option("--check", type=_directory, metavar="HISTORY", help="Only check an earlier record.")
 @click.option("--json", "json_file", type=click.File("w", lazy=False), help="Also write JSON here.")

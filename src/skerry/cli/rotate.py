@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from skerry.cli.fleet import fleet_option
+from skerry.cli.numbers import Between
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import confirm, finish, groups_argument, wait_option, with_crew, yes_option
 from skerry.net.certificates import AUTHORITY_DAYS, CERTIFICATE_DAYS
@@ -23,7 +24,7 @@ MIN_DAYS = 0.0001
 
 days_option = click.option(
     "--days",
-    type=click.FloatRange(MIN_DAYS, AUTHORITY_DAYS),
+    type=Between(MIN_DAYS, AUTHORITY_DAYS),
     default=CERTIFICATE_DAYS,
     show_default=True,
     help="How long the machines' new certificates last.",
