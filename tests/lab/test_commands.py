@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -109,6 +110,26 @@ def test_a_second_process_on_a_data_directory_is_refused(real_fleet):
     assert "Another process is running" in result.stderr
 
 
+@pytest.mark.parametrize("setting", ["token_key", "fleet_map", "certificate", "authorities"])
+def test_a_check_fails_on_any_file_that_would_stop_a_start(real_fleet, tmp_path, setting):
+    config = Path(real_fleet.node("site-001/node-1")["config"])
+    spoilt = tmp_path / "spoilt"
+    spoilt.touch(0o600)
+    trial = config.with_name("trial.toml")
+    trial.write_text(re.sub(f"(?m)^{setting} = .*", f'{setting} = "{spoilt}"', config.read_text()))
+    results = [
+        CliRunner().invoke(main, ["node", "run", "--check", str(p)]) for p in (config, trial)
+    ]
+    trial.unlink()
+    assert [result.exit_code for result in results] == [0, 1]
+    assert str(spoilt) in results[1].stderr
+
+
+def test_the_bench_finds_the_lab_where_the_other_commands_do(tmp_path):
+    result = CliRunner().invoke(main, ["bench"], env={"SKERRY_LAB": str(tmp_path)})
+    assert f"No lab in {tmp_path}" in result.stderr
+
+
 def test_secrets_are_private_and_never_logged(real_fleet):
     folder, cluster = real_fleet.lab.folder, real_fleet.lab.cluster
     secret_files = [folder.cluster, folder.clouds, folder.plan, *folder.path.rglob("*.key")]
@@ -151,6 +172,7 @@ def test_a_bad_command_names_its_cause_and_changes_nothing(real_fleet, line, cau
         ("up --sites 2 --replicas 4", "--replicas"),
         ("up --sites 2 --host-size 8,1024", "three numbers"),
         ("up --sites 2 --loss nan", "--loss"),
+        ("chaos --seconds nan", "not a finite number"),
         ("create --sites 2 --machines a,a", "named twice"),
         ("status", "There is no lab"),
         ("down", "There is no lab"),
@@ -216,6 +238,23 @@ def test_down_leaves_nothing_and_up_moves_an_api_whose_port_was_taken(make_real_
     assert "boot_ms = 600000" in Path(fleet.node("site-001/agent")["config"]).read_text()
     assert fleet.api("site-001") != api
     assert fleet.api("site-001") in fleet.lab.folder.clouds.read_text()
+
+
+@pytest.mark.slow
+def test_a_lab_grows_and_restarts_without_what_was_put_out_of_its_fleet(make_real_fleet):
+    lab = make_real_fleet(sites=1, replicas=5).lab
+
+    def repair(line: str) -> None:
+        arguments = [*line.split(), "--yes", "--fleet", str(lab.folder.fleet)]
+        assert CliRunner().invoke(main, arguments).exit_code == 0
+
+    repair("group remove site-001/node-5")
+    launch.grow(lab, 1)
+    repair("revoke site-002/agent")
+    launch.up(lab.folder.path, owner=os.getpid())
+    stopped = [process.name for process in lab.processes() if process.pid is None]
+    assert stopped == ["site-001/node-5", "site-002/agent"]
+    RealFleet(lab).new_tenant("again").boot("site-001")
 
 
 @pytest.mark.slow

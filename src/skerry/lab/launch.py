@@ -22,6 +22,7 @@ from skerry.lab.reservations import AddressBlock
 from skerry.lab.settings import CHANGEABLE, MAX_SITES, Settings
 from skerry.lab.wan.control import change_wan, save_wan
 from skerry.node.config import AgentConfig, Api, NodeConfig, load_config, parse_address, save_config
+from skerry.node.install.inventory import Inventory
 from skerry.node.install.register import Register
 from skerry.node.private_files import make_private_directory
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
@@ -73,8 +74,11 @@ def up(
                 _prepare_restart(lab, plan, settings)
             write_clouds_file(folder, plan)
             save_wan(folder, plan.wan())
-            _start_new_processes(lab, tell)
-            wait_until_serving(lab, plan, machine, tell)
+            barred = _barred(folder, plan)
+            if barred:
+                tell(f"left out, as removed or revoked: {', '.join(barred)}")
+            _start_new_processes(lab, tell, barred)
+            wait_until_serving(lab, plan, machine, tell, barred)
         except Unavailable:
             raise  # It is running but not serving, which the operator will want to look into.
         except BaseException:
@@ -96,17 +100,19 @@ def grow(
         if len(plan.sites) + sites > MAX_SITES:
             raise Invalid(f"A lab has at most {MAX_SITES} sites.")
         ports = _reserve(lab, plan.block, [0] * sites * plan.settings.replicas).ports
+        barred, old_count = _barred(lab.folder, plan), len(plan.processes)
         extend(plan, {len(plan.regions) + new_region: sites}, ports)
+        added = Inventory(plan.sites[-sites:], plan.processes[old_count:])
         plan.settings = replace(
             plan.settings,
             sites=len(plan.sites),
             regions=len(plan.regions),
             relays=plan.relays or None,
         )
-        enrol(lab.folder, plan, register, register.add(plan.inventory), tell)
+        enrol(lab.folder, plan, register, register.add(added), tell)
         change_wan(lab.folder, to=plan.wan())
-        _start_new_processes(lab, tell)
-        wait_until_serving(lab, plan, 0, tell, only=[site.name for site in plan.sites[-sites:]])
+        _start_new_processes(lab, tell, barred)
+        wait_until_serving(lab, plan, 0, tell, barred, only=[site.name for site in added.sites])
 
 
 @contextlib.contextmanager
@@ -212,7 +218,15 @@ def _prepare_restart(lab: Lab, plan: Plan, settings: Settings) -> None:
     plan.save(folder)
 
 
-def _start_new_processes(lab: Lab, tell: Progress) -> None:
+def _barred(folder: Folder, plan: Plan) -> list[str]:
+    """The lab's processes that a repair command has put out of the fleet."""
+    with Register(folder.fleet) as register:
+        enrolled = {machine.name for machine in register.machines()}
+        enrolled -= {machine.name for machine in register.machines(unenrolled=True)}
+    return [process.name for process in plan.processes if process.name not in enrolled]
+
+
+def _start_new_processes(lab: Lab, tell: Progress, barred: list[str]) -> None:
     lab.order(ReadPlan())
     new = [p for p in lab.processes() if p.pid is None and p.exit_code is None]
     for role, label in (
@@ -221,7 +235,7 @@ def _start_new_processes(lab: Lab, tell: Progress) -> None:
         ("site", "site nodes"),
         ("agent", "agents"),
     ):
-        names = [process.name for process in new if process.role == role]
+        names = [p.name for p in new if p.role == role and p.name not in barred]
         for first in range(0, len(names), START_BATCH):
             lab.start(*names[first : first + START_BATCH])
             tell(f"started {min(first + START_BATCH, len(names))} of {len(names)} {label}")

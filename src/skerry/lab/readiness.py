@@ -35,13 +35,22 @@ COPIED_LISTS = {
 
 
 def wait_until_serving(
-    lab: Lab, plan: Plan, machine: int, tell: Progress, only: Collection[str] | None = None
+    lab: Lab,
+    plan: Plan,
+    machine: int,
+    tell: Progress,
+    barred: Collection[str],
+    only: Collection[str] | None = None,
 ) -> None:
-    """`only` names the sites to wait for, when others may have been cut or killed on purpose."""
+    """`barred` names the processes that were not started.
+
+    `only` names the sites to wait for, when others may have been cut or killed on purpose.
+    """
     # Over several machines, the others may be started some minutes later.
     patience_s = START_TIMEOUT_S if plan.settings.machines else PATIENCE_S + len(plan.sites)
-    wait = _Wait(lab, tell, only, patience_s)
-    here = [p for p in plan.on_machine(machine) if only is None or p.site in only]
+    wait = _Wait(lab, tell, only, barred, patience_s)
+    started = [process for process in plan.on_machine(machine) if process.name not in barred]
+    here = [process for process in started if only is None or process.site in only]
     nodes = [process.name for process in here if process.role != "agent"]
     if only is not None:
         wait.until("the fleet map to be published", lambda: asyncio.run(_publish(lab)))
@@ -73,16 +82,21 @@ def wait_until_serving(
         expected = wait.until("the catalog", lambda: _copied(admin, demo))
         wait.until(
             "the directory and listings",
-            lambda: _check_apis(admin, demo, apis, expected, complete=only is None),
+            lambda: _check_apis(admin, demo, apis, expected, complete=only is None and not barred),
         )
     lab.folder.seeded.touch()
 
 
 class _Wait:
     def __init__(
-        self, lab: Lab, tell: Progress, only: Collection[str] | None, patience_s: float
+        self,
+        lab: Lab,
+        tell: Progress,
+        only: Collection[str] | None,
+        barred: Collection[str],
+        patience_s: float,
     ) -> None:
-        self._lab, self._tell, self._sites = lab, tell, only or ()
+        self._lab, self._tell, self._sites, self._barred = lab, tell, only or (), barred
         self._deadline = time.monotonic() + patience_s
 
     def until(self, what: str, attempt: Callable[[], T]) -> T:
@@ -91,7 +105,8 @@ class _Wait:
             try:
                 return attempt()
             except SkerryError as error:
-                self._lab.require_alive(self._lab.processes(*self._sites))
+                processes = self._lab.processes(*self._sites)
+                self._lab.require_alive([p for p in processes if p.name not in self._barred])
                 if time.monotonic() > self._deadline:
                     raise Unavailable(
                         f"Gave up waiting for {what}: {error} The lab is still running: "

@@ -51,7 +51,8 @@ def leader_of(lab: Lab, group: str) -> str:
 
 def _seen(process: Process) -> Health:
     if process.pid is None:
-        return Health("down", f"exit status {process.exit_code}")
+        ending = "not started" if process.exit_code is None else f"exit status {process.exit_code}"
+        return Health("down", ending)
     if process.paused:
         return Health("paused")
     if process.state == "starting" or (process.role == "agent" and not process.attached):
