@@ -71,6 +71,34 @@ negative and a debt appeared from nothing.
   gets doubling grants. In the simulated race, reports fell from 535 kB to 55 kB, and the lab then
   granted all 500 in four runs of four.
 
+## Two halves of a grant that chased each other
+
+A chaos run (seed 7210) had one needless 503: two 8-core launches at one site waited 6.5 s, with 14
+cores free and a majority in every group. The ledger's leader had just died and a pool's leader was
+frozen, so the first guess was a lost note or timer. A simulated sweep of those two faults found
+nothing in 144 runs. What was missing was in the history: there was room for one launch but not both,
+and the site had had servers of that project, so it may have held a few idle cores. With that added,
+all 40 runs had a 503, and it turned out to need no fault at all.
+
+The second launch keeps a poll open, so every notice to the site is also a recall. The ledger counts
+the site's 4 idle cores, and grants the 4 that the first launch lacks. But a recall is already on its
+way, so the site returns the first 4, and then the second 4 when they arrive. Each answer shows the
+other half still on its way, and the ledger tops that up again. Each grant also restarts the poll's
+patience, so there is never a verdict. Safety holds throughout, and the Spin model does not check
+liveness.
+
+Now, while a recall to a site is unanswered, its idle rights count only if they cover the whole launch.
+Otherwise the ledger grants all of it in one notice, which the site spends before it obeys the recall,
+or waits for the answer. Letting a site keep a part against a recall was not an option: two
+half-funded sites would starve each other, and a 403 could be false.
+
+| simulated, 6 sites | before | after |
+|---|---|---|
+| The two faults at random times, 16 such projects a run | a 503 in 40 runs of 40 | none in 35; slowest answer 3.5 s |
+| No faults, random bursts on tight quotas | 4 of 5,022 launches got 503 | none of 4,992; slowest answer 1.4 s |
+
+The run's logs do not record notes, so that this was its cause is inferred from the matching symptoms.
+
 ## Notes follow the region tree
 
 A first call from a site to a far ledger costs three round trips to connect, one to be redirected and

@@ -130,6 +130,18 @@ def test_want_that_arrives_during_a_poll_is_not_refused_by_it():
     assert notices[SITE].is_recall
 
 
+def test_part_of_a_launch_is_not_granted_behind_a_recall_of_the_other_part():
+    region, wants = Region(limit=14), (Want(1, cores(8), copies=2),)
+    region.hear(SITE, Edge(stamp=1), wants=(Want(7, cores(4)),))
+    region.hear(OTHER, Edge(stamp=1), wants=(Want(8, cores(10)),))
+    recalls = region.hear(SITE, Edge(cores(4), stamp=2), idle=cores(4), wants=wants)
+    assert recalls[SITE].is_recall
+    # The other site answers first. The asker will have returned its 4 before it hears more.
+    answer = Edge(cores(10), cores(10), stamp=2)
+    notices = region.hear(OTHER, answer, answers=recalls[OTHER].edge.stamp)
+    assert notices[SITE].edge.granted - recalls[SITE].edge.granted == cores(8)
+
+
 def test_balance_that_a_restored_site_remembers_is_not_granted_again():
     region = Region(limit=4)
     region.hear(SITE, Edge(stamp=1), wants=(Want(1, cores(4)),))

@@ -170,6 +170,22 @@ def test_launch_rides_out_a_frozen_ledger_leader(fleet):
     assert [launch.result().status for launch in launches] == [202, 202]
 
 
+@pytest.mark.parametrize(("site", "other"), [(NEAR, FAR), (FAR, NEAR), (NEAR, "site-004")])
+def test_two_launches_with_room_for_one_are_decided_when_their_site_holds_a_part(
+    fleet, site, other
+):
+    for attempt, gap_s in enumerate([0, 0.02, 0.15] * 3):
+        tenant = fleet.new_tenant(f"split-{attempt}", cores=10)
+        for holder in (other, site):
+            remove(tenant, [tenant.at(holder).boot(4, holder)])
+        fleet.world.run_for(SETTLE_S)
+        first = tenant.at(site).begin_launch(8, site)
+        fleet.world.run_for(gap_s)
+        replies = [tenant.at(site).launch(8, site), first.result()]
+        assert sorted(reply.status for reply in replies) == [202, 403]
+        remove(tenant, [reply.id for reply in replies if reply.status == 202])
+
+
 def test_multi_create_takes_what_is_left_or_nothing(fleet):
     tenant = fleet.new_tenant("batch", instances=7)
     settle_at(tenant, FAR)

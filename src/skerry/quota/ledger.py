@@ -267,7 +267,7 @@ class _Sitting:
     def _affordable(self, ask: _Ask) -> int:
         if not self._is_counted:
             return 0
-        return ask.want.count_within(self._reserve + self._loans.of(ask.site).idle)
+        return ask.want.count_within(self._reserve + self._loans.at_hand(ask.site, ask.want.size))
 
     def _start_poll(self) -> Poll:
         tree, case = self._tree, self.case

@@ -81,9 +81,19 @@ class Loans:
             if self.poll:
                 self.poll.expect(holder, self._step.now)
 
+    def at_hand(self, holder: str, size: Size) -> Size:
+        """Its idle rights that a launch of this size can count on, with grants on their way.
+
+        A part does not count while a recall is on its way: it would come back before the rest
+        arrived, the rest would do the same, and the two would chase each other for ever.
+        """
+        idle = self.of(holder).idle
+        is_leaving = self.poll and self.poll.has_recalled(holder) and not idle.covers(size)
+        return NOTHING if is_leaving else idle
+
     def shortfall(self, holder: str, size: Size) -> Size:
-        """What the holder lacks for a launch of this size, counting grants still on their way."""
-        return edges.beyond(size, self.of(holder).idle)
+        """What the holder lacks for a launch of this size."""
+        return edges.beyond(size, self.at_hand(holder, size))
 
     def fund(self, holder: str, size: Size) -> None:
         self.grant(holder, self.shortfall(holder, size))

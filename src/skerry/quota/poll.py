@@ -17,6 +17,7 @@ class Poll:
         self._patience_s = patience_s
         # For each holder, since when it is awaited, and the first stamp that counts as an answer.
         self._pending: dict[str, tuple[float, int | None]] = {}
+        self._unanswered: set[str] = set()
         self._silent: dict[str, None] = {}
         self.missing: list[str] = []
         """The holders that were given up on, or could not answer in full."""
@@ -33,11 +34,16 @@ class Poll:
     def awaits(self, holder: str) -> bool:
         return holder in self._pending
 
+    def has_recalled(self, holder: str) -> bool:
+        """Whether a recall has gone to this holder, and is still unanswered."""
+        return holder in self._unanswered
+
     def expect(self, holder: str, now: float) -> None:
         """Wait for an answer to the next notice to this holder, whatever it answered before."""
         self._pending[holder] = now, None
 
     def recalled(self, holder: str, stamp: int) -> None:
+        self._unanswered.add(holder)
         since, first = self._pending[holder]
         if first is None:
             self._pending[holder] = since, stamp
@@ -45,6 +51,7 @@ class Poll:
     def hear(self, report: Report) -> None:
         if self._is_current(report.sender, report.answers):
             del self._pending[report.sender]
+            self._unanswered.discard(report.sender)
             if report.silent:
                 self._silent.update(dict.fromkeys(report.silent))
                 self.missing.append(report.sender)
@@ -70,5 +77,6 @@ class Poll:
 
     def _give_up_on(self, holder: str) -> None:
         del self._pending[holder]
+        self._unanswered.discard(holder)
         self._silent[group_of(holder)] = None
         self.missing.append(holder)
