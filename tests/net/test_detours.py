@@ -88,3 +88,19 @@ def test_a_hedge_does_not_follow_the_first_attempt_into_a_frozen_region(world, n
     caller.begin(caller.program.call("b/1", WHO, None, 8))
     world.run_for(HEDGE_AFTER_S - 0.01)
     assert caller.run(caller.program.call("c/1", WHO, None, 1)) == "a/1"
+
+
+def test_a_cut_node_does_not_dial_every_site_that_it_is_asked_about(world, nodes, monkeypatch):
+    monkeypatch.setattr(detours, "MAX_DIAL_BURST", 1)
+    monkeypatch.setattr(detours, "DIALS_PER_S", 0.01)
+    caller = nodes["a/1"]
+    world.internet.partition(["a/1"], [name for name in nodes if name != "a/1"])
+    caller.begin(caller.program.call("r/1", WHO, None, 8))
+    world.run_for(8)
+    for target in ("b/1", "c/1", "h/1"):
+        with pytest.raises(Unavailable):
+            ask(nodes, target)
+    world.internet.heal()
+    world.run_for(6)
+    assert [caller.program.is_connected(f"{site}/1") for site in "bch"] == [True, False, False]
+    assert ask(nodes, "h/1") == "a/1"

@@ -6,6 +6,7 @@ A pair that proves busy gets a connection of its own, as does one whose region i
 a small fleet every pair that talks gets one, and the region carries only the calls that come first.
 """
 
+import math
 from collections import Counter
 from typing import Annotated
 
@@ -20,6 +21,10 @@ from skerry.runtime import Clock
 SMALL_FLEET_SITES = 64
 BUSY_CALLS = 4
 BUSY_WITHIN_S = 5.0
+# Without a bound, a cut node dials every site that it is asked about, and a slow hub's callers all
+# go around it. The handshakes then slow more hubs (see journal/full-peak.md).
+DIALS_PER_S = 0.5
+MAX_DIAL_BURST = 6
 MAX_TIMEOUT_S = 600.0
 # A hub is passed over just before it is probed, which is when a call stuck in it is hedged.
 EARLY_DOUBT_S = 0.2
@@ -47,6 +52,7 @@ class Detours:
         self._clock, self._site, self._topology, self._dialer = clock, site, topology, dialer
         self._recent_calls: Counter[str] = Counter()
         self._counting_until = 0.0
+        self._dials_spent_until = -math.inf
         self._hubs: dict[str, list[str]] = {}
         topology.watch(lambda _: self._hubs.clear())
 
@@ -60,7 +66,8 @@ class Detours:
             self._counting_until = now + BUSY_WITHIN_S
         self._recent_calls[member] += 1
         is_small_fleet = len(self._topology.sites()) <= SMALL_FLEET_SITES
-        if is_small_fleet or self._recent_calls[member] >= BUSY_CALLS:
+        is_busy = self._recent_calls[member] >= BUSY_CALLS
+        if is_small_fleet or (is_busy and self._may_dial(member, now)):
             self._dialer.dial(member)
         hubs = self._hubs_of(site.region)
         if hub := next((name for name in hubs if self._is_answering(name)), None):
@@ -70,7 +77,18 @@ class Detours:
             if name not in self._dialer.open and not self._dialer.is_down(name):
                 self._dialer.dial(name)
                 break
-        return None
+        if is_small_fleet or not hubs or self._may_dial(member, now):
+            return None
+        return min(hubs, key=lambda hub: (hub not in self._dialer.open, self._dialer.is_down(hub)))
+
+    def _may_dial(self, member: str, now: float) -> bool:
+        if self._dialer.is_dialling(member):
+            return True
+        spent_until = max(self._dials_spent_until, now) + 1 / DIALS_PER_S
+        if spent_until > now + MAX_DIAL_BURST / DIALS_PER_S:
+            return False
+        self._dials_spent_until = spent_until
+        return True
 
     def _is_answering(self, hub: str) -> bool:
         dialer = self._dialer

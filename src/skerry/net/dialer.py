@@ -78,6 +78,9 @@ class Dialer:
         channel = self.open.get(target)
         return channel is not None and not channel.is_silent
 
+    def is_dialling(self, target: str) -> bool:
+        return target in self._dials
+
     def is_down(self, target: str) -> bool:
         dial = self._dials.get(target)
         return dial is not None and bool(dial.fault)
