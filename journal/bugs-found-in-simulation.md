@@ -58,6 +58,7 @@ Most first failures were the simulator's. Each was traced to its cause before a 
 | store 82464 | progress, with two of five disks damaged | A third looked damaged: a power cut had kept a restarted process's first write and torn its predecessor's last. The real disk syncs a file on opening it, and the simulated one did not. It was the one failure in the first 87,542 seeds of a campaign, which was then started again |
 | store 29940 | a read through every member | One was added at the last moment, and was still starting on a stalled disk. It was the one failure in the first 67,911 seeds of the next |
 | fleet 1002725, 1009619 | an empty fleet after deleting everything | A launch with an unknown outcome was still waiting for quota, and landed during the audit |
+| failover 88746 | writes within 1 s of a kill | The kill came during a handshake, and the simulated kernel sent no reset, so the client waited 1 s |
 | failover 1055, 1248, 1438 | writes within 1 s of a kill | A second replica's disk was still stalled from the fault before |
 
 ## What the planted bugs taught

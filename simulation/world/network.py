@@ -250,8 +250,14 @@ class SimulatedNetwork:
         if server.loop.alive:
             handshake_s = (2 * HANDSHAKE_ROUND_TRIPS - 1) * one_way_s
             server.loop.after(handshake_s, server._accept, self, accept, connected, one_way_s)
+            self.loop.after(handshake_s + one_way_s, server._reset_if_killed, connected)
         else:
             self.loop.after(2 * one_way_s, _refuse, connected)
+
+    def _reset_if_killed(self, connected: "asyncio.Future[End]") -> None:
+        """The kernel of a process that was killed during a handshake still answers for it."""
+        if not self.loop.alive and self.identity.name not in self.internet.unpowered:
+            _refuse(connected)
 
     def _accept(
         self,
