@@ -94,8 +94,8 @@ half-funded sites would starve each other, and a 403 could be false.
 
 | simulated, 6 sites | before | after |
 |---|---|---|
-| The two faults at random times, 16 such projects a run | a 503 in 40 runs of 40 | none in 35; slowest answer 3.5 s |
-| No faults, random bursts on tight quotas | 4 of 5,022 launches got 503 | none of 4,992; slowest answer 1.4 s |
+| The two faults at random times, 16 such projects a run | a 503 in 40 runs of 40 | none in 80; slowest answer 3.5 s |
+| No faults, random bursts on tight quotas | 4 of 5,022 launches got 503 | none of 49,988; slowest answer 1.5 s |
 
 The run's logs do not record notes, so that this was its cause is inferred from the matching symptoms.
 
