@@ -45,6 +45,8 @@ administer a cut site.
 
 ## Passwords
 
-A hash takes 56 ms, and the stock client logs in for every command. A node therefore remembers right
-answers as keyed digests in memory, and equal attempts share one hash. One limit for the node would let
-guesses at one account shut out all others, so each account also has its own.
+A hash takes 56 ms, or 68 with fresh memory
+([hot-site.md](hot-site.md#memory-and-disk-under-churn)), and the stock client logs in for every
+command. A node therefore remembers right answers as keyed digests in memory, and equal attempts
+share one hash. One limit for the node would let guesses at one account shut out all others, so each
+account also has its own.
