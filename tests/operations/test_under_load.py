@@ -76,18 +76,18 @@ def test_a_site_that_lost_power_and_a_replica_serves_once_vouched_for(desk):
 def test_hosts_are_drained_and_evacuated(desk):
     planned, dead = f"{SITE}-host-01", f"{SITE}-host-02"
 
-    def moved_by(command, host):
+    def moved_by(*words):
         """A server that its tenant is changing just then stays, so the status may be 1."""
-        done = desk.attempt("host", command, host, "--json")
+        done = desk.attempt("host", *words, "--json")
         assert done.stdout, done.stderr
         return json.loads(done.stdout)["moved"]
 
     def repair():
         assert moved_by("drain", planned)
         assert desk.run("host", "enable", planned)[0]["state"] == "up"
-        assert "fence" in desk.refusal("host", "evacuate", dead).lower()
+        assert "fence" in desk.refusal("host", "evacuate", dead, "--yes").lower()
         desk.run("host", "fence", dead, "--yes")
-        assert moved_by("evacuate", dead)
+        assert moved_by("evacuate", dead, "--yes")
         desk.run("host", "unfence", dead)
 
     desk.under_load(repair, admin_moves=True, fullness=0.4)

@@ -110,9 +110,11 @@ def drain(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
 @fleet_option
 @json_option
 @wait_option
+@yes_option
 @host_argument
-def evacuate(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
-    """Rebuild a fenced HOST's guests on other hosts at its site."""
+def evacuate(fleet_dir: Path, as_json: bool, patience_s: int, yes: bool, name: str) -> None:
+    """Rebuild a fenced HOST's guests on other hosts at its site. Their local disks are lost."""
+    confirm(yes, f"Boot the guests of {name} afresh from their images, and lose their local disks?")
     _empty(fleet_dir, as_json, patience_s, name, lambda admin, found: admin.evacuate(None, found))
 
 
