@@ -1,5 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# pytest's own count includes cores that this process may not use.
+CORES := $(shell nproc)
 
 .PHONY: setup demo test test-slow lint
 
@@ -16,10 +18,10 @@ demo: setup
 	$(BIN)/skerry demo
 
 test: setup
-	$(BIN)/pytest -n auto --maxprocesses 12 -m "not slow"
+	$(BIN)/pytest -n $(CORES) --maxprocesses 12 -m "not slow"
 
 test-slow: setup
-	$(BIN)/pytest -n auto --maxprocesses 6 -m slow
+	$(BIN)/pytest -n $(CORES) --maxprocesses 6 -m slow
 
 lint: setup
 	$(BIN)/ruff check .
