@@ -82,7 +82,10 @@ class Driver:
                     books.base.append(vm)
                     return self.advance()
             name = self._fleet.sites[site]["name"]
-            raise Unavailable(f"Cannot fill {name}. The last failure: {self.calls.last_failure}")
+            raise Unavailable(
+                f"Cannot fill {name}. If it holds the VMs of a run that was interrupted or kept, "
+                f"use a new lab. The last failure: {self.calls.last_failure}"
+            )
 
         base = [(books, *vm) for books in self._books.values() for vm in books.tenant.base]
         self._random.shuffle(base)
