@@ -8,6 +8,7 @@ are in [experiments/](../experiments).
 
 - [What site homing buys](premise.md)
 - [The baseline](baseline.md)
+- [The full peak](full-peak.md)
 
 ## Store
 
@@ -55,6 +56,7 @@ are in [experiments/](../experiments).
 - [What the simulator found](bugs-found-in-simulation.md)
 - [Model-checking recovery](recovery-model.md)
 - [Checking the promises from outside](chaos.md)
+- [Power cuts and a first install, on separate machines](separate-machines.md)
 
 ## Operating it
 

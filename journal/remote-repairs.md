@@ -41,5 +41,8 @@ The first run under load, on three sites, gave these failed calls:
 | Restart all 15 processes | 6 | 7 | 0 | 0 |
 | Wipe a site's disks, and restore it | 119 | 105 | 48 | 7 |
 
-The seven unanswered calls of the restart were open at a node when it went. Draining the API first would
-save most of them, and is not done.
+The seven unanswered calls of the restart were open at a node when it went. A node has since learned to
+drain its API first ([separate-machines.md](separate-machines.md)).
+
+The check before a restart first read only the configuration file, and so called a node with a spoilt
+certificate or fleet map fit to start. It now opens them as a start does.
