@@ -19,6 +19,7 @@ from skerry.runtime.errors import Unavailable
 STATUS_CALLS, LISTINGS, RESIZES = 7.0, 1.0, 0.025
 LARGE_PAGE_SHARE = 0.01
 FILL_ATTEMPTS = 5
+LARGEST_LIMIT = 2**31 - 1
 
 
 @dataclass(frozen=True)
@@ -64,7 +65,7 @@ class Driver:
             limits = {
                 "instances": tenant.instances_limit,
                 "cores": tenant.cores_limit,
-                "ram": tenant.cores_limit * RAM_MB_PER_CORE,
+                "ram": min(tenant.cores_limit * RAM_MB_PER_CORE, LARGEST_LIMIT),
             }
             path = f"/compute/v2.1/os-quota-sets/{project_id}"
             await insist(site, "PUT", path, admin, {"quota_set": limits}, [200])
