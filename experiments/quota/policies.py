@@ -27,6 +27,8 @@ class ByDemand(Policy):
 
     uses_pools: bool = False
     deficit_patience_s: float = 0.0
+    scant_patience_s: float = math.inf
+    surplus_patience_s: float = 2.0
 
     def plan(self, ledger, loans, tree):
         spare = sum((loan.idle for loan in loans.values()), ledger.limit - ledger.out)
@@ -45,5 +47,5 @@ POLICIES = {
     "auction": Policy(uses_pools=False),
     "auction+pools": Policy(shares_of_limit=0),
     "skerry": Policy(),
-    "skerry-hasty": Policy(deficit_patience_s=5, surplus_patience_s=0.3, repay_patience_s=2),
+    "skerry-pooled": Policy(near_cost=0.04),
 }

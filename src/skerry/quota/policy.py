@@ -29,6 +29,10 @@ STRAY_SHARE = 0.02
 """Of launches, those that are expected at sites that the project does not use."""
 BUSY_SERVERS = 100
 """A smaller project seldom launches twice at a site before a delete has refilled it."""
+KEPT_CORES = ((100, 16), (14, 2), (0, 0))
+"""With this many spare cores a site, those that share a pool keep so many and pool the rest."""
+SCANT = Size(instances=3, cores=12, ram_mb=MOST_SPARE.ram_mb)
+"""A site with no more than this is short after one launch, so it soon asks for a refill."""
 MAX_VICTIMS = 8
 _MORE_THAN_ONE = 1.2
 
@@ -44,13 +48,12 @@ class Policy:
     uses_pools: bool = True
     near_cost: float = 0.15
     """Of a wait on the pool, where a wait on the ledger costs 1."""
-    site_cores: int = 16
-    """Sites that share a pool each keep this much, and have the rest in common."""
     shares_of_limit: float = 0.15
     """The most that all the sites' standing shares may add up to."""
     deficit_patience_s: float = 20.0
-    surplus_patience_s: float = 2.0
-    repay_patience_s: float = 8.0
+    scant_patience_s: float = 2.0
+    surplus_patience_s: float = 0.5
+    repay_patience_s: float = 1.0
 
     def launches(self, rights: Rights, now_ms: int) -> float:
         age_ms = max(0, now_ms - rights.launched_at_ms)
@@ -74,6 +77,8 @@ class Policy:
         if not rights.told_demand and rights.launches > _MORE_THAN_ONE:
             return 0.0
         patience_s = self.patience(idle, rights.told_idle, band)
+        if patience_s and SCANT.covers(band.target):
+            return min(patience_s, self.scant_patience_s)
         if patience_s is None and rights.launches > 2 * rights.told_demand and rights.used:
             return self.deficit_patience_s
         return patience_s
@@ -104,7 +109,7 @@ class Policy:
         def size(instances: int, part: int) -> Size:
             return Size(instances, spare.cores * part // cores, spare.ram_mb * part // cores)
 
-        bids = self._bids(loans, held, limit, tree)
+        bids = self._bids(loans, held, limit, servers, cores, tree)
         won = self._deal(bids, held, servers, spare.instances, cores)
         # The sites share most of what is left, so that a busy one can take several bursts.
         pulls = {h: math.sqrt(bids[h].weight) for h in won if bids[h].most == math.inf}
@@ -115,7 +120,9 @@ class Policy:
         for holder, (instances, part) in won.items():
             pull = pulls.get(holder, 0) * scale
             target = size(instances + int(left_instances * pull), part + int(left_cores * pull))
-            band = _band(size(instances, part), target, servers)
+            # Strays seldom come twice to a region, so a pool that has only them can wait.
+            is_busy = servers > BUSY_SERVERS and bids[holder].weight > 0
+            band = _band(size(instances, part), target, is_busy)
             extra = shares[holder]
             bands[holder] = Band(band.alarm + extra, band.low + extra, band.target + extra)
         return Plan(bands, share)
@@ -131,7 +138,13 @@ class Policy:
         return Size(most.instances, cores, most.ram_mb * cores // most.cores)
 
     def _bids(
-        self, loans: dict[str, Loan], held: dict[str, Size], limit: Size, tree: Tree
+        self,
+        loans: dict[str, Loan],
+        held: dict[str, Size],
+        limit: Size,
+        servers: int,
+        cores: int,
+        tree: Tree,
     ) -> dict[str, Bid]:
         """For cores."""
         total = sum(loan.demand for loan in loans.values())
@@ -140,19 +153,22 @@ class Policy:
         for site, weight in weights.items():
             served.setdefault(tree.pool_near(site), []).append(weight)
         bids, pools = {}, [pool for pool in tree.pools() if pool in loans]
+        kept = next(kept for least, kept in KEPT_CORES if cores >= least * len(weights))
+        # A project that has deleted nothing is growing: full pools would only be trimmed again.
+        is_growing = total - RESIDENT_DEMAND * len(weights) <= servers
+        for_strays = limit.cores // (4 if is_growing else 1)
         for pool in pools:
             # The fewer launches it has seen, the likelier the next is somewhere new.
             strays = (STRAY_SHARE + 0.3 / (total + 1)) / len(pools)
             near = served.get(pool, [])
             if len(near) > 1:
-                bids[pool] = Bid(strays + sum(near), held[pool].cores, start=self.site_cores)
+                bids[pool] = Bid(sum(near), held[pool].cores, strays, start=kept)
             else:
-                # Or a new project would fill every pool, only to be trimmed as it grows.
-                most = (1 << (limit.cores // (4 * len(pools))).bit_length()) >> 1
-                bids[pool] = Bid(strays, held[pool].cores, most=most if most > 1 else 0)
+                most = (1 << (for_strays // len(pools)).bit_length()) >> 1
+                bids[pool] = Bid(0.0, held[pool].cores, strays, most=most if most > 1 else 0)
         for site, weight in weights.items():
             pool_bid = bids.get(tree.pool_near(site) or "")
-            backed_from = pool_bid.start if pool_bid and pool_bid.start else math.inf
+            backed_from = pool_bid.start if pool_bid and pool_bid.weight else math.inf
             bids[site] = Bid(weight, held[site].cores, backed_from=backed_from)
         return bids
 
@@ -165,9 +181,9 @@ class Policy:
         instance_bids = {
             holder: bids[holder]._replace(
                 held=held[holder].instances,
-                start=bids[holder].start // MEAN_CORES,
+                start=math.ceil(bids[holder].start / MEAN_CORES),
                 most=part // 2 + 1,
-                backed_from=bids[holder].backed_from / MEAN_CORES + 1,
+                backed_from=bids[holder].backed_from / MEAN_CORES + 0.7,
             )
             for holder, part in won_cores.items()
         }
@@ -177,11 +193,11 @@ class Policy:
         return {holder: (won[holder], part) for holder, part in won_cores.items()}
 
 
-def _band(needed: Size, target: Size, servers: int) -> Band:
+def _band(needed: Size, target: Size, is_busy: bool) -> Band:
     # Below the largest flavor, each missing core can cost a whole kind of launch.
     low = needed if needed.cores <= max(FLAVOR_ODDS) else _part(needed, 0.9)
     low = low.at_least(_part(target, 0.5))
-    is_worth_haste = servers > BUSY_SERVERS or target.cores > 2 * needed.cores
+    is_worth_haste = is_busy or target.cores > 2 * needed.cores
     return Band(_part(low, 0.4) if is_worth_haste else NOTHING, low, target)
 
 
