@@ -1,4 +1,4 @@
-"""A seeded storm of faults, kept within what the design promises to survive.
+"""A seeded storm of faults, kept within what Skerry promises to survive.
 
 Anything may happen to the network, to processes and to power, for any length of time. The one
 limit is on disks that forget: until its replica has recovered, a disk that was emptied, rolled

@@ -193,7 +193,7 @@ inline crash(i, is_vouched_for) {
 #endif
 }
 
-/* The design's limit: a minority of disks may have forgotten, or any number that are empty. */
+/* The store's limit: a minority of disks may have forgotten, or any number that are empty. */
 inline may_forget(i, is_noticed) {
     heard = BIT(i);
     spoiled = !is_noticed;
