@@ -6,13 +6,15 @@ atomic, works between users, covers the port of a killed node, and ends with the
 
 import random
 import socket
+from pathlib import Path
 
 from msgspec import Struct
 
 from skerry.runtime.errors import Conflict
 
-# Both ranges lie below the ports that Linux gives to outgoing connections.
-API_PORTS = range(16384, 30000)
+# Linux may give an outgoing connection the port of a node that is down, so APIs avoid its range.
+OUTGOING_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")
+API_PORT_RANGES = (range(16384, 30000), range(40000, 53616))
 NODE_PORTS = range(30000, 32768 - 32, 32)
 PORTS_A_BLOCK = 32
 API_PORTS_A_HOLD = 16
@@ -50,8 +52,10 @@ class Reservations:
 
     def ports(self, wanted: list[int]) -> list[int]:
         """Each of those API ports if it is free, and otherwise, or for 0, another."""
-        start = random.randrange(0, len(API_PORTS), API_PORTS_A_HOLD)
-        others = filter(self._take, [*API_PORTS[start:], *API_PORTS[:start]])
+        low, high = map(int, OUTGOING_PORTS.read_text().split())
+        free = min(API_PORT_RANGES, key=lambda ports: low <= ports[-1] and ports[0] <= high)
+        start = random.randrange(0, len(free), API_PORTS_A_HOLD)
+        others = filter(self._take, [*free[start:], *free[:start]])
         kept = [port if port and self._take(port) else 0 for port in wanted]
         ports = [port or next(others, 0) for port in kept]
         if not all(ports):
