@@ -37,6 +37,8 @@ class Endpoint:
     ) -> Answer:
         """`extra` is more header lines, each ending in CRLF."""
         loop = asyncio.get_running_loop()
+        while self._idle and self._idle[-1].transport.is_closing():
+            self._idle.pop()
         if self._idle:
             connection = self._idle.pop()
         else:
