@@ -105,7 +105,8 @@ def test_a_region_is_restored_from_an_old_backup(make_desk, tmp_path):
         )
         desk.run("group", "restore", REGION, files[REGION], "--yes", "--discard-current")
 
-    desk.under_load(repair)
+    # What a restore does to a changed limit is checked exactly in tests/quota/test_repair.py.
+    desk.under_load(repair, lowers_limits=False)
 
 
 def test_a_site_that_lost_two_disks_is_restored_from_the_third(desk, tmp_path):

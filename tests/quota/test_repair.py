@@ -129,3 +129,23 @@ def test_restored_ledger_does_not_grant_the_same_rights_twice(fleet, had_a_ledge
     fleet.world.run_for(8)
     fleet.admin.set_limits(tenant.project_id, cores=20).expect(200)
     assert len(fill(tenant, FAR)) == 5
+
+
+@pytest.mark.parametrize(("saved", "later"), [(8, 24), (24, 8)])
+@pytest.mark.parametrize("is_answered", [True, False])
+def test_restored_ledger_enforces_exactly_its_backups_limit(fleet, saved, later, is_answered):
+    tenant = fleet.new_tenant("rewound", cores=saved)
+    region = ledger_of(tenant)
+    settle_at(tenant, NEAR)
+    backup = back_up(fleet, region)
+    if not is_answered:
+        fleet.cut(NEAR)
+    assert fleet.admin.set_limits(tenant.project_id, cores=later).status in (200, 504)
+    fleet.world.run_for(SETTLE_S)
+    restore(fleet, region, backup)
+    fleet.heal()
+    fleet.world.run_for(SETTLE_S + 8)
+    held = usage(tenant).used.cores
+    assert held + len(fill(tenant, FAR)) + len(fill(tenant, NEAR)) == saved
+    assert fleet.admin.set_limits(tenant.project_id, cores=30).status == 200
+    assert len(fill(tenant, FAR)) == 30 - saved

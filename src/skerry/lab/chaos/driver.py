@@ -55,7 +55,9 @@ class Driver:
         part: int,
         seed: int,
         must_stop: c_bool,
+        lowers_limits: bool,
     ) -> None:
+        self._low_limits = RIVAL_LOW_LIMITS if lowers_limits else RIVAL_LIMITS
         self.advance: Callable[[], None] = lambda: None
         self._fleet, self._workload, self._tenants, self._access = fleet, workload, tenants, access
         self._history, self._part, self._must_stop = history, part, must_stop
@@ -226,7 +228,7 @@ class Driver:
     async def _squeeze(self, account: Account) -> None:
         """Each lowering is a recall from every site that holds rights."""
         while not self._habits.is_ending:
-            for limits in (RIVAL_LOW_LIMITS, RIVAL_LIMITS):
+            for limits in (self._low_limits, RIVAL_LIMITS):
                 await self._recorder.set_limits(account, self._habits.entry(NO_SITE), *limits)
                 await self._habits.rest(self._random.uniform(0, 2 * LIMIT_CHANGE_EVERY_S))
 

@@ -52,6 +52,7 @@ class Plan:
     faults: tuple[str, ...] | None = KINDS
     admin_moves: bool = False
     refills_hosts: bool = True
+    lowers_limits: bool = True
     # For a run from several machines: this one's number, how many, and when the load begins.
     part: int = 0
     parts: int = 1
@@ -88,7 +89,8 @@ def under_load(directory: Path, action: Callable[[], object], **options: Any) ->
     """Runs `action`, such as a repair, while the lab's clients are recorded, and checks them.
 
     `options` are fields of Plan. The action must leave every site serving. Give `admin_moves=True`
-    if it migrates or evacuates VMs, and `refills_hosts=False` if it takes hosts out of use.
+    if it migrates or evacuates VMs, `refills_hosts=False` if it takes hosts out of use, and
+    `lowers_limits=False` if it restores a region, which takes limits back to the backup's.
     """
     seed = secrets.randbelow(1_000_000)
     plan = Plan(**{"seed": seed, "seconds": MARGIN_S, "faults": None, **options})
@@ -108,7 +110,15 @@ class _Recording:
         self._shares = Shares(
             [
                 Driver(
-                    Fleet(directory), workload, own, access, history, n, plan.seed, self._must_stop
+                    Fleet(directory),
+                    workload,
+                    own,
+                    access,
+                    history,
+                    n,
+                    plan.seed,
+                    self._must_stop,
+                    plan.lowers_limits,
                 )
                 for n, own in enumerate(tenants)
             ]
