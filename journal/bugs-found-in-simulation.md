@@ -43,6 +43,17 @@ idle on any edge, as far as the ledger's edge goes, so it never counts for more 
 The quota model's figures did not move (60 sites, one seed: 2.60% wait, p99 36 ms, before and after).
 Tests: only the two seeds, which met the race at `395a85d` and `22f778c` and pass there with the fix.
 
+**A lost acknowledgement was never asked for again** (store seeds 2056683 and 2079549, two in 79,000).
+Thirty seconds after the last fault, a new leader had still not committed its first entry, though every
+voter had synced it. Two acknowledgements had been lost. A leader asked again only for a new entry, or
+when a follower was unhealthy or had been silent for three beats. But a read was waiting for that commit,
+so the leader probed on every beat, and the echoes kept the followers from looking silent. It took no
+writes before that commit either, so the group refused everything for good while its status named a
+leader. No answer was wrong. A heartbeat now asks again whenever an acknowledgement is outstanding.
+A fix can pass a seed just by sending it another way, so both were also run on the old code until they
+stuck, and the new rule was switched on then: they agreed within 0.2 s.
+Test: `test_a_write_whose_acknowledgements_were_lost_commits_while_reads_go_on`.
+
 ## Mistakes in the simulator
 
 Most first failures were the simulator's. Each was traced to its cause before a check was changed.

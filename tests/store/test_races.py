@@ -201,3 +201,21 @@ def test_a_replica_recovers_again_when_an_abandoned_incarnation_surfaces():
     script.propose("a")
     script.talk("abc")
     assert script["b"].state.incarnations["b"] == 6
+
+
+def test_a_write_whose_acknowledgements_were_lost_commits_while_reads_go_on():
+    script = Script(["a", "b", "c"])
+    script.elect("a", "abc")
+    leader = script["a"]
+    index = leader.leadership.propose(b"write")
+    script.step("a")
+    lost = script.talk("abc", delay=lambda sender, to, message: isinstance(message, Ack))
+    assert len(lost) == 2 and leader.log.commit < index
+    # The followers echo each read's probe, so they never look silent.
+    for _ in range(10):
+        leader.ask_read()
+        script.now = leader.deadline
+        leader.tick(script.now)
+        script.step("a")
+        script.talk("abc")
+    assert leader.log.commit == index

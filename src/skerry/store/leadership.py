@@ -279,6 +279,8 @@ class Leadership:
             or follower.is_catching_up
             or not follower.is_healthy
             or follower.silent_beats >= BEATS_BETWEEN_ACKS
+            # The answer may have been lost, and a follower that echoes probes never looks silent.
+            or (follower.is_due and follower.match < follower.asked_index)
         )
         if wants_ack:
             follower.asked_index = log.last
