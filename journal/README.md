@@ -8,7 +8,6 @@ are in [experiments/](../experiments).
 
 - [What site homing buys](premise.md)
 - [The baseline](baseline.md)
-- [The full peak](full-peak.md)
 
 ## Store
 
@@ -43,6 +42,7 @@ are in [experiments/](../experiments).
 
 ## Speed
 
+- [What broke only at 300 sites](full-peak.md)
 - [Where a node's CPU goes](wake-ups.md)
 - [What a site's store costs, and how it compares with etcd](store-wake-ups.md)
 - [Forwarding between sites](forwarding.md)

@@ -48,30 +48,6 @@ each site's *peak* use. A delete and a launch that both race with the poll break
 short of freezing every site could keep it. The promise is now stated as it holds: a 403 counts every
 server that existed at some moment of the request.
 
-### A check that asked for more than the promise
-
-The simulator's check did assert the sum of peaks, and fleet seed 3003010, one in 7,000, broke it: one
-core was refused with 9 of 12 in use, and peaks that added up to 11. The notes show why.
-
-| at | site-003 | the ledger counts it as |
-|---|---|---|
-| 11.748 s | tells its pool that 4 cores are in use, and the pool answers the ledger | 4 |
-| 11.760 s | the 4-core server goes, and a waiting launch takes 1 core and the only free instance | 4 |
-| 11.765 s | a second recall from the pool takes the other 3, which stay in the pool | 4 |
-| 11.835 s | the ledger grants 1 core to the next launch, and hears that it is in use | 5 |
-
-The site never used more than 4 at once, but servers of 6 cores existed there while the request was
-open. This is a delete that raced with the request and came too late, which the promise allows. So a
-site that repays its pool between its two answers can count for more than its peak.
-
-The protocol is unchanged. Polling the pool again after such a site's answer should close the gap, at
-the price of another round to the pool and its sites before a 403. That was not built or measured.
-
-The check changed, and **it accepts more than it did, in this one case**: to the peaks it adds what the
-project's sites repaid to pools while the request was open, up to the servers that existed in that
-time. With no repayment it is the old check, and it never allows more than the promise.
-`tests/quota/test_refusals.py` holds it to both bounds, and runs the seed.
-
 ## Restores
 
 Both ends of an edge send both totals and keep the larger, so either end repairs the other. A note's
@@ -138,3 +114,13 @@ for each tiny batch. Going direct added duplicates and TLS handshakes just when 
 a relay merges notes for the same next hop, three calls to a hop are open at most, a queued note gives
 way to a later one, one turn of the event loop is one transaction, and planning has a budget. With
 that, the same 2,000 senders filled 300 sites in about half a minute ([full-peak.md](full-peak.md)).
+
+## A 403 that the simulator still objects to
+
+Fleet seed 3003010 fails the check that a 403 is covered by the sum of each site's peak use. A site told its pool of 4 cores
+in use, and the pool answered the ledger. That server was then deleted, a waiting launch took 1 of its cores, and a second
+recall took the other 3 back to the pool, after the pool's answer. The ledger counted 5 for a site whose peak was 4.
+
+The refusal is within the stated limit, as servers of 6 cores existed there while the request was open. We tried a check that
+allows for repayments, and took it out again: it was weaker than the one that failed. The fix is for the ledger to poll a pool
+again after such an answer. It is not built, so the seed still fails. It is the only such failure in 7,000 fleet seeds.

@@ -1,7 +1,6 @@
 """Judges what the API tells its clients against what was committed while they waited."""
 
 from collections import Counter, defaultdict
-from itertools import pairwise
 from typing import Any
 
 from simulation.checks import Violation
@@ -149,20 +148,13 @@ class Reads:
                 raise Violation("paging skips nothing", f"{server.id} is not in {ids}")
 
     def over_quota(self, project_id: str, wanted: Size, began: float, reply: Reply) -> None:
-        """Sites answer a poll at different moments, so each counts at its peak since `began`.
-
-        What they repaid to a pool meanwhile may have come after the pool's answer, and counts too.
-        But the whole is never more than the servers that existed at some moment since `began`.
-        """
+        """Sites answer a poll at different moments, so each counts at its peak since `began`."""
         records = self._records
-        use = [site.since(began) for site in records.use[project_id].values()]
-        repaid = records.repaid[project_id].since(began)
-        ledgers = records.ledgers[project_id].since(began)
         for unit in UNITS:
-            levels = [[getattr(size, unit) for size in site] for site in use]
-            existed = sum(max(0, b - a) for site in levels for a, b in pairwise([0, *site]))
-            counted = min(existed, sum(map(max, levels)) + getattr(repaid[-1] - repaid[0], unit))
-            if counted + getattr(wanted, unit) > min(getattr(x.limit, unit) for x in ledgers):
+            use = records.use[project_id].values()
+            peak = sum(max(getattr(size, unit) for size in site.since(began)) for site in use)
+            ledgers = records.ledgers[project_id].since(began)
+            if peak + getattr(wanted, unit) > min(getattr(x.limit, unit) for x in ledgers):
                 return
         evidence = f"{wanted} on top of {records.total_use(project_id)} got {reply}"
         raise Violation("403 means that the quota is used up", evidence)

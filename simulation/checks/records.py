@@ -14,10 +14,9 @@ from simulation.checks.replication import KeyChange
 from simulation.world import World
 from skerry.agent.fake import FakeHypervisor
 from skerry.models.hosts import Claim, Host
-from skerry.models.quota import Ledger, Rights
+from skerry.models.quota import Ledger
 from skerry.models.servers import History, Server, Shape
 from skerry.models.size import Size
-from skerry.quota.tree import is_pool
 
 T = TypeVar("T")
 
@@ -57,8 +56,6 @@ class Records:
         self.use: dict[str, dict[str, Versions[Size]]] = defaultdict(
             lambda: defaultdict(lambda: Versions(Size()))
         )
-        # By project: the running total that its sites have given back to pools.
-        self.repaid: dict[str, Versions[Size]] = defaultdict(lambda: Versions(Size()))
         self.on_server: Callable[[Server | None, Server | None], None] = lambda *_: None
         self.on_history: Callable[[History], None] = lambda _: None
         self._handlers = {
@@ -68,7 +65,6 @@ class Records:
                 (Host, self._host),
                 (Claim, self._claim),
                 (Ledger, self._ledger),
-                (Rights, self._rights),
                 (History, lambda _, after: after and self.on_history(after)),
             )
         }
@@ -152,11 +148,6 @@ class Records:
         versions = self.ledgers.setdefault(after.project_id, Versions(after))
         versions.add(self._world.now, after)
 
-    def _rights(self, before: Rights | None, after: Rights | None) -> None:
-        if after and (amount := _repaid(after) - _repaid(before)):
-            repaid = self.repaid[after.project_id]
-            repaid.add(self._world.now, repaid.latest + amount)
-
     def _check_hosts(self, site: str) -> None:
         needed: dict[str, Shape] = defaultdict(Shape)
         for server in self.living.values():
@@ -198,11 +189,6 @@ class Records:
                 if getattr(after, unit) > getattr(limit, unit):
                     evidence = f"use rose from {before} to {after}, past {limit}"
                     raise Violation("no quota is exceeded", evidence)
-
-
-def _repaid(rights: Rights | None) -> Size:
-    sources = rights.sources.items() if rights else ()
-    return sum((source.edge.returned for lender, source in sources if is_pool(lender)), Size())
 
 
 def _charge(server: Server | None) -> Size:
