@@ -3,7 +3,9 @@ import pytest
 from simulation.world import TimedOut
 from skerry.runtime.errors import Conflict, Unavailable
 from skerry.store import init_replica
+from skerry.store.messages import Entry, Fetch
 from skerry.store.operations import VOUCH, Vouch
+from skerry.store.raft import MAX_COPY_BYTES
 from tests.store.group import SimulatedGroup
 
 
@@ -171,3 +173,19 @@ def test_a_disk_from_an_abandoned_history_does_not_pass_for_the_one_that_replace
     node.start()
     group.world.run_until(lambda: node.program)
     assert group.replica(node).is_recovering
+
+
+def test_repeated_fetches_cannot_fill_a_slow_link(group):
+    leader = group.leader()
+    raft = leader.program.store.replica.raft
+
+    def bytes_copied(after):
+        raft._answer_fetch("asker", Fetch(raft.state.term, {}, 1, after))
+        return sum(len(entry.data) for entry in raft.stable.outbox.pop()[1].entries)
+
+    group.do("add")
+    raft.log.forget_through(raft.log.commit)
+    for _ in range(100):
+        raft.log.append(Entry(raft.state.term, bytes(10_000)))
+    assert bytes_copied(0) == 0
+    assert 0 < bytes_copied(raft.log.base.index) <= MAX_COPY_BYTES + 10_000

@@ -3,6 +3,8 @@
 base.index <= commit <= last, and a committed entry never changes.
 """
 
+import math
+
 from skerry.store.messages import Base, Config, Entry, Position
 
 MAX_BATCH_BYTES = 1 << 20
@@ -57,11 +59,11 @@ class Log:
     def entries_after(self, index: int) -> list[Entry]:
         return self._entries[index - self.base.index :]
 
-    def batch_after(self, index: int) -> tuple[list[Entry], int]:
+    def batch_after(self, index: int, most_bytes: float = math.inf) -> tuple[list[Entry], int]:
         """As many entries as suit one message, and their size."""
         entries, size = self._entries, 0
         start = end = index - self.base.index
-        while end < len(entries) and size < MAX_BATCH_BYTES:
+        while end < len(entries) and size < min(most_bytes, MAX_BATCH_BYTES):
             size += len(entries[end].data) + ENTRY_OVERHEAD_BYTES
             end += 1
         return entries[start:end], size

@@ -40,6 +40,9 @@ MAX_READ_INDEXES = 1024
 ACK_WAIT_S = 0.1
 READ_RETRY_S = 0.2
 
+# A fetch is repeated every heartbeat, so a lossy WAN link must carry its answer in less than one.
+MAX_COPY_BYTES = 32 << 10
+
 
 class Raft:
     """`stable.state.epoch` is 0 unless the boot mark shows that the disk has forgotten nothing."""
@@ -368,13 +371,15 @@ class Raft:
     def _answer_fetch(self, sender: str, fetch: Fetch) -> None:
         state, log = self.state, self.log
         after = min(max(fetch.after, log.base.index), log.last)
+        # A replica that may need a snapshot first could not use any entries yet.
+        entries = log.batch_after(after, MAX_COPY_BYTES)[0] if fetch.after >= after else []
         copy = Copy(
             state.term,
             state.incarnations,
             fetch.nonce,
             after,
             log.term_at(after),
-            log.batch_after(after)[0],
+            entries,
             log.commit,
             log.position,
         )
