@@ -9,6 +9,7 @@ import pytest
 import skerry
 from skerry.lab.client import SERVERS
 from skerry.store.snapshot import read_snapshot
+from tests.lab.waiting import eventually
 from tests.operations.desk import free_address
 
 pytestmark = pytest.mark.slow
@@ -83,11 +84,12 @@ def test_hosts_are_drained_and_evacuated(desk):
         return json.loads(done.stdout)["moved"]
 
     def repair():
-        assert moved_by("drain", planned)
+        # The load fills each site now and then, and nothing can move meanwhile.
+        eventually(lambda: moved_by("drain", planned))
         assert desk.run("host", "enable", planned)[0]["state"] == "up"
         assert "fence" in desk.refusal("host", "evacuate", dead, "--yes").lower()
         desk.run("host", "fence", dead, "--yes")
-        assert moved_by("evacuate", dead, "--yes")
+        eventually(lambda: moved_by("evacuate", dead, "--yes"))
         desk.run("host", "unfence", dead)
 
     desk.under_load(repair, admin_moves=True, fullness=0.4)
@@ -177,7 +179,10 @@ def test_a_later_version_leads_and_hands_back_and_its_new_field_survives(desk, t
         process = desk.spawn("node", "run", config, log=log, PYTHONPATH=later_version(tmp_path))
         desk.until_well(SITE)
         desk.run("group", "hand-over", SITE, "--to", upgraded)
-        server = tenant.boot(old)
+        # The load fills each site now and then.
+        made = eventually(lambda: (reply := tenant.launch(old)).status != 409 and reply)
+        server = made.expect(202).json["server"]["id"]
+        tenant.wait_for(old, server, "ACTIVE")
         desk.run("group", "hand-over", SITE, "--to", old)
         renaming = {"server": {"name": "renamed by the old version"}}
         tenant.at(old).send("PUT", f"{SERVERS}/{server}", renaming).expect(200)

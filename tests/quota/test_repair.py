@@ -149,3 +149,15 @@ def test_restored_ledger_enforces_exactly_its_backups_limit(fleet, saved, later,
     assert held + len(fill(tenant, FAR)) + len(fill(tenant, NEAR)) == saved
     assert fleet.admin.set_limits(tenant.project_id, cores=30).status == 200
     assert len(fill(tenant, FAR)) == 30 - saved
+
+
+def test_restored_limit_below_what_is_in_use_stops_launches_until_it_fits(fleet):
+    tenant = fleet.new_tenant("over", cores=8)
+    backup = back_up(fleet, region := ledger_of(tenant))
+    fleet.admin.set_limits(tenant.project_id, cores=24).expect(200)
+    servers = settle_at(tenant, NEAR, servers=12)
+    restore(fleet, region, backup)
+    fleet.world.run_for(SETTLE_S + 8)
+    assert fill(tenant, NEAR) == fill(tenant, FAR) == []
+    remove(tenant, servers[:6])
+    assert len(fill(tenant, NEAR)) + len(fill(tenant, FAR)) == 2
