@@ -55,14 +55,53 @@ small and frequent, and they grow as the load does. So CPU use says little about
 - The listing index may subscribe to the leader, though any replica can feed it.
 - Each launch and delete recomputes whether the project's idle rights have left their band.
 
-## Stalls, memory and disk
+## Stalls
 
 No run of `pressure.py` on the final code had an election. Up to 1,500/s its slowest launch took
 81 ms. Stalls were not timed on a site larger than the lab's 40 hosts.
 
-In 41 minutes of the whole mixed load at five times the peak's rates on three sites, disk rose and
-fell between 61 and 164 MB for the lab, and 248,923 launches had no wrong answer.
-Memory slowed but was not yet flat: a site node gained about
-0.4 MB a minute at first and 0.1 MB at the end, reaching 66 to 85 MB. The notes that an endpoint
-keeps of forwarded writes, at most 4,096, are a likely cause, but that is not shown.
-`benchmarks/churn.py` runs such a load and samples it.
+## Memory and disk under churn
+
+After 41 minutes of mixed load a site node still gained 0.1 MB a minute. Resident memory cannot tell
+a leak from a cache that is filling, so `python -m simulation.leaks` weighs what each attribute of
+each simulated process holds. Its users launch with and without keys, resize, list, delete, log in
+and are refused, through any node. **Churn of servers leaks nothing that it can see:** the fleet held
+160 MB after one virtual hour and 27,544 launches, and 165 MB after two and 55,063.
+
+| What fills | Its limit | Full after |
+|---|---|---|
+| The log in memory, and each change feed | 2,048 entries, or the last few seconds' | as many writes |
+| Outcomes of writes | two generations of 15 s | 30 s |
+| Idempotency keys | kept 11 to 22 minutes, so in proportion to their rate | 22 minutes |
+| Verified tokens | 8,192 a node, about 10 MB | as many logins |
+| A server's actions | 32, and they go with the server | 32 actions on each |
+| The audit trail, on disk | 256 MiB of tenants' entries and 64 MiB of admins' | 3.5 hours at the rate below |
+
+The first guess, the notes of forwarded writes, was wrong: they stay far below their limit. The
+creep is in real processes only. `benchmarks/churn.py --minutes 32 --load 10` on three sites made
+383,734 launches with no wrong answer, in one run on a shared machine:
+
+| Medians over minutes | 0-4 | 8-12 | 16-20 | 24-28 | 28-32 |
+|---|---|---|---|---|---|
+| The largest site node, resident MB | 69.0 | 75.1 | 77.1 | 77.9 | 78.3 |
+| Its `malloc` heap, MB | 23.6 | 27.0 | 28.5 | 29.8 | 29.8 |
+| Of that, in use | 15.3 | 15.7 | 16.2 | 16.6 | 16.7 |
+| Another node of its site, resident MB | 64.2 | 68.6 | 70.1 | 70.3 | 70.4 |
+
+Most of it is fragmentation: the heap rises in ever rarer steps while little more of it is in use.
+Mapping every block over 256 KiB by itself saved only 1 to 2 MB in six minutes, and was dropped. The
+rest is the action histories of the long-lived servers that the load resizes, and what seem to be
+the interpreter's free lists: a full collection freed 10,000 blocks but found only 100 dead objects.
+No limit of ours bounds fragmentation, and no real run has lasted hours. A node's files had not
+levelled off either, as the audit trail grew 1.2 MiB a minute and had reached 40 of its 256.
+
+Two faults turned up, and are fixed:
+
+- glibc kept a password hash's 16 MiB in every pool thread that had ever run one. A login storm left
+  nodes at 110 to 137 MB, and now leaves them at 59 to 69. A hash takes 68 ms in place of 57.
+- A deleted user's revoked tokens stayed on every node for ever.
+
+**Churn of the directory is still unbounded.** Regions keep an entry for every deleted record, and
+a deleted project's quota rows stay, since an edge's totals must never fall while a note may be on
+its way. With `--passing-projects --users 0`, each project that came and went with its user left
+0.7 kB on each site node and 3 kB on each region node.
