@@ -62,6 +62,8 @@ class Compaction:
         if now >= self._trim_at:
             self._trim_memory(now)
         raft, files = self._raft, self._files
+        if self._is_busy and not self.is_installing:
+            return  # A wanted snapshot waits its turn, or compactions could keep it out for ever.
         source, raft.snapshot_source = raft.snapshot_source, None
         if self._is_busy or not files.log_bytes:
             return
