@@ -24,6 +24,7 @@ REQUEST_TIMEOUT_S = 10.0
 IDLE_TIMEOUT_S = 300.0
 SWEEP_EVERY_S = 5.0
 DRAIN_TIMEOUT_S = 6.0
+DRAIN_SILENCE_S = 1.5
 DRAIN_STEP_S = 0.25
 _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus}
 
@@ -54,16 +55,18 @@ class HttpServer:
     async def drain(self) -> None:
         """Refuse new connections, and end the open ones without leaving a request unanswered.
 
-        Closing an idle connection races with its client's next request. So busy clients first get
-        a step's time to be told by an answer, and only those that stay silent are closed on.
+        Closing an idle connection races with its client's next request. So busy clients are told
+        by their answers, and idle connections are closed only once every client has fallen silent.
         """
         self.close()
-        self._connections.is_draining = True
+        connections = self._connections
+        connections.is_draining, connections.told_at = True, connections.loop.time()
         for _ in range(round(DRAIN_TIMEOUT_S / DRAIN_STEP_S)):
             await asyncio.sleep(DRAIN_STEP_S)
-            for connection in list(self._connections.open):
-                connection.close_if_idle()
-            if not self._connections.open:
+            if connections.loop.time() - connections.told_at >= DRAIN_SILENCE_S:
+                for connection in list(connections.open):
+                    connection.close_if_idle()
+            if not connections.open:
                 return
 
 
@@ -74,6 +77,7 @@ class _Connections:
         self.loop = asyncio.get_running_loop()
         self.open: set[_Connection] = set()
         self.is_draining = False
+        self.told_at = 0.0
         # Clients must never take the descriptors that peers, agents and the log need.
         files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._most = MAX_CONNECTIONS if files < 0 else min(MAX_CONNECTIONS, files // 2)
@@ -241,7 +245,7 @@ class _Connection(asyncio.Protocol):
                 if transport.is_closing():
                     return
                 if self._connections.is_draining and not (self._queue or self._bytes):
-                    keep_alive = False
+                    keep_alive, self._connections.told_at = False, self._connections.loop.time()
                 is_head = isinstance(item, Request) and item.method == "HEAD"
                 transport.writelines(
                     (_head(response, keep_alive), b"" if is_head else response.body)
