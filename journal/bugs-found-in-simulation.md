@@ -39,7 +39,8 @@ were in use, the server was deleted 43 ms later, and the answer to the ledger co
 ledger's rights. So the ledger counted 9 of 9 when 8 were used. The first fix had the launch's own site
 ask again if its idle rights would make the room. That left the same race at any other site, which
 seed 61500 met within the next thousand fleets. A site now answers the ledger with everything that is
-idle on any edge, as far as the ledger's edge goes, so it never counts for more than it used at one moment.
+idle on any edge, as far as the ledger's edge goes, so it counts for no more than it used at one moment, unless it repays its
+pool between its two answers ([quota-escrow.md](quota-escrow.md)).
 The quota model's figures did not move (60 sites, one seed: 2.60% wait, p99 36 ms, before and after).
 Tests: only the two seeds, which met the race at `395a85d` and `22f778c` and pass there with the fix.
 
@@ -71,6 +72,13 @@ Most first failures were the simulator's. Each was traced to its cause before a 
 | fleet 1002725, 1009619 | an empty fleet after deleting everything | A launch with an unknown outcome was still waiting for quota, and landed during the audit |
 | failover 88746 | writes within 1 s of a kill | The kill came during a handshake, and the simulated kernel sent no reset, so the client waited 1 s |
 | failover 1055, 1248, 1438 | writes within 1 s of a kill | A second replica's disk was still stalled from the fault before |
+
+## A snapshot that never got its turn
+
+Store seed 4052664, one in 100,000, left a recovering replica at entry 29 for good. It needed the leader's snapshot, and the
+leader offered it with every heartbeat. But its own log was over the simulator's tiny compaction limit, and stayed so, as its tail
+was uncommitted. So it was always compacting when the offer came, and the offer was dropped. An offer now waits for the compaction
+to end. The seed is its only test.
 
 ## What the planted bugs taught
 
