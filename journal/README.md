@@ -57,6 +57,7 @@ are in [experiments/](../experiments).
 - [Model-checking recovery](recovery-model.md)
 - [Checking the promises from outside](chaos.md)
 - [Power cuts and a first install, on separate machines](separate-machines.md)
+- [The final check: faults under the full peak](final-check.md)
 
 ## Operating it
 

@@ -51,6 +51,12 @@ its return. Asking it whether it has recovered would excuse one that never does.
 | 7000-7006 | `146a511` | No wrong answer in 1.4 million calls. Six of seven failed the checks of service or time, at a load average of 250-360 on 32 cores. Seven more were stopped unfinished, to correct the checker. |
 | 8000-8014 | `4b308e1` | No wrong answer in 3.2 million calls. 12 of 15 clean; the rest are above. |
 | 21, twice, at 36 sites | `548a7bd`, `a036b01` | Starved of CPU: 10,199 and 304 unexplained failures, and in the first a node that did not answer a status call for 60 s. No wrong answer but the first finding. |
+| 7100-7119 | `395a85d` | 15 of 20 clean, on machines with idle cores, as were all that follow. Two had needless 503s from a quota poll. Two listed too few rows from an index that had restarted in a cut. In one, a launch that got 504 landed 29 s later, after the closing census. |
+| 7200-7219 | `4eb0132` | 15 of 20. The index now saved its rows, but answered from them just after a heal, in all five. One also had a launch starved by a quota livelock ([quota-escrow.md](quota-escrow.md)). |
+| 7300-7319 | `73c3790` | 20 of 20, once such an index waited to catch up. |
+| 9400-9419 | `dc9d204` | 20 of 20. One lab could not bind a port and never started, so its seed was started again. |
+| 9500-9519 | `519a5b0` | 20 of 20. |
+| 9600-9619 | `b57b063` | 19 of 20. In 9611 a guest appeared after the closing census. One launch of that size and site had lost its connection 33 s earlier, at a cut site whose node was killed, so it seems to be an unknown outcome that landed late. The promises allow that; the checker does not, and was left as it is. |
 
-The goal of twenty clean runs was not met by these. A starved machine is a fault that nobody records,
+The goal of twenty clean runs was not met by the first four rows. A starved machine is a fault that nobody records,
 so the report now gives the relays' lateness. It excuses nothing.

@@ -162,3 +162,15 @@ by 200 ms or more at p99 on most of those that could report it.
   read all its quotas back. Only the hypervisors' records speak for leaks across the whole fleet.
 - Power cuts, five-replica sites, the peak's full ten minutes, and every "None" in the first table.
 - Any commit after `dc9d204`. Changes to the store, the quota and the lab followed it. There was no second run.
+
+## What followed
+
+**The stuck region is fixed, and its cause was not the deadline.** Pieces of a snapshot are only 128 kB. With no leader, a
+recovering replica asks its source for entries every heartbeat, and each answer carried a megabyte that it could not use yet. That
+is about 3 MB/s on a link that carries 0.6, so each piece queued behind it for more than 10 s. Two attempts to reproduce it failed,
+because a leader was still known when the download began. The third, on seven sites with the leader gone first, stayed stuck for
+the 60 s that we watched, with the same log line; with the fix it recovered in 34 s. An answer now has at most 32 kB of entries, and
+none if a snapshot is needed. The simulator could not have found this: its links have no bandwidth.
+
+The collapse under overload, the relays' deaths and the lag between indexes are **not fixed**, and this check was not run again at
+300 sites.
