@@ -57,6 +57,7 @@ its return. Asking it whether it has recovered would excuse one that never does.
 | 9400-9419 | `dc9d204` | 20 of 20. One lab could not bind a port and never started, so its seed was started again. |
 | 9500-9519 | `519a5b0` | 20 of 20. |
 | 9600-9619 | `b57b063` | 19 of 20. In 9611 a guest appeared after the closing census. One launch of that size and site had lost its connection 33 s earlier, at a cut site whose node was killed, so it seems to be an unknown outcome that landed late. The promises allow that; the checker does not, and was left as it is. |
+| 9700-9719 | `077b0bc` | 20 of 20. The change since the row above concerns snapshots, not late launches, so what 9611 showed can recur. |
 
 The goal of twenty clean runs was not met by the first four rows. A starved machine is a fault that nobody records,
 so the report now gives the relays' lateness. It excuses nothing.
