@@ -105,7 +105,7 @@ class Sender:
 
     def __init__(self, site, number, spared):
         self.site, self.number = site, number
-        self.fleet, self.random = Fleet(site.directory, spared), Random()
+        self.fleet, self.random = Fleet(site.directory, spared, sys.maxsize), Random()
 
     async def run(self, start, seconds, loads):
         """`loads` holds a method's name and a rate for each process."""

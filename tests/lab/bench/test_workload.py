@@ -4,7 +4,9 @@ from random import Random
 
 from pytest import approx
 
-from skerry.lab.bench.workload import plan_workload
+from skerry.lab.bench.full_hosts import choose_hosts
+from skerry.lab.bench.shares import divide, spread
+from skerry.lab.bench.workload import FULLNESS, plan_workload
 
 
 def test_the_full_size_load_has_the_stated_shape():
@@ -21,3 +23,19 @@ def test_the_full_size_load_has_the_stated_shape():
     assert sum(launch.tenant == 0 for launch in launches) / len(launches) > 0.1
     assert sum(tenant.is_tight for tenant in workload.tenants) == 250
     assert max(base.values()) < 1500
+
+
+def test_a_large_tenant_is_sliced_and_loses_none_of_its_load():
+    tenants = plan_workload([40 * 144] * 30, seed=5).tenants
+    shares = spread(divide(tenants, 16), 0.03)
+    senders = [tenant for share in shares for tenant in share]
+    assert max(tenant.share for tenant in senders if tenant.number == 0) <= 0.03
+    assert sum(tenant.share for tenant in senders) == approx(1)
+    assert sorted(vm for t in senders for vm in t.base) == sorted(
+        v for t in tenants for v in t.base
+    )
+
+
+def test_one_host_in_fifty_is_filled_but_none_where_the_load_needs_it():
+    assert len(choose_hosts([{"hosts": [{}] * 40}] * 300, FULLNESS)) == 240
+    assert not choose_hosts([{"hosts": [{}] * 4}] * 300, FULLNESS)

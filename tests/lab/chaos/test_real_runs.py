@@ -23,6 +23,17 @@ def test_a_fleet_keeps_its_promises_through_faults(make_real_fleet, tmp_path):
 
 
 @pytest.mark.slow
+def test_a_tenant_that_several_processes_send_is_checked_as_one(
+    make_real_fleet, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("skerry.lab.chaos.run.LAUNCHES_PER_TENANT_PROCESS_S", 2)
+    plan = Plan(seed=1, seconds=10, processes=5, faults=None)
+    verdict = run_chaos(make_real_fleet(**SMALL).lab.folder.path, tmp_path, plan)
+    assert verdict.run.sharing_parts
+    assert verdict.is_clean, str(verdict)
+
+
+@pytest.mark.slow
 def test_a_real_loss_of_writes_is_caught(make_real_fleet, tmp_path):
     """No replica can know that every disk of its site went back across a reboot."""
     fleet = make_real_fleet(**SMALL)

@@ -6,6 +6,7 @@ from random import Random
 
 import msgspec
 
+from skerry.lab.bench.accounts import IMAGE_ID, flavor_id
 from skerry.lab.bench.books import NEVER, Books, Shown, Vm
 from skerry.lab.bench.client import BROKEN, NOT_SENT, Answer
 from skerry.lab.bench.figures import Figures
@@ -13,6 +14,7 @@ from skerry.lab.bench.fleet import SERVERS, Fleet
 from skerry.lab.bench.workload import Workload, draw_cores
 
 OWN_SITE_LAUNCH = "launch at its own site"
+WAITED_FOR_RIGHTS = "  after a wait for rights"
 TIMEOUT_MS = 10_000.0
 RETRY_AFTER_S = 0.1
 # Each site's launches are also timed apart, in periods this long.
@@ -36,18 +38,13 @@ _decode_many = msgspec.json.Decoder(_Many).decode
 now = time.monotonic
 
 
-def flavor_id(cores: int) -> str:
-    return f"bench-{cores}"
-
-
 class Calls:
-    def __init__(self, fleet: Fleet, workload: Workload, image_id: str, random: Random) -> None:
+    def __init__(self, fleet: Fleet, workload: Workload, random: Random) -> None:
         self.figures = Figures()
         self.last_failure: Answer | None = None
         # Only calls that are due in this span are timed. Every answer is checked.
         self.timed_from, self.timed_until = NEVER, NEVER
-        self._fleet, self._workload, self._image_id = fleet, workload, image_id
-        self._random = random
+        self._fleet, self._workload, self._random = fleet, workload, random
 
     async def launch(
         self, books: Books, site: int, cores: int, entry: int, due: float
@@ -55,7 +52,7 @@ class Calls:
         server = {
             "name": f"{books.tenant.prefix}{self._random.getrandbits(48):012x}",
             "flavorRef": flavor_id(cores),
-            "imageRef": self._image_id,
+            "imageRef": IMAGE_ID,
             "availability_zone": self._fleet.sites[site]["name"],
             "networks": "auto",
         }
@@ -192,9 +189,7 @@ class Calls:
         self._time(OWN_SITE_LAUNCH, due, took_ms)
         self._time(f"  with a {'tight' if books.tenant.is_tight else 'usual'} quota", due, took_ms)
         waited = answer.status != 202 or b"skerry-waited-for-rights" in answer.headers
-        self._time(
-            f"  {'after a wait for rights' if waited else 'with rights in hand'}", due, took_ms
-        )
+        self._time(WAITED_FOR_RIGHTS if waited else "  with rights in hand", due, took_ms)
         if due >= self.timed_from:
             self._time(f"second {self._second(due)}", due, took_ms)
             period = self._second(due) // PERIOD_S

@@ -1,14 +1,21 @@
-"""A small keep-alive HTTP client, cheap enough to send the whole peak from a few cores."""
+"""A small keep-alive HTTP client, cheap enough to send the whole peak from a few cores.
+
+An endpoint has a bounded number of connections. A call that finds them all busy waits its turn
+here, so the load stays open loop: its caller is not held back, and the wait is part of its time.
+"""
 
 import asyncio
 import ssl
+import time
 from typing import Any, NamedTuple, cast
 from urllib.parse import urlsplit
 
 import httptools
 import msgspec
 
+# To get a connection, and then again to be answered.
 TIMEOUT_S = 12.0
+MAX_CONNECTIONS = 128
 # Statuses for calls that got no answer.
 NOT_SENT, BROKEN = 0, 1
 
@@ -26,51 +33,70 @@ class Answer(NamedTuple):
 
 
 class Endpoint:
-    def __init__(self, url: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, url: str, tls: ssl.SSLContext | None, max_connections: int = MAX_CONNECTIONS
+    ) -> None:
         parts = urlsplit(url)
         self._host, self._port = parts.hostname or "", parts.port or 443
         self._tls = tls if parts.scheme == "https" else None
+        self._headers = f"Host: {parts.netloc}\r\nOpenStack-API-Version: compute 2.79\r\n"
         self._idle: list[_Connection] = []
+        self._turns = asyncio.Semaphore(max_connections)
 
     async def call(
         self, method: str, path: str, token: str = "", body: Any = None, extra: str = ""
     ) -> Answer:
         """`extra` is more header lines, each ending in CRLF."""
-        loop = asyncio.get_running_loop()
-        while self._idle and self._idle[-1].transport.is_closing():
-            self._idle.pop()
-        if self._idle:
-            connection = self._idle.pop()
-        else:
-            try:
-                async with asyncio.timeout(TIMEOUT_S):
-                    _, connection = await loop.create_connection(
-                        lambda: _Connection(self._idle), self._host, self._port, ssl=self._tls
-                    )
-            except OSError as error:
-                return Answer(NOT_SENT, {}, str(error).encode())
-        head = f"{method} {path} HTTP/1.1\r\nHost: {self._host}:{self._port}\r\n"
-        head += f"X-Auth-Token: {token}\r\nOpenStack-API-Version: compute 2.79\r\n{extra}"
         payload = b"" if body is None else msgspec.json.encode(body)
         if payload:
-            head += f"Content-Type: application/json\r\nContent-Length: {len(payload)}\r\n"
-        answer: asyncio.Future[Answer] = loop.create_future()
-        connection.answer = answer
-        connection.transport.write(head.encode() + b"\r\n" + payload)
-        timer = loop.call_later(TIMEOUT_S, connection.transport.abort)
+            extra += f"Content-Type: application/json\r\nContent-Length: {len(payload)}\r\n"
+        head = f"{method} {path} HTTP/1.1\r\n{self._headers}X-Auth-Token: {token}\r\n{extra}\r\n"
+        has_turn = False
         try:
-            return await answer
+            # Most calls find a connection at once, and need no timer for that.
+            if not self._turns.locked() and (connection := self._take_idle()):
+                has_turn = await self._turns.acquire()
+            else:
+                async with asyncio.timeout(TIMEOUT_S):
+                    has_turn = await self._turns.acquire()
+                    connection = self._take_idle() or await self._connect()
+            return await connection.send(head.encode() + payload)
+        except OSError as error:
+            return Answer(NOT_SENT, {}, (str(error) or "no connection in time").encode())
         finally:
-            timer.cancel()
+            if has_turn:
+                self._turns.release()
+
+    def _take_idle(self) -> "_Connection | None":
+        while self._idle:
+            if not (connection := self._idle.pop()).transport.is_closing():
+                return connection
+        return None
+
+    async def _connect(self) -> "_Connection":
+        _, connection = await asyncio.get_running_loop().create_connection(
+            lambda: _Connection(self._idle), self._host, self._port, ssl=self._tls
+        )
+        return connection
 
 
 class _Connection(asyncio.Protocol):
     def __init__(self, idle: list["_Connection"]) -> None:
-        self.answer: asyncio.Future[Answer] | None = None
-        self._idle = idle
+        self._idle, self._loop = idle, asyncio.get_running_loop()
         self._parser = httptools.HttpResponseParser(cast(Any, self))
         self._headers: dict[bytes, bytes] = {}
         self._body: list[bytes] = []
+        self._answer: asyncio.Future[Answer] | None = None
+        self._sent_at, self._is_watched = 0.0, False
+
+    def send(self, request: bytes) -> "asyncio.Future[Answer]":
+        if self.transport.is_closing():
+            raise ConnectionResetError("the connection closed as it was made")
+        self._answer, self._sent_at = self._loop.create_future(), time.monotonic()
+        self.transport.write(request)
+        if not self._is_watched:
+            self._watch()
+        return self._answer
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -97,6 +123,16 @@ class _Connection(asyncio.Protocol):
         else:
             self.transport.close()
 
+    def _watch(self) -> None:
+        """One timer serves all the calls that a connection carries in a timeout's length."""
+        left_s = self._sent_at + TIMEOUT_S - time.monotonic()
+        self._is_watched = self._answer is not None and left_s > 0
+        if self._is_watched:
+            self._loop.call_later(max(left_s, 0.001), self._watch)
+        elif self._answer:
+            self.transport.abort()
+
     def _finish(self, answer: Answer) -> None:
-        if self.answer and not self.answer.done():
-            self.answer.set_result(answer)
+        if self._answer and not self._answer.done():
+            self._answer.set_result(answer)
+        self._answer = None

@@ -3,34 +3,24 @@
 import asyncio
 import gc
 from collections.abc import Callable, Coroutine, Iterator
-from dataclasses import dataclass
+from contextlib import closing
 from itertools import accumulate
 from random import Random
 from typing import Any
 
+from skerry.lab.bench.accounts import Access, open_project, set_quota
+from skerry.lab.bench.alarm import Alarm
 from skerry.lab.bench.books import NEVER, Books, Vm
 from skerry.lab.bench.calls import FOLLOW_FOR_S, Calls, now
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
-from skerry.lab.bench.workload import RAM_MB_PER_CORE, Launch, Tenant, Workload
+from skerry.lab.bench.workload import Launch, Tenant, Workload, pick
 from skerry.runtime.errors import Unavailable
 
 # For each launch. Following a VM to ACTIVE and to its end makes two more status calls.
 STATUS_CALLS, LISTINGS, RESIZES = 7.0, 1.0, 0.025
 LARGE_PAGE_SHARE = 0.01
 FILL_ATTEMPTS = 5
-LARGEST_LIMIT = 2**31 - 1
-
-
-@dataclass(frozen=True)
-class Access:
-    """What the run set up once, for all of its processes."""
-
-    label: str
-    admin_token: str
-    user_id: str
-    password: str
-    image_id: str
 
 
 class Driver:
@@ -45,31 +35,13 @@ class Driver:
         self._share = sum(tenant.share for tenant in tenants)
         self._lanes = max(8, round(self._share * min(2000, 12 * workload.site_count)))
         self.advance: Callable[[], None] = lambda: None
-        self.calls = Calls(fleet, workload, access.image_id, self._random)
+        self.calls = Calls(fleet, workload, self._random)
 
     async def create_tenants(self) -> None:
-        insist, access = self._fleet.insist, self._access
-
         async def create(tenant: Tenant) -> None:
-            site, name, admin = (
-                tenant.sites[0],
-                f"{access.label}-{tenant.number}",
-                access.admin_token,
-            )
-            path = "/identity/v3/projects"
-            await insist(site, "POST", path, admin, {"project": {"name": name}}, [201, 409])
-            found = await insist(site, "GET", f"{path}?name={name}", admin, None, [200])
-            project_id = found.json()["projects"][0]["id"]
-            grant = f"{path}/{project_id}/users/{access.user_id}/roles/member"
-            await insist(site, "PUT", grant, admin, None, [204])
-            limits = {
-                "instances": tenant.instances_limit,
-                "cores": tenant.cores_limit,
-                "ram": min(tenant.cores_limit * RAM_MB_PER_CORE, LARGEST_LIMIT),
-            }
-            path = f"/compute/v2.1/os-quota-sets/{project_id}"
-            await insist(site, "PUT", path, admin, {"quota_set": limits}, [200])
-            token = await self._fleet.log_in(site, access.label, access.password, name)
+            where = self._fleet, self._access, tenant.sites[0]
+            project_id, token = await open_project(*where, tenant.number)
+            await set_quota(*where, project_id, tenant.instances_limit, tenant.cores_limit)
             self._books[tenant.number] = Books(tenant, project_id, token)
             self.advance()
 
@@ -103,18 +75,18 @@ class Driver:
         launch = next(self._launches)
         others = self._other_calls(start) if reads else iter([(NEVER, self._status)])
         other_due, other = next(others)
-        while (due := min(start + launch.at_s, other_due)) < calls.timed_until:
-            if due > now():
-                await asyncio.sleep(max(0.001, due - now() - 0.001))
-                continue
-            if due >= calls.timed_from:
-                calls.figures.add("lateness of the load itself", (now() - due) * 1000)
-            if due == other_due:
-                self._start(other(due))
-                other_due, other = next(others)
-            else:
-                self._start(self._live(launch, due, self._random.random() < followed_share))
-                launch = next(self._launches)
+        with closing(Alarm()) as alarm:
+            while (due := min(start + launch.at_s, other_due)) < calls.timed_until:
+                if due > now():
+                    await alarm.at(due)
+                if due >= calls.timed_from:
+                    calls.figures.add("lateness of the load itself", (now() - due) * 1000)
+                if due == other_due:
+                    self._start(other(due))
+                    other_due, other = next(others)
+                else:
+                    self._start(self._live(launch, due, self._random.random() < followed_share))
+                    launch = next(self._launches)
         if self._running:
             await asyncio.wait(self._running, timeout=3 * FOLLOW_FOR_S)
 
@@ -159,7 +131,7 @@ class Driver:
         rate = self._share * self._workload.launches_per_s * steps[-1]
         while True:
             due += self._random.expovariate(rate)
-            yield due, self._random.choices(kinds, cum_weights=steps)[0]
+            yield due, pick(kinds, steps, self._random)
 
     def _start(self, work: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(work)
@@ -203,7 +175,7 @@ class Driver:
             await self.calls.resize(books, vm, self._entry(vm.site), due)
 
     def _any_tenant(self) -> Books:
-        return self._random.choices(self._everyone, cum_weights=self._steps)[0]
+        return pick(self._everyone, self._steps, self._random)
 
     def _entry(self, home: int) -> int:
         return self._workload.entry_for(home, self._random)

@@ -27,8 +27,7 @@ class Figures:
         return figures
 
     def add(self, series: str, duration_ms: float, count: int = 1) -> None:
-        bucket = math.ceil(math.log(max(duration_ms, _SMALLEST_MS)) * _BUCKETS_PER_E)
-        self.durations[series][bucket] += count
+        self.durations[series][_bucket_of(duration_ms)] += count
 
     def wrong(self, what: str) -> None:
         """An answer that breaks a promise."""
@@ -52,6 +51,11 @@ class Figures:
     def size(self, series: str) -> int:
         return self.durations[series].total()
 
+    def size_over(self, series: str, duration_ms: float) -> int:
+        """Includes the bucket that holds that duration."""
+        least = _bucket_of(duration_ms)
+        return sum(count for bucket, count in self.durations[series].items() if bucket >= least)
+
     def percentile_ms(self, series: str, percent: float) -> float:
         rank = self.size(series) * percent / 100
         for bucket, count in sorted(self.durations[series].items()):
@@ -59,3 +63,7 @@ class Figures:
             if count and rank <= 0:
                 return math.exp(bucket / _BUCKETS_PER_E)
         return math.nan
+
+
+def _bucket_of(duration_ms: float) -> int:
+    return math.ceil(math.log(max(duration_ms, _SMALLEST_MS)) * _BUCKETS_PER_E)

@@ -10,7 +10,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from skerry.lab.bench.client import NOT_SENT, Answer, Endpoint
+from skerry.lab.bench.client import MAX_CONNECTIONS, NOT_SENT, Answer, Endpoint
+from skerry.lab.bench.workload import FLAVOR_CORES
 from skerry.lab.control import Lab
 from skerry.lab.folder import Folder
 from skerry.lab.geography import round_trip_ms
@@ -24,7 +25,9 @@ PATIENCE_S = 120.0
 
 
 class Fleet:
-    def __init__(self, directory: Path, spared: Container[str] = ()) -> None:
+    def __init__(
+        self, directory: Path, spared: Container[str] = (), max_connections: int = MAX_CONNECTIONS
+    ) -> None:
         """The nodes named in `spared` get no calls, unless their site has no other."""
         try:
             self.cluster = msgspec.json.decode((directory / "cluster.json").read_bytes())
@@ -38,8 +41,17 @@ class Fleet:
         self.endpoints: list[list[Endpoint]] = []
         for site in self.sites:
             urls = [node["api"] for node in site["nodes"] if node["name"] not in spared]
-            self.endpoints.append([Endpoint(url, tls) for url in urls or site["api"]])
+            self.endpoints.append(
+                [Endpoint(url, tls, max_connections) for url in urls or site["api"]]
+            )
         self._random = Random()
+
+    def site_cores(self) -> list[int]:
+        """Each site's capacity."""
+        sizes = [[host["vcpus"] for host in site["hosts"]] for site in self.sites]
+        if any(min(own, default=0) < max(FLAVOR_CORES) for own in sizes):
+            raise Invalid(f"The load needs hosts of at least {max(FLAVOR_CORES)} cores.")
+        return list(map(sum, sizes))
 
     def round_trip_ms(self, one: int, other: int) -> float:
         return round_trip_ms(self.sites[one]["position"], self.sites[other]["position"])
@@ -49,7 +61,7 @@ class Fleet:
     ) -> Answer:
         """Call one of the site's nodes, moving on from any that refuses the connection."""
         endpoints = self.endpoints[site]
-        first = self._random.randrange(len(endpoints))
+        first = int(self._random.random() * len(endpoints))
         for step in range(len(endpoints)):
             answer = await endpoints[first - step].call(method, path, token, body)
             if answer.status != NOT_SENT:

@@ -6,12 +6,13 @@ from typing import Any
 
 import msgspec
 
-from skerry.lab.bench.calls import OWN_SITE_LAUNCH
+from skerry.lab.bench.calls import OWN_SITE_LAUNCH, WAITED_FOR_RIGHTS
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.usage import FLEET_ROLES
 from skerry.runtime.errors import Invalid
 
 PERCENTS = (50, 95, 99, 99.9, 100)
+SLOW_LAUNCH_MS = 50
 # Own-site launches, split finely. Only the JSON form has them.
 _FINE = ("second ", "period ")
 
@@ -29,6 +30,17 @@ class Result:
     @property
     def wrong(self) -> int:
         return self.figures.counts["wrong"]
+
+    @property
+    def launch_percents(self) -> dict[str, float]:
+        """Of the launches at their own site."""
+        figures = self.figures
+        counts = {
+            "waited for rights": figures.size(WAITED_FOR_RIGHTS),
+            f"took over {SLOW_LAUNCH_MS} ms": figures.size_over(OWN_SITE_LAUNCH, SLOW_LAUNCH_MS),
+        }
+        total = figures.size(OWN_SITE_LAUNCH) or 1
+        return {what: 100 * count / total for what, count in counts.items()}
 
     @classmethod
     def combined(cls, parts: list[bytes]) -> "Result":
@@ -60,7 +72,8 @@ class Result:
             }
             for name in list(figures.durations)
         }
-        return vars(self) | {"figures": vars(figures) | {"series": series}}
+        derived = {"series": series, "launch_percents": self.launch_percents}
+        return vars(self) | {"figures": vars(figures) | derived}
 
     def lines(self) -> list[str]:
         figures = self.figures
@@ -76,6 +89,7 @@ class Result:
         lines += ["", *(f"{name}: {count:,}" for name, count in sorted(counts.items()))]
         lines += [f"for example, {kind}: {text}" for kind, text in figures.error_examples.items()]
         lines += [f"WRONG: {example}" for example in figures.wrong_examples]
+        lines.append("% of launches at their own site: " + _listed(self.launch_percents, ".2f"))
         lines.append("seconds: " + _listed(self.step_seconds, ".0f"))
         lines.append("mean resident MB: " + _listed(self.memory_mb, ".0f"))
         lines.append("cores: " + _listed(self.cores, ".2f"))

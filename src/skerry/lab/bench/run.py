@@ -1,7 +1,6 @@
 """One whole run: set up, fill the fleet, hold the load, audit, and clean up."""
 
 import math
-import secrets
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -11,19 +10,19 @@ from pathlib import Path
 import uvloop
 
 from skerry.lab.bench import usage
-from skerry.lab.bench.calls import flavor_id
-from skerry.lab.bench.driver import Access, Driver
+from skerry.lab.bench.accounts import Access, prepare
+from skerry.lab.bench.driver import Driver
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
+from skerry.lab.bench.full_hosts import choose_hosts, empty_hosts, fill_hosts
 from skerry.lab.bench.report import Result
-from skerry.lab.bench.shares import Shares, divide
-from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, RAM_MB_PER_CORE, Tenant, plan_workload
+from skerry.lab.bench.shares import Shares, divide, spread
+from skerry.lab.bench.workload import FULLNESS, plan_workload
 from skerry.lab.wan.routes import RelayReport, combine
 from skerry.runtime.errors import Invalid
 
 LAUNCHES_PER_PROCESS_S = 200
 LAUNCHES_PER_TENANT_PROCESS_S = 90
-DISK_GB_PER_CORE = 10
 PROGRESS_EVERY_S = 10.0
 # Past the 5 s in which a listing must catch up.
 SETTLE_S = 6.0
@@ -51,17 +50,13 @@ class Plan:
 
 def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
     fleet = Fleet(directory)
-    hosts = [host for site in fleet.sites for host in site["hosts"]]
-    if not hosts or min(host["vcpus"] for host in hosts) < max(FLAVOR_CORES):
-        raise Invalid(f"The load needs hosts of at least {max(FLAVOR_CORES)} cores.")
-    capacity = [sum(host["vcpus"] for host in site["hosts"]) for site in fleet.sites]
-    workload = plan_workload(capacity, plan.seed, plan.load, plan.fullness)
-    access = uvloop.run(_prepare(fleet))
+    workload = plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)
+    access = uvloop.run(prepare(fleet))
     rate = workload.launches_per_s / plan.parts
     count = plan.processes or math.ceil(rate / LAUNCHES_PER_PROCESS_S)
     ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
     if plan.reads:
-        ours = [part for share in ours for part in _spread(share, workload.launches_per_s)]
+        ours = spread(ours, LAUNCHES_PER_TENANT_PROCESS_S / workload.launches_per_s)
     tenants = [tenant for share in ours for tenant in share]
     base_vms = sum(len(tenant.base) for tenant in tenants)
     spared = leaders_of(directory) if plan.spare_leaders else []
@@ -86,6 +81,9 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
         step_seconds[name] = time.monotonic() - started
 
     try:
+        full = choose_hosts(fleet.sites, plan.fullness)[plan.part :: plan.parts]
+        say(f"Filling a few hosts ({len(full):,})")
+        ballast_token = uvloop.run(fill_hosts(directory, access, full))
         step("create_tenants", "Creating tenants", len(tenants))
         step("fill", "Launching the long-lived VMs", base_vms)
         say(f"Holding {workload.launches_per_s:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
@@ -98,18 +96,11 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
         uvloop.run(_audit_hosts(Fleet(directory), access, figures, plan))
         if not plan.keep:
             step("clean_up", "Deleting the VMs", base_vms)
+            uvloop.run(empty_hosts(directory, ballast_token))
     finally:
         shares.close()
     sites = len(fleet.sites)
     return Result(plan.seed, plan.seconds, sites, figures, cores, memory_mb, step_seconds)
-
-
-def _spread(share: list[Tenant], launches_per_s: float) -> list[list[Tenant]]:
-    """A tenant that is too much for one process is sent by several."""
-    count = math.ceil(share[0].share * launches_per_s / LAUNCHES_PER_TENANT_PROCESS_S)
-    if len(share) > 1 or count == 1:
-        return [share]
-    return [[part] for part in share[0].sliced(count)]
 
 
 def _hold(
@@ -155,21 +146,6 @@ def _now_and_then(say: Callable[[str], None]) -> Callable[[str], None]:
             say(text)
 
     return tell
-
-
-async def _prepare(fleet: Fleet) -> Access:
-    admin = fleet.cluster["admin"]
-    token = await fleet.log_in(0, admin["username"], admin["password"], admin["project"])
-    for cores in FLAVOR_CORES:
-        size = {"vcpus": cores, "ram": cores * RAM_MB_PER_CORE, "disk": cores * DISK_GB_PER_CORE}
-        flavor = {"flavor": {"id": flavor_id(cores), "name": flavor_id(cores), **size}}
-        await fleet.insist(0, "POST", "/compute/v2.1/flavors", token, flavor, [200, 409])
-    images = await fleet.insist(0, "GET", "/image/v2/images", token, None, [200])
-    label, password = f"bench-{secrets.token_hex(4)}", secrets.token_urlsafe()
-    user = {"user": {"name": label, "password": password}}
-    made = await fleet.insist(0, "POST", "/identity/v3/users", token, user, [201])
-    image_id = images.json()["images"][0]["id"]
-    return Access(label, token, made.json()["user"]["id"], password, image_id)
 
 
 async def _audit_hosts(fleet: Fleet, access: Access, figures: Figures, plan: Plan) -> None:

@@ -1,5 +1,7 @@
-"""Runs the load in several processes, in step. Each has whole tenants, so it can check them."""
+"""Runs the load in several processes, in step. Each has tenants, or a slice of one."""
 
+import gc
+import math
 import multiprocessing
 import signal
 import time
@@ -11,6 +13,9 @@ import uvloop
 
 from skerry.lab.bench.workload import Tenant
 from skerry.runtime.errors import PackedError, SkerryError, Unavailable
+
+# A collection holds up every call of its process, and the load makes next to no cycles.
+GC_THRESHOLDS = (100_000, 20, 100)
 
 
 class Stepper(Protocol):
@@ -65,6 +70,7 @@ class Shares:
         for other in self._pipes:
             other.close()
         driver.advance = advance
+        gc.set_threshold(*GC_THRESHOLDS)
         loop = uvloop.new_event_loop()
         while True:
             step, arguments = pipe.recv()
@@ -82,3 +88,12 @@ def divide(tenants: list[Tenant], count: int) -> list[list[Tenant]]:
         shares[lightest].append(tenant)
         loads[lightest] += tenant.share
     return shares
+
+
+def spread(shares: list[list[Tenant]], most: float) -> list[list[Tenant]]:
+    """Slices each tenant that is alone in its share and sends more than that part of the load."""
+    result: list[list[Tenant]] = []
+    for share in shares:
+        count = math.ceil(share[0].share / most) if len(share) == 1 else 1
+        result += [[part] for part in share[0].sliced(count)] if count > 1 else [share]
+    return result

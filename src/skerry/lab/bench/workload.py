@@ -6,11 +6,14 @@ site equally.
 """
 
 import math
+from bisect import bisect
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import accumulate
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
+
+T = TypeVar("T")
 
 LAUNCHES_PER_SITE_S = 2000 / 300
 TENANTS_PER_SITE = 5000 / 300
@@ -62,6 +65,10 @@ class Tenant:
         ]
 
     @property
+    def is_slice(self) -> bool:
+        return self.prefix != Tenant.prefix
+
+    @property
     def burst_size(self) -> int:
         return max(1, min(BURST_SIZE, round(self.mean_vms / 4)))
 
@@ -86,7 +93,7 @@ class Workload:
         at_s = 0.0
         while True:
             at_s += random.expovariate(steps[-1] * self.launches_per_s)
-            tenant, is_burst = random.choices(arrivals, cum_weights=steps)[0]
+            tenant, is_burst = pick(arrivals, steps, random)
             site = self.site_for(tenant, random)
             count = round(tenant.burst_size * random.uniform(0.75, 1.25)) if is_burst else 1
             for _ in range(count):
@@ -96,7 +103,7 @@ class Workload:
     def site_for(self, tenant: Tenant, random: Random) -> int:
         if random.random() < ANYWHERE_SHARE:
             return random.randrange(self.site_count)
-        return random.choices(tenant.sites, cum_weights=tenant.launch_steps)[0]
+        return pick(tenant.sites, tenant.launch_steps, random)
 
     def entry_for(self, home: int, random: Random) -> int:
         """The site that a call about a VM enters at."""
@@ -105,8 +112,13 @@ class Workload:
         return (home + random.randrange(1, self.site_count)) % self.site_count
 
 
+def pick(choices: Sequence[T], steps: Sequence[float], random: Random) -> T:
+    """What `random.choices` draws for cumulative weights, at a fraction of its cost."""
+    return choices[bisect(steps, random.random() * steps[-1], 0, len(steps) - 1)]
+
+
 def draw_cores(random: Random) -> int:
-    return random.choices(FLAVOR_CORES, cum_weights=_FLAVOR_STEPS)[0]
+    return pick(FLAVOR_CORES, _FLAVOR_STEPS, random)
 
 
 def plan_workload(

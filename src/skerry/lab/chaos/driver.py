@@ -9,9 +9,10 @@ from itertools import accumulate
 from random import Random
 from typing import Any
 
+from skerry.lab.bench.accounts import Access
 from skerry.lab.bench.driver import LARGE_PAGE_SHARE, LISTINGS, RESIZES, STATUS_CALLS
 from skerry.lab.bench.fleet import Fleet, for_each
-from skerry.lab.bench.workload import Tenant, Workload, draw_cores
+from skerry.lab.bench.workload import Tenant, Workload, draw_cores, pick
 from skerry.lab.chaos.accounts import PLENTY, open_account
 from skerry.lab.chaos.ending import Ending
 from skerry.lab.chaos.habits import Habits
@@ -19,7 +20,6 @@ from skerry.lab.chaos.history import NO_SITE, History, Tally
 from skerry.lab.chaos.recorder import (
     LARGEST_BATCH,
     LARGEST_PAGE,
-    Access,
     Account,
     Order,
     Recorder,
@@ -61,8 +61,9 @@ class Driver:
         self.advance: Callable[[], None] = lambda: None
         self._fleet, self._workload, self._tenants, self._access = fleet, workload, tenants, access
         self._history, self._part, self._must_stop = history, part, must_stop
-        self._random = Random(f"{seed} {tenants[0].number}")
-        self._launches = workload.launches(tenants, Random(f"launches {seed} {tenants[0].number}"))
+        own_seed = f"{seed} {tenants[0].number}" + tenants[0].prefix * tenants[0].is_slice
+        self._random = Random(own_seed)
+        self._launches = workload.launches(tenants, Random(f"launches {own_seed}"))
         self._share = sum(tenant.share for tenant in tenants)
         self._steps = list(accumulate(tenant.share for tenant in tenants))
         self._lanes = max(8, round(self._share * min(1000, 12 * workload.site_count)))
@@ -79,7 +80,7 @@ class Driver:
 
     @cached_property
     def _habits(self) -> Habits:
-        return Habits(self._recorder, self._workload, self._access, self._part, self._random)
+        return Habits(self._recorder, self._workload, self._part, self._random)
 
     @cached_property
     def _ending(self) -> Ending:
@@ -92,7 +93,6 @@ class Driver:
             self._accounts[wanted[0]] = await open_account(
                 self._fleet, self._access, self._recorder, *wanted
             )
-            self.advance()
 
         own = FIRST_OWN_TENANT + 3 * self._part
         wanted = [(t.number, t.instances_limit, t.cores_limit) for t in self._tenants]
@@ -106,7 +106,6 @@ class Driver:
             tenant, site, cores = wanted
             order = Order(self._habits.unique("vm"), cores, site)
             self._base[tenant] += await self._habits.launch(self._accounts[tenant], order, site)
-            self.advance()
 
         base = [(tenant.number, *vm) for tenant in self._tenants for vm in tenant.base]
         self._random.shuffle(base)
@@ -133,7 +132,7 @@ class Driver:
                 continue
             if due == other_due:
                 other_due += self._random.expovariate(rate)
-                work = self._random.choices(kinds, cum_weights=steps)[0](self._any_tenant())
+                work = pick(kinds, steps, self._random)(self._any_tenant())
             else:
                 account = self._accounts[launch.tenant]
                 work = self._live(account, launch.site, launch.cores, launch.life_s, USUAL_ODDITY)
@@ -152,25 +151,28 @@ class Driver:
         return skipped
 
     async def audit(self) -> None:
-        await self._ending.audit(list(self._accounts.values()), self.advance)
+        await self._ending.audit(list(self._accounts.values()))
 
-    async def empty(self) -> None:
-        await self._ending.empty(list(self._accounts.values()), self.advance)
+    async def delete_all(self) -> None:
+        await self._ending.delete_all(list(self._accounts.values()))
+
+    async def count_leaks(self) -> None:
+        await self._ending.count_leaks(list(self._accounts.values()))
 
     async def refill_quotas(self) -> None:
         """The rivals', and as many of the smallest others as surely fit side by side."""
         await self._ending.restore_limits(self._squeezed)
-        cores = sum(host["vcpus"] for site in self._fleet.sites for host in site["hosts"])
-        room, chosen = cores * self._share / 3, [self._steady, self._squeezed]
+        room = sum(self._fleet.site_cores()) * self._share / 3
+        chosen = [self._steady, self._squeezed]
         for tenant in sorted(self._tenants, key=lambda t: (not t.is_tight, t.cores_limit)):
-            if tenant.cores_limit <= room:
+            if tenant.cores_limit <= room and not tenant.is_slice:
                 room -= tenant.cores_limit
                 chosen.append(self._accounts[tenant.number])
-        await self._ending.refill_quotas(chosen, self.advance)
+        await self._ending.refill_quotas(chosen)
 
     async def refill_hosts(self, parts: int) -> None:
         sites = range(self._part, len(self._fleet.sites), parts)
-        await self._ending.refill_hosts(self._crowd, sites, self.advance)
+        await self._ending.refill_hosts(self._crowd, sites)
 
     async def close(self) -> None:
         self._recorder.close()
@@ -186,7 +188,7 @@ class Driver:
             self._errors.append(repr(error))
 
     def _any_tenant(self) -> Tenant:
-        return self._random.choices(self._tenants, cum_weights=self._steps)[0]
+        return pick(self._tenants, self._steps, self._random)
 
     async def _live(
         self, account: Account, site: int, cores: int, life_s: float, oddity: float

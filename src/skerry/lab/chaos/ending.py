@@ -2,17 +2,17 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
+from skerry.lab.bench.accounts import DISK_GB_PER_CORE, Access
 from skerry.lab.bench.fleet import PATIENCE_S, SERVERS, Fleet, for_each
 from skerry.lab.bench.workload import FLAVOR_CORES, RAM_MB_PER_CORE
-from skerry.lab.chaos.accounts import DISK_GB_PER_CORE, RETRY_S, apply_limits
+from skerry.lab.chaos.accounts import RETRY_S, apply_limits
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.history import NO_SITE, Launch, Row, Tally
 from skerry.lab.chaos.recorder import (
     LARGEST_BATCH,
     LARGEST_PAGE,
-    Access,
     Account,
     Order,
     Recorder,
@@ -23,8 +23,6 @@ MAX_REFILLED_QUOTAS = 100
 # Deletes spend most of their time between polls.
 DELETES_A_LANE = 8
 
-Advance = Callable[[], None]
-
 
 class Ending:
     def __init__(
@@ -33,7 +31,7 @@ class Ending:
         self._fleet, self._access, self._lanes = fleet, access, lanes
         self._recorder, self._habits = recorder, habits
 
-    async def audit(self, accounts: list[Account], advance: Advance) -> None:
+    async def audit(self, accounts: list[Account]) -> None:
         """Lists every tenant in full, until none of its VMs has a task in progress."""
         deadline = self._recorder.now() + PATIENCE_S / 2
 
@@ -43,11 +41,14 @@ class Ending:
                     break
                 await asyncio.sleep(RETRY_S)
             self._tally("progress", f"VMs still in a task {busy[:1]}", 0, len(busy))
-            advance()
 
         await for_each(accounts, audit, self._lanes)
 
-    async def empty(self, accounts: list[Account], advance: Advance) -> None:
+    async def empty(self, accounts: list[Account]) -> None:
+        await self.delete_all(accounts)
+        await self.count_leaks(accounts)
+
+    async def delete_all(self, accounts: list[Account]) -> None:
         patience_s = PATIENCE_S / 2
 
         async def delete(vm: Vm) -> None:
@@ -55,8 +56,11 @@ class Ending:
             await self._habits.delete(vm, self._recorder.now() + patience_s)
             if vm.id in vm.account.vms:
                 patience_s = RETRY_S  # The run has failed, and only needs to end.
-            advance()
 
+        vms = [vm for account in accounts for vm in account.vms.values()]
+        await for_each(vms, delete, self._lanes * DELETES_A_LANE)
+
+    async def count_leaks(self, accounts: list[Account]) -> None:
         async def count(account: Account) -> None:
             left = list(account.vms)
             self._tally("progress", f"VMs that cannot be deleted {left[:1]}", 0, len(left))
@@ -67,14 +71,12 @@ class Ending:
                 used = answer.json()["quota_set"][kind]["in_use"]
                 self._tally("leaks", f"{kind} in use by emptied {account.project_id}", 0, used)
 
-        vms = [vm for account in accounts for vm in account.vms.values()]
-        await for_each(vms, delete, self._lanes * DELETES_A_LANE)
         await for_each(accounts, count, self._lanes)
 
     async def restore_limits(self, account: Account) -> None:
         await apply_limits(self._recorder, account, 0)
 
-    async def refill_quotas(self, accounts: list[Account], advance: Advance) -> None:
+    async def refill_quotas(self, accounts: list[Account]) -> None:
         """Every instance and core of each quota, from one site while it has room, and no more."""
 
         async def refill(account: Account) -> None:
@@ -91,9 +93,9 @@ class Ending:
 
         accounts = accounts[:MAX_REFILLED_QUOTAS]
         await for_each(accounts, refill, self._lanes)
-        await self.empty(accounts, advance)
+        await self.empty(accounts)
 
-    async def refill_hosts(self, account: Account, sites: Iterable[int], advance: Advance) -> None:
+    async def refill_hosts(self, account: Account, sites: Iterable[int]) -> None:
         async def refill(site: int) -> None:
             wanted, found = await self._free_cores(site), 0
             for cores in (max(FLAVOR_CORES), 1):
@@ -103,7 +105,7 @@ class Ending:
             self._tally("leaks", f"cores that fit {self._fleet.sites[site]['name']}", wanted, found)
 
         await for_each(sites, refill, self._lanes)
-        await self.empty([account], advance)
+        await self.empty([account])
 
     async def _find_all(self, account: Account) -> list[Row]:
         rows: list[Row] = []
@@ -123,7 +125,8 @@ class Ending:
         else:
             self._tally("progress", f"complete listings of {account.project_id}", 1, 0)
         for row in rows:
-            self._habits.adopt(account, row.id, row.site)
+            if not self._habits.is_another_parts(row.label):
+                self._habits.adopt(account, row.id, row.site)
         return rows
 
     async def _take(self, account: Account, site: int, cores: int, most: int) -> int:

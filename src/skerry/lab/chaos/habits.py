@@ -6,9 +6,10 @@ from itertools import count
 from random import Random
 from typing import Any
 
+from skerry.lab.bench.accounts import OTHER_IMAGE_ID
 from skerry.lab.bench.workload import FLAVOR_CORES, Workload, draw_cores
 from skerry.lab.chaos.history import NO_SITE, Action, Launch, Read
-from skerry.lab.chaos.recorder import LARGEST_PAGE, Access, Account, Order, Recorder, Vm
+from skerry.lab.chaos.recorder import LARGEST_PAGE, Account, Order, Recorder, Vm
 
 FIRST_POLL_S = 0.05
 LONGEST_POLL_S = 2.0
@@ -27,17 +28,19 @@ _ANY: tuple[Action, ...] = ("stop", "start", "confirm", "revert", "rename", "ren
 
 
 class Habits:
-    def __init__(
-        self, recorder: Recorder, workload: Workload, access: Access, part: int, random: Random
-    ) -> None:
+    def __init__(self, recorder: Recorder, workload: Workload, part: int, random: Random) -> None:
         self.is_ending = False
-        self._recorder, self._workload, self._access = recorder, workload, access
+        self._recorder, self._workload = recorder, workload
         self._part, self._random = part, random
         self._numbers = count()
 
     def unique(self, prefix: str) -> str:
         """Closed by a letter, so that none is the beginning of another."""
         return f"{prefix}-{self._part}-{next(self._numbers)}x"
+
+    def is_another_parts(self, label: str) -> bool:
+        """Each slice of a tenant looks after the VMs that it launched."""
+        return label.startswith("vm-") and not label.startswith(f"vm-{self._part}-")
 
     def entry(self, home: int) -> int:
         if home == NO_SITE:
@@ -162,7 +165,7 @@ class Habits:
         if action in ("rename", "mark"):
             text = self.unique(action)
         elif action == "rebuild":
-            text = self._random.choice(("", self._access.images[1]))
+            text = self._random.choice(("", OTHER_IMAGE_ID))
         elif action == "resize":
             cores = draw_cores(self._random)
             if vm.seen and cores == vm.seen.cores:

@@ -1,10 +1,13 @@
 """What a run records, and the directory of files that holds it.
 
 Times are seconds since the run began, on the one monotonic clock that all its processes share.
-Each process has whole tenants and writes its own part, so the parts can be checked side by side.
+Each process writes its own part. The parts that share a large tenant are checked as one, and all
+others side by side.
 """
 
+import heapq
 import io
+import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -166,6 +169,8 @@ class Run(Struct, kw_only=True):
     sites: list[Site]
     regions: dict[str, list[str]]
     parts: int
+    # The parts that each sent a slice of the same tenant.
+    sharing_parts: list[list[int]] = []
     projects: dict[str, int] = {}
     # False when faults came from outside: who should have answered is then not known.
     knows_faults: bool = True
@@ -176,10 +181,15 @@ class Run(Struct, kw_only=True):
     # A machine with no idle core makes its relays late, which is a fault that nobody recorded.
     relays_late_p99_ms: float = 0.0
 
+    def parts_by_tenants(self) -> list[list[int]]:
+        """Every part, in groups that have no tenant in common."""
+        sharing = {part for group in self.sharing_parts for part in group}
+        return self.sharing_parts + [[part] for part in range(self.parts) if part not in sharing]
+
 
 @dataclass
 class Part:
-    """Events and reads are in the order of their answers."""
+    """Reads are in the order of their answers, and so are the events of any one process."""
 
     events: list[Event]
     rows: list[Row]
@@ -203,6 +213,7 @@ class Stream(Generic[T]):
 class History:
     def __init__(self, path: Path) -> None:
         self.path = path
+        self.began = time.monotonic()
 
     def stream_path(self, kind: str, part: int) -> Path:
         return self.path / f"{kind}-{part}.jsonl.zst"
@@ -223,12 +234,22 @@ class History:
             raise Invalid(f"{self.path} has format {run.format}; this version reads {FORMAT}.")
         return run
 
-    def load_part(self, part: int) -> Part:
-        return Part(
-            list(self._records("events", part, msgspec.json.Decoder(Event))),
-            list(self._records("rows", part, msgspec.json.Decoder(Row))),
-            self._records("reads", part, msgspec.json.Decoder(Read)),
-        )
+    def load_parts(self, parts: list[int]) -> Part:
+        """As one part. Each has numbered its own rows, so they are numbered again."""
+        events: list[Event] = []
+        numbers: dict[Row, int] = {}
+        reads = []
+        for part in parts:
+            events += self._records("events", part, msgspec.json.Decoder(Event))
+            rows = self._records("rows", part, msgspec.json.Decoder(Row))
+            renumbered = [numbers.setdefault(row, len(numbers)) for row in rows]
+            reads.append(self._reads(part, renumbered))
+        return Part(events, list(numbers), heapq.merge(*reads, key=lambda read: read.answered))
+
+    def _reads(self, part: int, renumbered: list[int]) -> Iterator[Read]:
+        for read in self._records("reads", part, msgspec.json.Decoder(Read)):
+            read.rows = [renumbered[number] for number in read.rows]
+            yield read
 
     def _records(self, kind: str, part: int, decoder: msgspec.json.Decoder[T]) -> Iterator[T]:
         path = self.stream_path(kind, part)

@@ -10,9 +10,9 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 from msgspec import Struct
 
+from skerry.lab.bench.accounts import IMAGE_ID, Access, flavor_id, quota_order
 from skerry.lab.bench.client import BROKEN, NOT_SENT, Answer
 from skerry.lab.bench.fleet import SERVERS, Fleet
-from skerry.lab.bench.workload import RAM_MB_PER_CORE
 from skerry.lab.chaos.history import (
     NO_SITE,
     Action,
@@ -36,22 +36,6 @@ SHUN_S = 2.0
 MESSAGE_BYTES = 400
 LARGEST_PAGE = 1000
 LARGEST_BATCH = 500
-
-
-def flavor_id(cores: int) -> str:
-    return f"chaos-{cores}"
-
-
-@dataclass(frozen=True)
-class Access:
-    """What the run set up once, for all of its processes."""
-
-    user: str
-    user_id: str
-    password: str
-    admin_token: str
-    images: tuple[str, str]
-    began: float
 
 
 @dataclass(eq=False)
@@ -131,13 +115,13 @@ class Recorder:
         self._reads = Stream[Read](history.stream_path("reads", part))
         self._new_rows = Stream[Row](history.stream_path("rows", part))
         self._row_numbers: dict[tuple[Any, ...], int] = {}
-        self._fleet, self._access = fleet, access
+        self._fleet, self._access, self._began = fleet, access, history.began
         self._site_numbers = {site["name"]: number for number, site in enumerate(fleet.sites)}
         self._shunned_until: dict[tuple[int, int], float] = {}
         self._random = Random()
 
     def now(self) -> float:
-        return time.monotonic() - self._access.began
+        return time.monotonic() - self._began
 
     def close(self) -> None:
         for stream in (self.events, self._reads, self._new_rows):
@@ -147,7 +131,7 @@ class Recorder:
         server: dict[str, Any] = {
             "name": order.label,
             "flavorRef": flavor_id(order.cores),
-            "imageRef": self._access.images[0],
+            "imageRef": IMAGE_ID,
             "networks": "auto",
             "metadata": {"launch": order.label},
         }
@@ -226,9 +210,8 @@ class Recorder:
         def record(_: Answer, **call: Any) -> Limit:
             return Limit(instances=instances, cores=cores, **call)
 
-        limits = {"instances": instances, "cores": cores, "ram": cores * RAM_MB_PER_CORE}
-        path = f"/compute/v2.1/os-quota-sets/{account.project_id}"
-        request = ("PUT", path, self._access.admin_token, {"quota_set": limits})
+        path, limits = quota_order(account.project_id, instances, cores)
+        request = ("PUT", path, self._access.admin_token, limits)
         return await self._send(account.number, entry, None, request, record, self.events.add)
 
     async def log_in(self, account: Account, site: int) -> Login:
@@ -312,7 +295,7 @@ class Recorder:
             server.task or "",
             server.flavor.vcpus,
             "" if server.name.startswith(label) else server.name,
-            "" if image == self._access.images[0] else image,
+            "" if image == IMAGE_ID else image,
             server.metadata.mark,
         )
         if (number := self._row_numbers.get(fields)) is None:
@@ -334,7 +317,7 @@ class Recorder:
             "stop": {"os-stop": None},
             "start": {"os-start": None},
             "reboot": {"reboot": {"type": "SOFT"}},
-            "rebuild": {"rebuild": {"imageRef": text or self._access.images[0]}},
+            "rebuild": {"rebuild": {"imageRef": text or IMAGE_ID}},
             "resize": {"resize": {"flavorRef": flavor_id(cores)}},
             "confirm": {"confirmResize": None},
             "revert": {"revertResize": None},

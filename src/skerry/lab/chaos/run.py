@@ -15,11 +15,11 @@ from typing import Any
 import msgspec
 import uvloop
 
+from skerry.lab.bench.accounts import prepare
 from skerry.lab.bench.fleet import Fleet
-from skerry.lab.bench.shares import Shares, divide
+from skerry.lab.bench.shares import Shares, divide, spread
 from skerry.lab.bench.usage import relayed_here
-from skerry.lab.bench.workload import FLAVOR_CORES, FULLNESS, Workload, plan_workload
-from skerry.lab.chaos.accounts import prepare
+from skerry.lab.bench.workload import FULLNESS, Tenant, Workload, plan_workload
 from skerry.lab.chaos.checks.verdict import Verdict, check_history
 from skerry.lab.chaos.driver import Driver
 from skerry.lab.chaos.faults import KINDS, inflict
@@ -27,13 +27,15 @@ from skerry.lab.chaos.guests import GuestsCopy, keep_copying
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.history import History, Host, Run, Site, Tally
 from skerry.lab.chaos.levers import Levers
-from skerry.lab.chaos.recorder import Access, Recorder
+from skerry.lab.chaos.recorder import Recorder
 from skerry.lab.chaos.witness import Witness
 from skerry.lab.control import Lab
 from skerry.lab.wan.routes import combine, percentile_ms
 from skerry.runtime.errors import Conflict, Invalid, SkerryError
 
 LAUNCHES_PER_PROCESS_S = 125
+# A large tenant's pages are all full, which makes its calls the dearest to record.
+LAUNCHES_PER_TENANT_PROCESS_S = 60
 # Past the 5 s in which the directory and listings must catch up.
 SETTLE_S = 6.0
 MARGIN_S = 2.0
@@ -69,13 +71,10 @@ def run_chaos(
     fleet = Fleet(directory)
     if plan.faults and fleet.cluster["settings"]["machines"]:
         raise Invalid("This lab spans machines, so fail them from outside and give --watch.")
-    capacity = [[host["vcpus"] for host in site["hosts"]] for site in fleet.sites]
-    if min(map(min, capacity)) < max(FLAVOR_CORES):
-        raise Invalid(f"The load needs hosts of at least {max(FLAVOR_CORES)} cores.")
+    workload = plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)
     if history.exists() and any(history.iterdir()):
         raise Conflict(f"{history} is not empty. Name a new directory for the history.")
     history.mkdir(parents=True, exist_ok=True)
-    workload = plan_workload(list(map(sum, capacity)), plan.seed, plan.load, plan.fullness)
     recording = _Recording(directory, History(history), plan, workload, say)
     try:
         uvloop.run(recording.record(action))
@@ -106,6 +105,7 @@ class _Recording:
         rate = workload.launches_per_s / plan.parts
         count = plan.processes or math.ceil(rate / LAUNCHES_PER_PROCESS_S)
         tenants = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
+        tenants = spread(tenants, LAUNCHES_PER_TENANT_PROCESS_S / workload.launches_per_s)
         self._must_stop: c_bool = multiprocessing.RawValue(c_bool, False)
         self._shares = Shares(
             [
@@ -125,9 +125,9 @@ class _Recording:
         )
         # The witness has the last part.
         self._fleet, part = Fleet(directory), len(tenants)
-        self._run = _describe(self._fleet, access, plan, part + 1)
+        self._run = _describe(self._fleet, history, plan, tenants)
         self._recorder = Recorder(self._fleet, access, history, part)
-        self._habits = Habits(self._recorder, workload, access, part, Random(plan.seed))
+        self._habits = Habits(self._recorder, workload, part, Random(plan.seed))
         self._witness = Witness(self._fleet, access, self._recorder, self._habits)
         self._levers = Levers(self._lab, self._recorder.now)
         self._run.outages = self._levers.outages
@@ -191,7 +191,8 @@ class _Recording:
     async def _end(self) -> None:
         await asyncio.sleep(SETTLE_S)
         await self._step("audit", "Finding every VM")
-        await asyncio.gather(self._step("empty", "Deleting everything"), self._witness.leave())
+        await asyncio.gather(self._step("delete_all", "Deleting everything"), self._witness.leave())
+        await self._step("count_leaks")
         await self._step("refill_quotas", "Filling quotas again")
         if self._plan.refills_hosts and self._plan.parts == 1:
             await self._step("refill_hosts", "Filling every host again", self._run.parts - 1)
@@ -214,19 +215,24 @@ class _Recording:
         return GuestsCopy(record, self._history.guests_path(site["name"]))
 
 
-def _describe(fleet: Fleet, access: Access, plan: Plan, parts: int) -> Run:
+def _describe(fleet: Fleet, history: History, plan: Plan, shares: list[list[Tenant]]) -> Run:
     def names(group: dict[str, Any]) -> list[str]:
         return [node["name"] for node in group["nodes"]]
 
+    slices: dict[int, list[int]] = {}
+    for part, (tenant, *_) in enumerate(shares):
+        if tenant.is_slice:
+            slices.setdefault(tenant.number, []).append(part)
     return Run(
         seed=plan.seed,
-        began_wall_s=time.time() - time.monotonic() + access.began,
+        began_wall_s=time.time() - time.monotonic() + history.began,
         sites=[
             Site(site["name"], names(site), msgspec.convert(site["hosts"], list[Host]))
             for site in fleet.sites
         ],
         regions={region["name"]: names(region) for region in fleet.cluster["regions"]},
-        parts=parts,
+        parts=len(shares) + 1,
+        sharing_parts=list(slices.values()),
         knows_faults=plan.faults is not None,
         has_one_clock=not fleet.cluster["settings"]["machines"],
         admin_moves=plan.admin_moves,

@@ -4,13 +4,14 @@ import asyncio
 from itertools import count
 from random import Random
 
+from skerry.lab.bench.accounts import Access
 from skerry.lab.bench.fleet import Fleet, for_each
 from skerry.lab.chaos.accounts import PLENTY, open_account
 from skerry.lab.chaos.driver import FIRST_OWN_TENANT
 from skerry.lab.chaos.ending import Ending
 from skerry.lab.chaos.habits import MAX_UNKNOWN_CHANGES, Habits
 from skerry.lab.chaos.history import NO_SITE, Tally
-from skerry.lab.chaos.recorder import LARGEST_PAGE, Access, Account, Order, Recorder, Vm
+from skerry.lab.chaos.recorder import LARGEST_PAGE, Account, Order, Recorder, Vm
 
 CENSUS_EVERY_S = 0.5
 DELETE_WITHIN_S = 5.0
@@ -87,5 +88,5 @@ class Witness:
 
     async def leave(self) -> None:
         ending = Ending(self._fleet, self._access, self._recorder, self._habits, LANES)
-        await ending.audit([self._account], lambda: None)
-        await ending.empty([self._account], lambda: None)
+        await ending.audit([self._account])
+        await ending.empty([self._account])

@@ -36,7 +36,8 @@ class Reads:
         }
         # The span that ends first, and the one that begins last.
         self._spans: dict[object, list[float]] = {}
-        self._alive: defaultdict[int, SortedList[str]] = defaultdict(SortedList)
+        # By tenant and site; NO_SITE has all of a tenant's.
+        self._alive: defaultdict[tuple[int, int], SortedList[str]] = defaultdict(SortedList)
         lasting = [server for server in servers.values() if server.known_at < server.doomed_at]
         self._comings = sorted(
             [(server.known_at, True, server.id) for server in lasting]
@@ -117,10 +118,18 @@ class Reads:
             return
         self._catch_up(read.answered)
         oldest = ids[-1] if read.has_more and ids else None
-        covered = self._alive[read.tenant].irange(oldest, read.after or None, (True, False))
+        alive = self._alive[read.tenant, self._only_site_due(read)]
+        covered = alive.irange(oldest, read.after or None, (True, False))
         for id in set(covered).difference(ids):
             if why := self._why_due(self._servers[id], read):
                 self._wrong(read, f"leaves out {id}, {why}")
+
+    def _only_site_due(self, read: Read) -> int:
+        """Spares a search of all of a large tenant's VMs, for a page that owes only one site's."""
+        sites = range(len(self._run.sites))
+        if read.home == NO_SITE and len(read.unavailable) == len(sites) - 1:
+            return min(set(sites).difference(read.unavailable))
+        return read.home
 
     def _why_due(self, server: Server, read: Read) -> str:
         if read.home not in (NO_SITE, server.site):
@@ -152,11 +161,13 @@ class Reads:
     def _catch_up(self, now: float) -> None:
         while self._comings and self._comings[-1][0] < now:
             _, has_come, id = self._comings.pop()
-            alive = self._alive[self._servers[id].tenant]
-            if has_come:
-                alive.add(id)
-            else:
-                alive.remove(id)
+            server = self._servers[id]
+            for site in {server.site, NO_SITE}:
+                alive = self._alive[server.tenant, site]
+                if has_come:
+                    alive.add(id)
+                else:
+                    alive.remove(id)
 
     def _wrong(self, read: Read, fault: str) -> None:
         self._findings.violation("listings", f"{describe(read)}, age {read.age_ms} ms, {fault}")

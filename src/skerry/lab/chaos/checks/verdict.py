@@ -95,7 +95,7 @@ def check_history(path: Path) -> Verdict:
     run, whole = history.load_run(), PartResult()
     workers = min(run.parts, len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(workers, multiprocessing.get_context("fork"), gc.disable) as pool:
-        for result in pool.map(partial(_check_stored_part, history, run), range(run.parts)):
+        for result in pool.map(partial(_check_stored_parts, history, run), run.parts_by_tenants()):
             whole.findings.merge(result.findings)
             whole.launched |= result.launched
             whole.highest_limits |= result.highest_limits
@@ -154,5 +154,5 @@ def check_part(run: Run, part: Part) -> PartResult:
     return result
 
 
-def _check_stored_part(history: History, run: Run, number: int) -> PartResult:
-    return check_part(run, history.load_part(number))
+def _check_stored_parts(history: History, run: Run, parts: list[int]) -> PartResult:
+    return check_part(run, history.load_parts(parts))
