@@ -19,6 +19,8 @@ from skerry.mapper import Postponed
 from skerry.models.quota import Ledger, Loan
 from skerry.models.size import Size
 from skerry.net.topology import Group, Topology, group_of
+from skerry.node.install.inventory import Site
+from skerry.node.install.new_groups import most_central
 from skerry.quota import rights as held
 from skerry.quota.courier import BACKGROUND_DELAY_S
 from skerry.quota.holder import Holder
@@ -49,12 +51,17 @@ class Geography:
         self.regions = [f"region-{n + 1:02}" for n in range(len(centres))]
         groups, self.commit_s = [], {}
         for number, (region, centre) in enumerate(zip(self.regions, centres, strict=True)):
-            sites = [
-                Group(name, "site", n, region, (), position=site_position(seed, name, centre))
+            places = [
+                Site(name, region, site_position(seed, name, centre))
                 for n, name in enumerate(self.sites)
                 if n * len(centres) // site_count == number
             ]
-            leader, *others = (site.position for site in sites[-5:])
+            hub = most_central(places)
+            sites = [
+                Group(site.name, "site", len(groups) + n, region, (), position=site.position)
+                for n, site in enumerate(sorted(places, key=lambda site: site is not hub))
+            ]
+            leader, *others = (site.position for site in places[-5:])
             to_followers = sorted(round_trip_ms(leader, other) for other in others)
             self.commit_s[region] = to_followers[len(others) // 2 - 1] / 1000 + SITE_COMMIT_S
             groups += [*sites, Group(region, "region", number, region, (), True, leader)]
@@ -106,6 +113,7 @@ class _Launch:
     """Plays the store's part for one launch: runs it, parks it and runs it again."""
 
     __slots__ = ("at", "done", "life_s", "run", "site", "size")
+    patience_s = 7.2
 
     def __init__(self, run: "Run", site: str, cores: int, life_s: float | None) -> None:
         self.run, self.site, self.life_s = run, site, life_s

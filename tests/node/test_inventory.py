@@ -3,8 +3,12 @@ from pathlib import Path
 import pytest
 
 from skerry.compute.orders import HostSpec
+from skerry.net.topology import Topology
+from skerry.node.install.inventory import Inventory, Machine, Site
+from skerry.node.install.new_groups import plan_additions
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
+from skerry.quota.tree import Tree
 from skerry.runtime.errors import Conflict, Invalid
 
 EXAMPLE = (Path(__file__).parents[2] / "examples" / "inventory.csv").read_text()
@@ -97,3 +101,17 @@ def test_an_import_adds_only_what_is_new_and_all_of_it_or_none(read, tmp_path):
         assert (
             len(register.add(read("site,kind,name,vcpus,ram_mb,disk_gb\nalta,host,h,1,1,1"))) == 1
         )
+
+
+def test_the_most_central_site_of_a_new_region_gets_its_pool():
+    sites = [Site(name, "north", (x, 0.0)) for name, x in (("west", 0), ("east", 20), ("mid", 9))]
+    nodes = [
+        Machine(f"{group}/node-{n}", role, site, f"{group}:{n}")
+        for group, role, site in [
+            ("north", "region", "west"),
+            *((s.name, "site", s.name) for s in sites),
+        ]
+        for n in (1, 2, 3)
+    ]
+    groups, _ = plan_additions([], [], Inventory(sites, nodes))
+    assert Tree(Topology(groups), str).pools() == ["mid/pool"]

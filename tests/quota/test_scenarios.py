@@ -130,6 +130,50 @@ def test_want_that_arrives_during_a_poll_is_not_refused_by_it():
     assert notices[SITE].is_recall
 
 
+def test_pool_is_polled_again_if_a_site_repaid_it_between_their_answers():
+    region = Region(limit=5)
+    region.hear(POOL, Edge(stamp=1), owed=cores(4))
+    region.hear(SITE, Edge(stamp=1), owed=cores(1))
+    wants = (Want(1, cores(1)),)
+    recalls = region.hear(OTHER, Edge(stamp=1), wants=wants)
+
+    def answer(holder, edge, **fields):
+        recalls.update(region.hear(holder, edge, answers=recalls[holder].edge.stamp, **fields))
+
+    answer(OTHER, Edge(stamp=2), wants=wants)
+    answer(POOL, Edge(cores(4), stamp=2), borrowers={SITE: (cores(0), cores(0))})
+    # The site's 4-core server goes, it repays the pool, and a launch takes the ledger's core.
+    site = Site()
+    site.hear(POOL, stamp=1, granted=4)
+    site.hear(POOL, stamp=2, granted=4, is_recall=True)
+    site.hear(LEDGER, stamp=1, granted=1)
+    site.spend(1)
+    [told] = site.hear(LEDGER, stamp=2, granted=1, is_recall=True)
+    answer(SITE, told.edge, repaid=told.repaid)
+    assert not recalls[OTHER].verdicts
+    answer(POOL, Edge(cores(4), cores(4), stamp=3))
+    assert recalls[OTHER].edge.granted.covers(cores(1))
+
+
+def test_site_is_polled_again_if_its_pool_knows_of_a_return_that_the_ledger_missed():
+    region = Region(limit=2)
+    region.hear(POOL, Edge(stamp=1), owed=cores(1))
+    region.hear(SITE, Edge(stamp=1), owed=cores(1))
+    wants = (Want(1, cores(1)),)
+    recalls = region.hear(OTHER, Edge(stamp=1), wants=wants)
+
+    def answer(holder, edge, **fields):
+        recalls.update(region.hear(holder, edge, answers=recalls[holder].edge.stamp, **fields))
+
+    answer(OTHER, Edge(stamp=2), wants=wants)
+    answer(SITE, Edge(cores(1), stamp=2))
+    # Its server goes, its answer to a repeated recall is lost, and a launch takes the pool's core.
+    answer(POOL, Edge(cores(1), stamp=2), borrowers={SITE: (cores(0), cores(1))})
+    assert not recalls[OTHER].verdicts
+    answer(SITE, Edge(cores(1), cores(1), stamp=4))
+    assert recalls[OTHER].edge.granted == cores(1)
+
+
 def test_part_of_a_launch_is_not_granted_behind_a_recall_of_the_other_part():
     region, wants = Region(limit=14), (Want(1, cores(8), copies=2),)
     region.hear(SITE, Edge(stamp=1), wants=(Want(7, cores(4)),))

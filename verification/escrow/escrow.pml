@@ -39,7 +39,9 @@ typedef Note {
     bit current;        /* ...and that recall is one that its lender now awaits */
     bit drain;
     byte granted;
-    byte returned
+    byte returned;
+    byte of_pool;       /* in an answer: see says_of_pool */
+    byte of_ledger
 };
 
 byte lender_granted[EDGES], lender_returned[EDGES];
@@ -54,9 +56,10 @@ byte limit = LIMIT, enforced = LIMIT;
 bit polling;            /* the ledger */
 bit pool_polling, pool_current;
 byte grants, delays;
+byte said_of_pool[EDGES], said_of_ledger[EDGES];   /* at the lender: from the last answer */
 
-/* Not part of the protocol: the servers that have existed since the poll began, up to LIMIT. */
-byte seen;
+/* Not part of the protocol: the most that each site has used at once since the poll began. */
+byte peak[2];
 
 #define lent(e) (lender_granted[e] - lender_returned[e])
 #define held(e) (holder_granted[e] - holder_returned[e])
@@ -67,26 +70,33 @@ byte seen;
 #define pool_reserve (held(TO_POOL) - lent(POOL_TO_SITE0))
 #define least(a, b) ((a) < (b) -> (a) : (b))
 #define most(a, b) ((a) > (b) -> (a) : (b))
-#ifdef BUG_IDLE_RIGHTS_CHANGE_EDGE
-#define spare(e) (e == TO_POOL -> pool_reserve : least(held(e), idle(site_of(e))))
-#else
 #define on_pool (most(least(least(pinned, held(POOL_TO_SITE0)), used[0]), used[0] - held(TO_SITE0)))
 #define in_use(e) (e == TO_SITE1 -> used[1] : (e == TO_SITE0 -> used[0] - on_pool : on_pool))
 #define spare(e) (e == TO_POOL -> pool_reserve : held(e) - in_use(e))
+/* What an answer says of site 0's returns. The pool adds 1 to its own count, or says 0 if it has lent nothing. */
+#define pool_has_lent(e) (e == TO_POOL && lent(POOL_TO_SITE0) > 0)
+#define says_of_pool(e) ((e == TO_SITE0) * holder_returned[POOL_TO_SITE0] + pool_has_lent(e) * (lender_returned[POOL_TO_SITE0] + 1))
+#define says_of_ledger(e) ((e == POOL_TO_SITE0) * holder_returned[TO_SITE0] + pool_has_lent(e) * said_of_ledger[POOL_TO_SITE0])
+#ifdef BUG_RETURN_TO_POOL_UNSEEN
+#define pool_is_outdated 0
+#else
+#define pool_is_outdated (said_of_pool[TO_POOL] > 0 && said_of_pool[TO_SITE0] >= said_of_pool[TO_POOL])
 #endif
+#ifdef BUG_RETURN_TO_LEDGER_UNSEEN
+#define site_is_outdated 0
+#else
+#define site_is_outdated (said_of_ledger[TO_POOL] > lender_returned[TO_SITE0])
+#endif
+#define all_answered (polling && !awaited[TO_SITE0] && !awaited[TO_SITE1] && !awaited[TO_POOL])
 #define lender_drains(e) (e == POOL_TO_SITE0 -> draining[TO_POOL] : overdrawn)
 
 inline clear(n) {
     n.exists = 0; n.overtaken = 0; n.recall = 0; n.current = 0;
-    n.drain = 0; n.granted = 0; n.returned = 0
+    n.drain = 0; n.granted = 0; n.returned = 0; n.of_pool = 0; n.of_ledger = 0
 }
 
 inline pin(e) {
-#ifdef BUG_IDLE_RIGHTS_CHANGE_EDGE
-    skip
-#else
     pinned = (e == TO_SITE0 || e == POOL_TO_SITE0 -> on_pool : pinned)
-#endif
 }
 
 inline give_back(e) {
@@ -108,13 +118,15 @@ inline settle() {
 }
 
 inline end_poll() {
-    polling = 0; seen = 0;
+    polling = 0; peak[0] = 0; peak[1] = 0;
+    said_of_pool[TO_SITE0] = 0; said_of_pool[TO_POOL] = 0; said_of_ledger[TO_POOL] = 0;
     awaited[TO_SITE0] = 0; awaited[TO_SITE1] = 0; awaited[TO_POOL] = 0
 }
 
-inline hear_report(e, total_granted, total_returned, is_overtaken, is_answer) {
+inline hear_report(e, total_granted, total_returned, is_overtaken, is_answer, to_pool, to_ledger) {
     if
-    :: is_answer -> awaited[e] = 0
+    :: is_answer && awaited[e] ->
+       awaited[e] = 0; said_of_pool[e] = to_pool; said_of_ledger[e] = to_ledger
     :: else
     fi;
     if
@@ -130,20 +142,22 @@ inline hear_report(e, total_granted, total_returned, is_overtaken, is_answer) {
 
 inline send_report(e, answers, is_current) {
     if
-    :: hear_report(e, holder_granted[e], holder_returned[e], 0, (answers && is_current));
+    :: hear_report(e, holder_granted[e], holder_returned[e], 0, (answers && is_current), says_of_pool(e), says_of_ledger(e));
        report[e].overtaken = report[e].exists
     :: delays < DELAYS ->
        delays++;
        clear(report[e]);
        report[e].exists = 1; report[e].recall = answers; report[e].current = (answers && is_current);
-       report[e].granted = holder_granted[e]; report[e].returned = holder_returned[e]
+       report[e].granted = holder_granted[e]; report[e].returned = holder_returned[e];
+       report[e].of_pool = (answers && is_current -> says_of_pool(e) : 0);
+       report[e].of_ledger = (answers && is_current -> says_of_ledger(e) : 0)
     :: skip
     fi
 }
 
 inline spend(s) {
     used[s]++;
-    seen = (polling -> least(seen + 1, LIMIT) : 0);
+    peak[s] = (polling -> most(peak[s], used[s]) : 0);
     /* No launch takes the project past the limit that is said to be enforced. */
     assert(used[0] + used[1] <= enforced)
 }
@@ -177,8 +191,11 @@ inline hear_notice(e, total_granted, is_recall, is_current, is_draining) {
         :: break
         od;
         if
-        :: is_recall || is_draining -> give_back(e)
-        :: else
+#ifndef BUG_ANSWER_FOR_ONE_EDGE
+        :: is_recall && e == TO_SITE0 ->
+            holder_returned[e] = holder_returned[e] + least(held(e), idle(0))
+#endif
+        :: else -> if :: is_recall || is_draining -> give_back(e) :: else fi
         fi;
         if
         :: is_recall -> send_report(e, 1, is_current)
@@ -188,7 +205,7 @@ inline hear_notice(e, total_granted, is_recall, is_current, is_draining) {
 }
 
 inline start_poll() {
-    polling = 1; seen = used[0] + used[1];
+    polling = 1; peak[0] = used[0]; peak[1] = used[1];
     if :: lent(TO_SITE0) > 0 -> expect(TO_SITE0) :: else fi;
     if :: lent(TO_SITE1) > 0 -> expect(TO_SITE1) :: else fi;
     if :: lent(TO_POOL) > 0 -> expect(TO_POOL) :: else fi
@@ -249,7 +266,7 @@ end:
        }
     :: atomic {
         report[e].exists ->
-        hear_report(e, report[e].granted, report[e].returned, report[e].overtaken, report[e].current)
+        hear_report(e, report[e].granted, report[e].returned, report[e].overtaken, report[e].current, report[e].of_pool, report[e].of_ledger)
        }
 #ifdef BUG_RECLAIM_ON_A_TIMER
     :: atomic {
@@ -282,7 +299,7 @@ end:
         pool_polling = 0;
         give_back(TO_POOL);
         send_report(TO_POOL, 1, pool_current);
-        pool_current = 0
+        pool_current = 0; said_of_ledger[POOL_TO_SITE0] = 0
        }
     :: atomic {     /* a new leader forgets the poll */
         pool_polling -> pool_polling = 0; pool_current = 0; awaited[POOL_TO_SITE0] = 0
@@ -295,10 +312,12 @@ end:
     do
     :: atomic { !polling -> start_poll() }
     :: atomic { polling -> end_poll() }     /* given up, or forgotten by a new leader */
+    :: atomic { all_answered && pool_is_outdated -> expect(TO_POOL) }
+    :: atomic { all_answered && site_is_outdated -> expect(TO_SITE0) }
     :: atomic {
-        polling && !awaited[TO_SITE0] && !awaited[TO_SITE1] && !awaited[TO_POOL] ->
-        /* A 403 is true: whatever is out was in use at some moment since the poll began. */
-        assert(out <= seen);
+        all_answered && !pool_is_outdated && !site_is_outdated ->
+        /* A 403 is true: no site counts for more than it used at one moment since the poll began. */
+        assert(out <= peak[0] + peak[1]);
         enforced = limit;
         end_poll()
        }

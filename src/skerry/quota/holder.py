@@ -21,7 +21,7 @@ from skerry.quota.review import Chores, pool_to_repay, review
 from skerry.quota.step import Books, Step
 from skerry.quota.tree import Tree, is_pool
 from skerry.quota.waiting import (
-    GIVE_UP_S,
+    BURST_GAP_MS,
     POOL_PATIENCE_S,
     Line,
     Waiter,
@@ -63,7 +63,8 @@ class Holder:
         if not idle.covers(unit * count):
             want = Want(0, unit, least, count)
             if waiter is None or waiter.refusal is None:
-                raise self._postponed(project_id, want)
+                is_burst = 0 <= books.now_ms - rights.launched_at_ms <= BURST_GAP_MS
+                raise self._postponed(project_id, want, is_burst)
             if (count := want.count_within(idle)) < least:
                 raise waiter.refusal
         size, now_ms = unit * count, books.now_ms
@@ -156,7 +157,7 @@ class Holder:
         line = self._lines.get(project_id)
         if line is None:
             return
-        for ticket, waiter in list(line.waiters.items()):
+        for waiter in line.in_turn():
             if not waiter.can_run(idle):
                 continue
             self._running, self._is_parked_again = waiter, False
@@ -166,7 +167,7 @@ class Holder:
             finally:
                 self._running = None
             if not self._is_parked_again:
-                del line.waiters[ticket]
+                del line.waiters[waiter.want.ticket]
                 size = NOTHING if waiter.refusal else waiter.want.size
                 idle, line.served = edges.beyond(idle, size), line.served + size
 
@@ -191,16 +192,16 @@ class Holder:
             return self._policy.repay_patience_s
         return patience_s
 
-    def _postponed(self, project_id: str, want: Want) -> Exception:
+    def _postponed(self, project_id: str, want: Want, is_burst: bool) -> Exception:
         line = self._lines.get(project_id)
         if self._running is None and line and len(line.waiters) >= MAX_WAITING:
             return Overloaded(
                 f"{MAX_WAITING} launches of project {project_id} are already waiting for quota "
                 f"at {self.name}. Nothing was done. Try again in a second."
             )
-        return Postponed(partial(self._park, project_id, want))
+        return Postponed(partial(self._park, project_id, want, is_burst))
 
-    def _park(self, project_id: str, want: Want, parked: Parked) -> None:
+    def _park(self, project_id: str, want: Want, is_burst: bool, parked: Parked) -> None:
         if waiter := self._running:
             waiter.want, waiter.parked = replace(want, ticket=waiter.want.ticket), parked
             self._is_parked_again = True
@@ -213,6 +214,8 @@ class Holder:
             lender = pool or self._tree.ledger_of(project_id)
             self._lines[project_id] = Line(lender, first_ticket, now)
         line = self._lines[project_id]
+        if is_burst or line.waiters:
+            line.note_burst()
         ticket, line.next_ticket = line.next_ticket, line.next_ticket + 1
         waiter = Waiter(replace(want, ticket=ticket), parked, now)
         line.waiters[ticket] = waiter
@@ -238,7 +241,7 @@ class Holder:
         for ticket, waiter in list(line.waiters.items()):
             if waiter.parked.done:
                 del line.waiters[ticket]
-            elif now >= waiter.since + GIVE_UP_S and waiter.refusal is None:
+            elif now >= waiter.gives_up_at and waiter.refusal is None:
                 waiter.refusal = ledger_unreachable(project_id, self.name, ledger)
         if not line.waiters:
             del self._lines[project_id]
@@ -248,20 +251,27 @@ class Holder:
         return line
 
     def _plan_ask(self, step: Step, rights: Rights, line: Line, chores: Chores) -> None:
-        chores.wants, chores.wanted_from = line.wants, line.lender
-        if line.is_stream:
-            chores.expects = line.served
+        is_far, restored_at = not is_pool(line.lender), step.books.restored_at
+        idle, chores.wanted_from = held.idle(rights, restored_at), line.lender
+        if is_far:
+            chores.wants, chores.expects = line.wants, line.served if line.is_stream else NOTHING
+        else:
+            pooled = held.idle_by_lender(rights, restored_at).get(line.lender, NOTHING)
+            chores.wants = line.lacks(edges.beyond(idle, pooled))
+            chores.expects = line.rest_of_burst() if line.is_burst else NOTHING
+        is_foreseen = not is_far and line.asked_ahead.covers(line.served + line.size)
+        basis = line.asked_with if is_foreseen else (chores.wants, chores.expects, idle)
         is_recalled = any(notice.is_recall for notice in chores.notices.values())
-        basis = (chores.wants, held.idle(rights, step.books.restored_at))
         if is_recalled or step.now >= line.next_ask_at(basis):
             line.asked_at, line.asked_with, line.asks = step.now, basis, line.asks + 1
             chores.to_tell[line.lender] = None
-        is_far = not is_pool(line.lender)
+            if chores.expects:
+                line.asked_ahead = line.served + line.size + chores.expects
         for waiter in line.waiters.values() if is_far else ():
             self._runtime.counts["quota_far_waits"] += not waiter.is_far
             waiter.is_far = True
-        patience_s = GIVE_UP_S if is_far else POOL_PATIENCE_S
-        due = min(line.next_ask_at(basis), line.since + patience_s)
+        due = min(line.next_ask_at(basis), *(w.gives_up_at for w in line.waiters.values()))
+        due = due if is_far else min(due, line.since + POOL_PATIENCE_S)
         step.wakes[self.name, rights.project_id] = due
 
     def _chores_of(self, project_id: str) -> Chores:

@@ -202,6 +202,8 @@ class _Sitting:
                 break
             loans.remind()
             poll = loans.poll or self._start_poll()
+            if poll.is_over and not (case.is_raid or poll.silent):
+                loans.recall(poll, loans.outdated(poll))
             if not poll.is_over:
                 return
             self._conclude(poll)

@@ -116,10 +116,30 @@ class Loans:
 
     def start_poll(self, holders: list[str], patience_s: float) -> Poll:
         self.poll = Poll(self._step.now, patience_s)
-        for holder in holders:
-            self.poll.expect(holder, self._step.now)
-            self.tell(holder)
+        self.recall(self.poll, holders)
         return self.poll
+
+    def recall(self, poll: Poll, holders: list[str]) -> None:
+        for holder in holders:
+            poll.expect(holder, self._step.now)
+            self.tell(holder)
+
+    def outdated(self, poll: Poll) -> list[str]:
+        """Holders whose answer to the ledger is older than a return that another answer reveals.
+
+        A site answers its pool and the ledger at different moments. If it returns rights to the
+        first in between and then uses the second's, it counts for more than it ever used at once.
+        """
+        found = []
+        for pool, answer in poll.answers.items():
+            for site, (to_pool, to_ledger) in answer.borrowers.items():
+                if not to_pool.covers(poll.repaid(site, pool)):
+                    found.append(pool)
+                if not (
+                    self.of(site).edge.returned.covers(to_ledger) or self._tree.is_retired(site)
+                ):
+                    found.append(site)
+        return found
 
     def remind(self) -> None:
         for holder in self.poll.to_remind(self._step.now) if self.poll else ():

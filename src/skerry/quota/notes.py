@@ -76,6 +76,10 @@ class Report(_Note, frozen=True, tag=0):
     """The sites that kept a pool from answering in full."""
     expects: Size = NOTHING
     """Launches keep coming, and will probably want this much more. A hint."""
+    repaid: dict[str, Size] = {}
+    """With a site's answer: all that it has returned, by lender."""
+    borrowers: dict[str, tuple[Size, Size]] = {}
+    """With a pool's answer: what each site in its debt has returned to it, and to the ledger."""
 
     def each_want(self) -> Iterator[Want]:
         for run in self.wants:

@@ -4,6 +4,8 @@ Once nobody is pending and nobody was silent, each holder has given back all tha
 at some moment after the poll began and after its last grant. Only that justifies a 403.
 """
 
+from skerry.models.quota import NOTHING
+from skerry.models.size import Size
 from skerry.net.topology import group_of
 from skerry.quota.notes import Notice, Report
 
@@ -19,6 +21,7 @@ class Poll:
         self._pending: dict[str, tuple[float, int | None]] = {}
         self._unanswered: set[str] = set()
         self._silent: dict[str, None] = {}
+        self.answers: dict[str, Report] = {}
         self.missing: list[str] = []
         """The holders that were given up on, or could not answer in full."""
         self.due = now + min(RESEND_S, patience_s)
@@ -30,6 +33,10 @@ class Poll:
     @property
     def silent(self) -> tuple[str, ...]:
         return tuple(sorted(self._silent)[:MAX_NAMED])
+
+    def repaid(self, site: str, lender: str) -> Size:
+        """All that the site had returned to a lender, as far as its answer says."""
+        return self.answers[site].repaid.get(lender, NOTHING) if site in self.answers else NOTHING
 
     def awaits(self, holder: str) -> bool:
         return holder in self._pending
@@ -52,6 +59,7 @@ class Poll:
         if self._is_current(report.sender, report.answers):
             del self._pending[report.sender]
             self._unanswered.discard(report.sender)
+            self.answers[report.sender] = report
             if report.silent:
                 self._silent.update(dict.fromkeys(report.silent))
                 self.missing.append(report.sender)

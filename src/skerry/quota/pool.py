@@ -70,6 +70,7 @@ class _Sitting:
         poll = self._recall.poll if self._recall else None
         self._loans = Loans(step, self._tree, self._name, project_id, self._pool.out, poll)
         self._must_report = False
+        self._finished_poll: Poll | None = None
 
     @property
     def _reserve(self) -> Size:
@@ -102,6 +103,10 @@ class _Sitting:
                 loans.fund(site, size)
             else:
                 loans.tell(site).is_short = True
+        if report.expects and self._may_lend:
+            lacking = loans.shortfall(site, report.expects)
+            loans.tell(site).is_short |= not self._reserve.covers(lacking)
+            loans.grant(site, lacking.at_most(self._reserve))
         if report.is_drifting:
             loans.tell(site).is_trim = True
 
@@ -204,7 +209,7 @@ class _Sitting:
             if silent := recall.poll.silent:
                 return recall.next_stamp or recall.stamp, silent
             self._pool = replace(self._pool, counted_at=self._step.books.restored_at)
-            answers = recall.stamp
+            answers, self._finished_poll = recall.stamp, recall.poll
             if recall.next_stamp:
                 self._start_poll(recall.next_stamp)
         return answers, ()
@@ -214,10 +219,16 @@ class _Sitting:
         edge = edges.stamped(pool.source.edge, self._step.books.revision)
         self._pool = replace(pool, source=replace(pool.source, edge=edge), told_idle=self._idle)
         is_exact = self._is_sure and self._is_counted
+        ledger = self._tree.ledger_of(pool.project_id)
+        borrowers = {}
+        if poll := self._finished_poll:
+            for site, loan in loans.every().items():
+                if loan.edge.balance:
+                    borrowers[site] = loan.edge.returned, poll.repaid(site, ledger)
         report = Report(
             pool.project_id,
             self._name,
-            self._tree.ledger_of(pool.project_id),
+            ledger,
             edge,
             idle=self._idle,
             owed=edges.beyond(loans.out, edge.balance) if is_exact else NOTHING,
@@ -225,5 +236,6 @@ class _Sitting:
             is_unsure=not self._is_sure,
             answers=answers,
             silent=silent,
+            borrowers=borrowers,
         )
         self._step.notes.append(report)

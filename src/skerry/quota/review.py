@@ -70,7 +70,8 @@ def review(
             is_drifting=lender == drifting,
             is_unsure=is_unsure,
             answers=answers,
-            expects=chores.expects if lender == ledger else NOTHING,
+            expects=chores.expects if lender == chores.wanted_from else NOTHING,
+            repaid=_repaid(rights) if answers else {},
         )
         step.notes.append(report)
     if rights != stored:
@@ -84,6 +85,10 @@ def pool_to_repay(rights: Rights, idle: dict[str, Size]) -> str | None:
         if is_pool(lender) and not source.band.target.covers(idle[lender]):
             return lender
     return None
+
+
+def _repaid(rights: Rights) -> dict[str, Size]:
+    return {name: source.edge.returned for name, source in rights.sources.items()}
 
 
 def _obey(rights: Rights, restored_at: int, chores: Chores) -> Rights:

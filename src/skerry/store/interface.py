@@ -61,6 +61,10 @@ class Parked(Protocol):
     @property
     def done(self) -> bool: ...
 
+    @property
+    def patience_s(self) -> float:
+        """From when it was first postponed to its deadline."""
+
     def retry(self) -> None:
         """Run the transaction again, before returning. It may postpone itself again."""
 

@@ -1,5 +1,6 @@
 """The sites and regions that an inventory adds to a fleet, once it is found to be sound."""
 
+import math
 from collections import Counter, defaultdict
 from statistics import fmean
 
@@ -45,7 +46,11 @@ def plan_additions(
         if region not in known:
             numbers["region"] += 1
             members = _members(region, nodes[region], is_region=True)
-            centre = _centre([site for site in new_sites if site.region == region])
+            sites = [site for site in new_sites if site.region == region]
+            # A region's first site keeps its pool of quota rights, which the others wait for.
+            hub, centre = most_central(sites), _centre(sites)
+            first, central = new_sites.index(sites[0]), new_sites.index(hub)
+            new_sites[first], new_sites[central] = hub, sites[0]
             added.append(
                 Group(region, "region", numbers["region"], region, members, not groups, centre)
             )
@@ -86,6 +91,13 @@ def _members(group: str, nodes: list[Machine], *, is_region: bool) -> tuple[Memb
         Member(n.name, n.site, n.address, n.wan_address or n.address, is_region and n in indexes)
         for n in nodes
     )
+
+
+def most_central(sites: list[Site]) -> Site:
+    """The one whose farthest neighbour is nearest; the first, unless all have a position."""
+    if len({len(site.position) for site in sites}) > 1:
+        return sites[0]
+    return min(sites, key=lambda one: max(math.dist(one.position, s.position) for s in sites))
 
 
 def _centre(sites: list[Site]) -> tuple[float, ...]:
