@@ -1,20 +1,31 @@
 """A small fleet's files, as one version of Skerry wrote them. Every later version must open them.
 
-To add the data set of a new disk format, and never to replace that of a released one:
+Each release adds a data set, made at its commit, and none is ever replaced:
 
-    python -m tests.operations.stored_fleet
+    python -m tests.operations.stored_fleet release-COMMIT
+
+The fleet is simulated, so its keys follow from its names and its clock stands still in the file.
 """
 
 import json
+import sys
+import tempfile
 import zipfile
 from pathlib import Path
+from typing import Any
+from unittest.mock import patch
 
 import msgspec
 
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.client import COMPUTE
 from simulation.world import World
+from skerry.agent.fake import FakeHypervisor, Faults
+from skerry.agent.record import FILE_NAME
+from skerry.mapper import Record
+from skerry.mapper.schema import decode_record
 from skerry.store.frames import FORMAT_VERSION
+from skerry.store.interface import View
 from skerry.store.operations import download_backup
 
 STORED = Path(__file__).with_name("stored")
@@ -24,20 +35,66 @@ TENANT, CORES = "keeper", 12
 LAUNCH_KEY = "launched-once"
 
 
-def make(path: Path) -> None:
-    with World(seed=1) as world, zipfile.ZipFile(path, "w", zipfile.ZIP_LZMA) as archive:
-        fleet = Fleet(world, LAYOUT).start()
-        facts = _use(fleet)
+def make(path: Path, records: Path) -> None:
+    with World(seed=1) as world, zipfile.ZipFile(path, "x", zipfile.ZIP_LZMA) as archive:
+        fleet = Fleet(world, LAYOUT)
+        for site, unrecorded in fleet.hypervisors.items():
+            fleet.hypervisors[site] = FakeHypervisor(unrecorded.hosts, records / site)
+        # Snapshots hold what comes first, and the logs' tails the rest.
+        with patch.multiple("skerry.store.compaction", MIN_LOG_FILE_BYTES=1000):
+            _leave_other_states(fleet.start())
+        facts = _use(fleet) | {"format": FORMAT_VERSION}
         operator = fleet.operator
         backup = operator.run(download_backup(operator.runtime, operator.program.rpc, SITE))
         files = {"backup": backup, "facts.json": json.dumps(facts, indent=1).encode()}
+        held = {g: records_in(fleet.leader(g).program.store.replica.view) for g in fleet.groups}
+        files["records.json"] = json.dumps(held, indent=1).encode()
         for site, hypervisor in fleet.hypervisors.items():
             guests = {host.name: hypervisor.guests(host.name) for host in hypervisor.hosts}
             files[f"{site}/guests.json"] = msgspec.json.encode(guests)
+            files[f"{site}/{FILE_NAME}"] = (records / site / FILE_NAME).read_bytes()
         for node in (node for group in fleet.groups for node in fleet.nodes(group)):
             files |= {f"{node.name}/{name}": data for name, data in node.drive.image().items()}
         for name, data in files.items():
             archive.writestr(zipfile.ZipInfo(name), data, zipfile.ZIP_LZMA)
+
+
+def records_in(view: View) -> dict[str, Any]:
+    """Every key, with its record's fields by name. An index's entry is given as it is stored."""
+    kinds = {kind.schema.primary.prefix: kind for kind in _models(Record)}
+    found = {}
+    for key, row in view.scan(b"", b"\xff"):
+        kind = kinds.get(key[: key.index(0) + 1])
+        found[repr(key)] = _by_name(decode_record(kind, row) if kind else row)
+    return found
+
+
+def _models(base: type[Record]) -> list[type[Record]]:
+    below = [kind for child in base.__subclasses__() for kind in _models(child)]
+    is_model = "schema" in vars(base) and base.__module__.startswith("skerry.")
+    return [base] * is_model + below
+
+
+def _by_name(value: Any) -> Any:
+    match value:
+        case msgspec.Struct():
+            return _by_name(msgspec.structs.asdict(value))
+        case dict():
+            return {_by_name(key): _by_name(part) for key, part in value.items()}
+        case list() | tuple():
+            return list(map(_by_name, value))
+    return value.hex() if isinstance(value, bytes) else value
+
+
+def _leave_other_states(fleet: Fleet) -> None:
+    tenant = fleet.tenant
+    for action in ("pause", "suspend", "lock"):
+        tenant.act(tenant.boot(1, SITE), action).expect(202)
+    hypervisor = fleet.hypervisors[OTHER_SITE]
+    hypervisor.faults = Faults(boot_fails_on=("*",))
+    tenant.wait_for(tenant.launch(1, OTHER_SITE).expect(202).id, "ERROR")
+    hypervisor.faults = Faults()
+    fleet.world.run_for(30)
 
 
 def _use(fleet: Fleet) -> dict[str, object]:
@@ -79,10 +136,10 @@ def _use(fleet: Fleet) -> dict[str, object]:
     urls += [f"{COMPUTE}/os-quota-sets/{tenant.project_id}/detail", "/image/v2/images"]
     urls += [f"/identity/v3/{kind}" for kind in ("users", "projects", "role_assignments")]
     views = {url: admin.get(url).expect(200).json for url in urls}
-    return {"now": fleet.world.now, "token": tenant.token, "servers": servers, "views": views}
+    return {"now": fleet.world.now, "servers": servers, "views": views}
 
 
 if __name__ == "__main__":
-    STORED.mkdir(exist_ok=True)
-    make(made := STORED / f"format-{FORMAT_VERSION}.zip")
+    with tempfile.TemporaryDirectory() as scratch:
+        make(made := STORED / f"{sys.argv[1]}.zip", Path(scratch))
     print(f"Wrote {made}: {made.stat().st_size:,} bytes.")

@@ -9,19 +9,43 @@ import pytest
 
 from simulation.fleet import Fleet
 from simulation.fleet.fleet import PASSWORD
+from skerry.agent.fake import FakeHypervisor
+from skerry.agent.record import FILE_NAME
 from skerry.compute.host_admin import HostAdmin
 from skerry.models.hosts import Guest
-from skerry.store import restore_replica
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Topology
+from skerry.store import open_store, restore_replica
 from skerry.store.frames import FORMAT_VERSION
-from tests.operations.stored_fleet import LAUNCH_KEY, LAYOUT, OTHER_SITE, SITE, STORED, TENANT
+from tests.operations.stored_fleet import (
+    LAUNCH_KEY,
+    LAYOUT,
+    OTHER_SITE,
+    SITE,
+    STORED,
+    TENANT,
+    records_in,
+)
+
+each_release = pytest.mark.parametrize(
+    "path", sorted(STORED.glob("release-*.zip")), ids=lambda path: path.stem
+)
+
+
+def stored_guests(archive, site):
+    return msgspec.json.decode(archive.read(f"{site}/guests.json"), type=dict[str, list[Guest]])
+
+
+def put_disk_back(node, archive):
+    names = [name for name in archive.namelist() if name.startswith(f"{node.name}/")]
+    node.drive.restore({name.split("/")[2]: archive.read(name) for name in names})
 
 
 def open_fleet(world, archive, from_backup):
     fleet = Fleet(world, LAYOUT)
     fleet.operator.start()
     for site, hypervisor in fleet.hypervisors.items():
-        stored = archive.read(f"{site}/guests.json")
-        for host, guests in msgspec.json.decode(stored, type=dict[str, list[Guest]]).items():
+        for host, guests in stored_guests(archive, site).items():
             for guest in guests:
                 fleet.operator.run(hypervisor.apply(host, guest))
         fleet.agent(site).start()
@@ -32,8 +56,7 @@ def open_fleet(world, archive, from_backup):
             if from_backup and group == SITE:
                 node.main = restoring(node.main, voters, archive.read("backup"))
             else:
-                names = [name for name in archive.namelist() if name.startswith(f"{node.name}/")]
-                node.drive.restore({name.split("/")[2]: archive.read(name) for name in names})
+                put_disk_back(node, archive)
             node.start()
     fleet.wait_until_serving()
     world.run_for(6)
@@ -58,7 +81,48 @@ def cut_to(shape, value):
 
 
 def test_the_present_format_has_a_stored_data_set():
-    assert (STORED / f"format-{FORMAT_VERSION}.zip").exists()
+    formats = set()
+    for path in STORED.glob("release-*.zip"):
+        with zipfile.ZipFile(path) as archive:
+            formats.add(json.loads(archive.read("facts.json"))["format"])
+    assert FORMAT_VERSION in formats
+
+
+@each_release
+@pytest.mark.parametrize("group", [group.name for group in LAYOUT.groups()])
+def test_every_replica_opens_with_every_record_as_it_was(world, path, group):
+    """Only the stores run, so that no service changes a record before it is compared."""
+    fleet = Fleet(world, LAYOUT)
+
+    async def run_store(node):
+        rpc = Rpc(node.runtime, node.network, Topology(fleet.groups.values()))
+        store = await open_store(node.runtime, rpc, node.disk, node.boot_memory)
+        await rpc.listen(rpc.topology.member(node.name).lan)
+        return store
+
+    with zipfile.ZipFile(path) as archive:
+        stored = json.loads(archive.read("records.json"))[group]
+        for node in fleet.nodes(group):
+            put_disk_back(node, archive)
+            node.main = run_store
+            node.start()
+    world.run_for(15)
+    for node in fleet.nodes(group):
+        found = records_in(node.program.replica.view)
+        assert found.keys() == stored.keys()
+        assert cut_to(stored, found) == stored
+
+
+@each_release
+def test_an_agents_record_gives_back_its_guests(path, tmp_path):
+    with zipfile.ZipFile(path) as archive:
+        for site in (SITE, OTHER_SITE):
+            archive.extract(f"{site}/{FILE_NAME}", tmp_path)
+            hypervisor = FakeHypervisor(LAYOUT.host_specs(site), tmp_path / site)
+            hypervisor.close()
+            guests = {host.name: hypervisor.guests(host.name) for host in hypervisor.hosts}
+            assert any(guests.values())
+            assert guests == stored_guests(archive, site)
 
 
 @pytest.mark.parametrize("from_backup", [False, True], ids=["disks", "a backup"])
@@ -77,7 +141,7 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
 
     servers = facts["servers"]
     tenant = fleet.anonymous.login(TENANT, PASSWORD, TENANT)
-    tenant = dataclasses.replace(tenant, token=facts["token"])
+    tenant = dataclasses.replace(tenant, token=facts.get("token", tenant.token))
     assert {row["id"] for row in tenant.list().expect(200).json["servers"]} == {*servers.values()}
     assert tenant.launch(1, SITE, key=LAUNCH_KEY).expect(202).id == servers["keyed"]
     tenant.act(servers["resized"], "confirmResize").expect(204)
