@@ -17,7 +17,30 @@ have held at each moment, which is the quota check's input. Porcupine and Knosso
 **Rows by number.** The peak lists up to 200,000 rows a second. The recorder stores each distinct row
 once, and the checker keeps a row's first and last sighting between two changes of its VM. A history
 of 36 sites, with 484,000 calls and 93,000 VMs, is 85 MB and takes 40 CPU-seconds to check, a process
-to each part. It has not been run at 300 sites here.
+to each part.
+
+**A large tenant is sent by several processes, and checked as one.** With one process to a tenant, the
+largest fell behind at 300 sites and opened connections without bound ([final-check.md](final-check.md)).
+Slices that were checked apart would lose the sums for quota, and each would take the others' rows for
+VMs that nobody launched. So the checker joins their parts, and numbers the rows again. A client now has
+at most 128 connections to a node, and a call's wait for one is part of its time.
+
+**A launch that lands late repeats the ending.** Runs 7100 and 9611 failed because a launch of unknown
+outcome landed after the closing census. The check was wrong: it assumed a bound that the promises do
+not give, and that the system does not have. A launch sent to a frozen node, whose client gave up after
+15 s, made its VM when the node was woken 135 s after the sending. A node cannot tell how long a
+request lay in its socket, and a deadline in the request would make a promise rest on clocks.
+
+| option | why not |
+|---|---|
+| Wait longer before the census | No wait is long enough, and it gives the fleet more time to mend. |
+| Write at every site until the store refuses older stamps | It relies on the store's internals, and costs every run over 30 s. |
+| Excuse one VM for each unknown launch | It would also excuse a real leak of that size. |
+
+The census, deletes and refills run as before. Then the hypervisors' records are closed, and every
+tenant is listed once more, as of a later moment. A VM there that is older than the census is a
+violation. One that is newer voids that round's counts of leaks, and the round is run again; it must
+still trace back to a launch that was not refused. A third round that is spoilt is a violation.
 
 **Excuses come from the record of faults, not from the nodes' health.** A node gets a fixed 5 s after
 its return. Asking it whether it has recovered would excuse one that never does.
@@ -56,8 +79,8 @@ its return. Asking it whether it has recovered would excuse one that never does.
 | 7300-7319 | `73c3790` | 20 of 20, once such an index waited to catch up. |
 | 9400-9419 | `dc9d204` | 20 of 20. One lab could not bind a port and never started, so its seed was started again. |
 | 9500-9519 | `519a5b0` | 20 of 20. |
-| 9600-9619 | `b57b063` | 19 of 20. In 9611 a guest appeared after the closing census. One launch of that size and site had lost its connection 33 s earlier, at a cut site whose node was killed, so it seems to be an unknown outcome that landed late. The promises allow that; the checker does not, and was left as it is. |
-| 9700-9719 | `077b0bc` | 20 of 20. The change since the row above concerns snapshots, not late launches, so what 9611 showed can recur. |
+| 9600-9619 | `b57b063` | 19 of 20. In 9611 a guest appeared after the closing census. One launch of that size and site had lost its connection 33 s earlier, at a cut site whose node was killed, so it seems to be an unknown outcome that landed late. The promises allow that; the checker did not then. |
+| 9700-9719 | `077b0bc` | 20 of 20. |
 
 The goal of twenty clean runs was not met by the first four rows. A starved machine is a fault that nobody records,
 so the report now gives the relays' lateness. It excuses nothing.

@@ -1,11 +1,16 @@
+import asyncio
 import shutil
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from skerry.cli.chaos import chaos
 from skerry.lab.chaos.checks.verdict import check_history
-from skerry.lab.chaos.run import Plan, run_chaos, under_load
+from skerry.lab.chaos.driver import Driver
+from skerry.lab.chaos.habits import Habits
+from skerry.lab.chaos.recorder import Order
+from skerry.lab.chaos.run import SETTLE_S, Plan, run_chaos, under_load
 from tests.lab.waiting import eventually
 
 SMALL = {"hosts": 4, "host_size": (64, 262144, 1000)}
@@ -31,6 +36,44 @@ def test_a_tenant_that_several_processes_send_is_checked_as_one(
     verdict = run_chaos(make_real_fleet(**SMALL).lab.folder.path, tmp_path, plan)
     assert verdict.run.sharing_parts
     assert verdict.is_clean, str(verdict)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("status", "step", "broken"),
+    [
+        (504, "count_leaks", set()),
+        (503, "count_leaks", {"refusals", "over quota"}),
+        (504, "audit", {"leaks"}),
+    ],
+    ids=["unknown and late", "refused and late", "unknown and hidden from the census"],
+)
+def test_only_a_launch_of_unknown_outcome_may_land_after_the_census(
+    make_real_fleet, tmp_path, monkeypatch, status, step, broken
+):
+    """The launch is recorded with that status, and really made just before that step."""
+    usual_step, usual_adopt, made = getattr(Driver, step), Habits.adopt, []
+
+    async def land_first(driver):
+        if not made:
+            account, recorder = driver._steady, driver._recorder
+            with monkeypatch.context() as unrecorded:
+                unrecorded.setattr(recorder.events, "add", made.append)
+                await recorder.launch(account, Order("straggler", 1, 0), 0)
+            recorder.events.add(replace(made[0], status=status, server=""))
+            assert made[0].is_done
+            await asyncio.sleep(SETTLE_S)
+        with monkeypatch.context() as blind:
+            blind.setattr(Habits, "adopt", adopt_others)
+            await usual_step(driver)
+
+    def adopt_others(habits, account, id, site):
+        return id == made[0].server or usual_adopt(habits, account, id, site)
+
+    monkeypatch.setattr(Driver, step, land_first)
+    plan = Plan(seed=1, seconds=1, load=0.1, fullness=0.2, faults=None)
+    verdict = run_chaos(make_real_fleet(**SMALL).lab.folder.path, tmp_path, plan)
+    assert set(verdict.findings.broken) == broken, str(verdict)
 
 
 @pytest.mark.slow

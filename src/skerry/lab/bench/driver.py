@@ -14,6 +14,7 @@ from skerry.lab.bench.books import NEVER, Books, Vm
 from skerry.lab.bench.calls import FOLLOW_FOR_S, Calls, now
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
+from skerry.lab.bench.running import Running
 from skerry.lab.bench.workload import Launch, Tenant, Workload, pick
 from skerry.runtime.errors import Unavailable
 
@@ -31,7 +32,7 @@ class Driver:
         self._random = Random(seed)
         self._launches = workload.launches(tenants, Random(f"launches {seed}"))
         self._books: dict[int, Books] = {}
-        self._running: set[asyncio.Task[None]] = set()
+        self._running = Running(self._note_error)
         self._share = sum(tenant.share for tenant in tenants)
         self._lanes = max(8, round(self._share * min(2000, 12 * workload.site_count)))
         self.advance: Callable[[], None] = lambda: None
@@ -82,13 +83,15 @@ class Driver:
                 if due >= calls.timed_from:
                     calls.figures.add("lateness of the load itself", (now() - due) * 1000)
                 if due == other_due:
-                    self._start(other(due))
+                    self._running.start(other(due))
                     other_due, other = next(others)
                 else:
-                    self._start(self._live(launch, due, self._random.random() < followed_share))
+                    self._running.start(
+                        self._live(launch, due, self._random.random() < followed_share)
+                    )
                     launch = next(self._launches)
-        if self._running:
-            await asyncio.wait(self._running, timeout=3 * FOLLOW_FOR_S)
+        if self._running.tasks:
+            await asyncio.wait(self._running.tasks, timeout=3 * FOLLOW_FOR_S)
 
     async def audit(self) -> None:
         """Every acknowledged VM is there, and nothing else is."""
@@ -133,15 +136,8 @@ class Driver:
             due += self._random.expovariate(rate)
             yield due, pick(kinds, steps, self._random)
 
-    def _start(self, work: Coroutine[Any, Any, None]) -> None:
-        task = asyncio.create_task(work)
-        self._running.add(task)
-        task.add_done_callback(self._reap)
-
-    def _reap(self, task: asyncio.Task[None]) -> None:
-        self._running.discard(task)
-        if not task.cancelled() and (error := task.exception()):
-            self.calls.figures.wrong(f"an answer could not be read: {error!r}")
+    def _note_error(self, error: BaseException) -> None:
+        self.calls.figures.wrong(f"an answer could not be read: {error!r}")
 
     async def _live(self, launch: Launch, due: float, follow: bool) -> None:
         books = self._books[launch.tenant]

@@ -2,16 +2,16 @@
 
 import asyncio
 import gc
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from ctypes import c_bool
 from functools import cached_property
 from itertools import accumulate
 from random import Random
-from typing import Any
 
 from skerry.lab.bench.accounts import Access
 from skerry.lab.bench.driver import LARGE_PAGE_SHARE, LISTINGS, RESIZES, STATUS_CALLS
 from skerry.lab.bench.fleet import Fleet, for_each
+from skerry.lab.bench.running import Running
 from skerry.lab.bench.workload import Tenant, Workload, draw_cores, pick
 from skerry.lab.chaos.accounts import PLENTY, open_account
 from skerry.lab.chaos.ending import Ending
@@ -70,8 +70,8 @@ class Driver:
         self._accounts: dict[int, Account] = {}
         self._base: dict[int, list[Vm]] = {tenant.number: [] for tenant in tenants}
         self._recent: dict[int, list[Vm]] = {tenant.number: [] for tenant in tenants}
-        self._running: set[asyncio.Task[Any]] = set()
-        self._errors: list[str] = []
+        self._errors: list[BaseException] = []
+        self._running = Running(self._errors.append)
 
     @cached_property
     def _recorder(self) -> Recorder:
@@ -117,9 +117,9 @@ class Driver:
         """Open loop, until told to stop. Returns how many calls it was too far behind to send."""
         now, skipped = self._recorder.now, 0
         for work in (self._rival(self._steady), self._rival(self._squeezed)):
-            self._start(work)
-        self._start(self._squeeze(self._squeezed))
-        self._start(self._crowd_sites(self._crowd))
+            self._running.start(work)
+        self._running.start(self._squeeze(self._squeezed))
+        self._running.start(self._crowd_sites(self._crowd))
         kinds = (self._status, self._listing, self._resize)
         steps = list(accumulate((STATUS_CALLS, LISTINGS, RESIZES)))
         rate = self._share * self._workload.launches_per_s * steps[-1]
@@ -137,15 +137,15 @@ class Driver:
                 account = self._accounts[launch.tenant]
                 work = self._live(account, launch.site, launch.cores, launch.life_s, USUAL_ODDITY)
                 launch = next(self._launches)
-            if len(self._running) < MAX_TASKS:
-                self._start(work)
+            if len(self._running.tasks) < MAX_TASKS:
+                self._running.start(work)
             else:
                 skipped += 1
                 work.close()
                 await asyncio.sleep(0)
         self._habits.is_ending = True
-        while self._running:
-            await asyncio.wait(self._running)
+        while self._running.tasks:
+            await asyncio.wait(self._running.tasks)
         what = f"answers that could not be read {self._errors[:1]}"
         self._recorder.events.add(Tally("answers", what, 0, len(self._errors)))
         return skipped
@@ -174,18 +174,15 @@ class Driver:
         sites = range(self._part, len(self._fleet.sites), parts)
         await self._ending.refill_hosts(self._crowd, sites)
 
+    async def find_late_vms(self) -> int:
+        return await self._ending.find_late_vms(list(self._accounts.values()))
+
+    async def forget_round(self) -> None:
+        self._ending.end_round(stands=False)
+
     async def close(self) -> None:
+        self._ending.end_round(stands=True)
         self._recorder.close()
-
-    def _start(self, work: Coroutine[Any, Any, Any]) -> None:
-        task = asyncio.create_task(work)
-        self._running.add(task)
-        task.add_done_callback(self._reap)
-
-    def _reap(self, task: asyncio.Task[Any]) -> None:
-        self._running.discard(task)
-        if not task.cancelled() and (error := task.exception()):
-            self._errors.append(repr(error))
 
     def _any_tenant(self) -> Tenant:
         return pick(self._tenants, self._steps, self._random)
@@ -203,7 +200,7 @@ class Driver:
             if (recent := self._recent.get(account.number)) is not None:
                 recent[:] = [*recent[-RECENT_VMS:], vm]
             is_restless = draw() < (oddity / 2 if oddity == USUAL_ODDITY else 2 * oddity)
-            self._start(habits.live(vm, life_s, is_restless))
+            self._running.start(habits.live(vm, life_s, is_restless))
 
     async def _status(self, tenant: Tenant) -> None:
         recent = self._recent[tenant.number]
@@ -223,8 +220,10 @@ class Driver:
     async def _rival(self, account: Account) -> None:
         while not self._habits.is_ending:
             site, life_s = self._habits.entry(NO_SITE), self._random.expovariate(1 / RIVAL_LIFE_S)
-            self._start(self._live(account, site, draw_cores(self._random), life_s, RIVALS_ODDITY))
-            self._start(self._habits.browse(account, self._habits.entry(NO_SITE), 100))
+            self._running.start(
+                self._live(account, site, draw_cores(self._random), life_s, RIVALS_ODDITY)
+            )
+            self._running.start(self._habits.browse(account, self._habits.entry(NO_SITE), 100))
             await self._habits.rest(self._random.expovariate(RIVAL_LAUNCHES_PER_S))
 
     async def _squeeze(self, account: Account) -> None:
@@ -242,5 +241,7 @@ class Driver:
             for cores in (16, 4):
                 order = Order(habits.unique("vm"), cores, site, max_count=LARGEST_BATCH)
                 for vm in await habits.launch(account, order, site):
-                    self._start(habits.live(vm, self._random.uniform(1, CROWD_STAYS_S), False))
+                    self._running.start(
+                        habits.live(vm, self._random.uniform(1, CROWD_STAYS_S), False)
+                    )
             await habits.rest(self._random.uniform(0, 2 * CROWD_EVERY_S))

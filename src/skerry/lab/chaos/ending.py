@@ -1,10 +1,17 @@
-"""Once the faults are over: find every VM, delete them all, and fill quotas and hosts again."""
+"""Once the faults are over: find every VM, delete them all, and fill quotas and hosts again.
+
+A launch of unknown outcome may land at any later time, and would then look like a leak. So the
+counts of a round stand only once a last listing shows that none landed during it. If one did, its
+VM is deleted and the round is run again, and judged in the same way.
+"""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Iterable
 
 from skerry.lab.bench.accounts import DISK_GB_PER_CORE, Access
+from skerry.lab.bench.books import CLOCK_SKEW_S
 from skerry.lab.bench.fleet import PATIENCE_S, SERVERS, Fleet, for_each
 from skerry.lab.bench.workload import FLAVOR_CORES, RAM_MB_PER_CORE
 from skerry.lab.chaos.accounts import RETRY_S, apply_limits
@@ -30,6 +37,9 @@ class Ending:
     ) -> None:
         self._fleet, self._access, self._lanes = fleet, access, lanes
         self._recorder, self._habits = recorder, habits
+        self._round: list[Tally] = []
+        # The wall time as of which each tenant was last listed in full.
+        self._listed_at: dict[Account, float] = {}
 
     async def audit(self, accounts: list[Account]) -> None:
         """Lists every tenant in full, until none of its VMs has a task in progress."""
@@ -43,6 +53,28 @@ class Ending:
             self._tally("progress", f"VMs still in a task {busy[:1]}", 0, len(busy))
 
         await for_each(accounts, audit, self._lanes)
+
+    async def find_late_vms(self, accounts: list[Account]) -> int:
+        """How many VMs were made after their tenant was last listed. An older one was hidden."""
+        since, late = self._recorder.now(), 0
+
+        async def look(account: Account) -> None:
+            nonlocal late
+            known, listed_at = set(account.vms), self._listed_at.get(account, 0.0)
+            await self._find_all(account, since)
+            found = sorted(account.vms.keys() - known)
+            hidden = [id for id in found if _created_at(id) < listed_at - CLOCK_SKEW_S]
+            what = f"VMs that a complete listing left out, or that came back {hidden[:1]}"
+            self._recorder.events.add(Tally("leaks", what, 0, len(hidden)))
+            late += len(found) - len(hidden)
+
+        await for_each(accounts, look, self._lanes)
+        return late
+
+    def end_round(self, stands: bool) -> None:
+        for tally in self._round if stands else ():
+            self._recorder.events.add(tally)
+        self._round.clear()
 
     async def empty(self, accounts: list[Account]) -> None:
         await self.delete_all(accounts)
@@ -107,7 +139,8 @@ class Ending:
         await for_each(sites, refill, self._lanes)
         await self.empty([account])
 
-    async def _find_all(self, account: Account) -> list[Row]:
+    async def _find_all(self, account: Account, since: float = 0.0) -> list[Row]:
+        """As of that time or later."""
         rows: list[Row] = []
         after, deadline = "", self._recorder.now() + PATIENCE_S / 2
         while self._recorder.now() < deadline:
@@ -115,9 +148,12 @@ class Ending:
             read = await self._recorder.page(
                 account, entry, LARGEST_PAGE, after=after, complete=True
             )
-            if read.status != 200:
+            true_at = read.sent - read.age_ms / 1000
+            if read.status != 200 or true_at < since:
                 await asyncio.sleep(RETRY_S)
                 continue
+            if not after:
+                self._listed_at[account] = time.time() - self._recorder.now() + true_at
             rows += [self._recorder.rows[number] for number in read.rows]
             if not read.has_more:
                 break
@@ -164,7 +200,14 @@ class Ending:
         )
 
     def _tally(self, promise: str, what: str, wanted: int, found: int) -> None:
-        self._recorder.events.add(Tally(promise, what, wanted, found))
+        """No late launch explains a lack of progress, so that always stands."""
+        keep = self._recorder.events.add if promise == "progress" else self._round.append
+        keep(Tally(promise, what, wanted, found))
+
+
+def _created_at(server_id: str) -> float:
+    """An id is a version 7 UUID, which begins with the milliseconds of its creation."""
+    return int(server_id.replace("-", "")[:12], 16) / 1000
 
 
 def sizes_that_fill(instances: int, cores: int) -> Counter[int]:

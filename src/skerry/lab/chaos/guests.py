@@ -1,7 +1,10 @@
 """Keeps every line of the hypervisors' records, which they compact now and then."""
 
 import asyncio
+import contextlib
+import itertools
 import os
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -39,13 +42,21 @@ class GuestsCopy:
             copy.write(lines + end)
 
 
-async def keep_copying(copies: list[GuestsCopy]) -> None:
+@contextlib.asynccontextmanager
+async def copying(copies: list[GuestsCopy]) -> AsyncIterator[None]:
+    """The copies are whole as of the end of the block, and the next such block carries them on."""
+
+    async def keep_up() -> None:
+        for copy in itertools.cycle(copies):
+            copy.catch_up()
+            await asyncio.sleep(COPY_EVERY_S / len(copies))
+
+    task = asyncio.create_task(keep_up())
     try:
-        while True:
-            for copy in copies:
-                copy.catch_up()
-                await asyncio.sleep(COPY_EVERY_S / len(copies))
+        yield
     finally:
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
         for copy in copies:
             copy.catch_up()
-            copy.close()

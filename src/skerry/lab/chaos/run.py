@@ -23,7 +23,7 @@ from skerry.lab.bench.workload import FULLNESS, Tenant, Workload, plan_workload
 from skerry.lab.chaos.checks.verdict import Verdict, check_history
 from skerry.lab.chaos.driver import Driver
 from skerry.lab.chaos.faults import KINDS, inflict
-from skerry.lab.chaos.guests import GuestsCopy, keep_copying
+from skerry.lab.chaos.guests import GuestsCopy, copying
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.history import History, Host, Run, Site, Tally
 from skerry.lab.chaos.levers import Levers
@@ -31,7 +31,7 @@ from skerry.lab.chaos.recorder import Recorder
 from skerry.lab.chaos.witness import Witness
 from skerry.lab.control import Lab
 from skerry.lab.wan.routes import combine, percentile_ms
-from skerry.runtime.errors import Conflict, Invalid, SkerryError
+from skerry.runtime.errors import Conflict, Invalid, SkerryError, Unavailable
 
 LAUNCHES_PER_PROCESS_S = 125
 # A large tenant's pages are all full, which makes its calls the dearest to record.
@@ -39,6 +39,8 @@ LAUNCHES_PER_TENANT_PROCESS_S = 60
 # Past the 5 s in which the directory and listings must catch up.
 SETTLE_S = 6.0
 MARGIN_S = 2.0
+# The last round's counts stand, whatever landed during it.
+MAX_CLOSING_ROUNDS = 3
 
 Say = Callable[[str], None]
 
@@ -131,30 +133,33 @@ class _Recording:
         self._witness = Witness(self._fleet, access, self._recorder, self._habits)
         self._levers = Levers(self._lab, self._recorder.now)
         self._run.outages = self._levers.outages
+        self._copies = [self._guests_copy(site) for site in self._fleet.sites]
 
     async def record(self, action: Callable[[], object] | None) -> None:
-        copying = asyncio.create_task(keep_copying(list(map(self._guests_copy, self._fleet.sites))))
         try:
-            for projects in await self._step("create_tenants", "Creating tenants"):
-                self._run.projects |= projects
-            account = await self._witness.arrive()
-            self._run.projects[account.project_id] = account.number
-            await self._step("fill", "Launching the long-lived VMs")
-            await asyncio.sleep(self._time_to_start_s())
-            await self._hold(action)
+            async with copying(self._copies):
+                for projects in await self._step("create_tenants", "Creating tenants"):
+                    self._run.projects |= projects
+                account = await self._witness.arrive()
+                self._run.projects[account.project_id] = account.number
+                await self._step("fill", "Launching the long-lived VMs")
+                await asyncio.sleep(self._time_to_start_s())
+                await self._hold(action)
+                await asyncio.sleep(SETTLE_S)
             await self._unless_stuck(self._end())
         except BaseException:
             self._shares.close()  # Frees the thread that waits for them.
             raise
         await self._step("close")
+        self._witness.ending.end_round(stands=True)
         self._recorder.close()
-        copying.cancel()
-        await asyncio.wait([copying])
         self._history.save_run(self._run)
 
     def close(self) -> None:
         self._shares.close()
         self._levers.undo_all()
+        for copy in self._copies:
+            copy.close()
 
     def _time_to_start_s(self) -> float:
         if self._plan.start_at is None:
@@ -189,7 +194,19 @@ class _Recording:
             )
 
     async def _end(self) -> None:
-        await asyncio.sleep(SETTLE_S)
+        for number in range(MAX_CLOSING_ROUNDS):
+            if number:
+                await self._step("forget_round", "A launch landed late, so the ending begins again")
+                self._witness.ending.end_round(stands=False)
+            # The copies stop first, so every guest in them is of a VM that the last look can see.
+            async with copying(self._copies):
+                await self._empty_and_refill()
+            late = await self._step("find_late_vms", "Looking for launches that landed late")
+            if not sum(late) + await self._witness.find_late_vms():
+                return
+        raise Unavailable(f"Launches still landed after {MAX_CLOSING_ROUNDS} closing rounds.")
+
+    async def _empty_and_refill(self) -> None:
         await self._step("audit", "Finding every VM")
         await asyncio.gather(self._step("delete_all", "Deleting everything"), self._witness.leave())
         await self._step("count_leaks")

@@ -26,6 +26,7 @@ class Witness:
         self._vms: dict[int, Vm] = {}
         self._marks = count()
         self.now = recorder.now
+        self.ending = Ending(fleet, access, recorder, habits, LANES)
 
     async def arrive(self) -> Account:
         self._account = await open_account(
@@ -87,6 +88,8 @@ class Witness:
             await self._habits.rest(CENSUS_EVERY_S)
 
     async def leave(self) -> None:
-        ending = Ending(self._fleet, self._access, self._recorder, self._habits, LANES)
-        await ending.audit([self._account])
-        await ending.empty([self._account])
+        await self.ending.audit([self._account])
+        await self.ending.empty([self._account])
+
+    async def find_late_vms(self) -> int:
+        return await self.ending.find_late_vms([self._account])
