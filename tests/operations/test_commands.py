@@ -5,6 +5,7 @@ import shutil
 import ssl
 import struct
 import zlib
+from pathlib import Path
 
 import pytest
 
@@ -194,6 +195,7 @@ def test_a_site_restored_from_an_old_backup_keeps_the_guests_that_it_forgot(desk
 
     known, known_address = boot("c2")
     file = desk.run("group", "backup", SITE, "--to", tmp_path)["files"][SITE]
+    assert known.encode() not in Path(file).read_bytes()
     forgotten, forgotten_address = boot("c4")
     host = desk.fleet.admin.get(f"{SERVERS}/{forgotten}").json["server"]["OS-EXT-SRV-ATTR:host"]
     # The backup's copy of the map predates these certificates.

@@ -16,7 +16,7 @@ from skerry.net.topology import group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.spreadsheet import default_api
 from skerry.node.private_files import make_private_directory, write_private
-from skerry.node.repair import backups, replicas
+from skerry.node.repair import backup_files, backups, replicas
 from skerry.node.repair.crew import Crew, Failures, explain
 from skerry.runtime.errors import Invalid, SkerryError
 from skerry.store.interface import Status
@@ -224,7 +224,7 @@ def backup(
 ) -> None:
     """Back up each GROUP, or all of them, while they serve.
 
-    A backup holds password hashes and users' data, so keep it private.
+    A backup is encrypted. Only the operator's directory, or a copy of it, can restore it.
 
     \b
     Example:
@@ -250,7 +250,7 @@ def backup(
             except SkerryError as error:
                 failures[found.name] = explain(error)
             else:
-                write_private(path, data)
+                write_private(path, backup_files.encrypt(crew.register, data))
                 files[found.name] = str(path)
                 crew.tell(f"{found.name}: {len(data):,} bytes")
 

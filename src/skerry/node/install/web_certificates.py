@@ -10,6 +10,7 @@ import ipaddress
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from skerry.net.certificates import AUTHORITY_DAYS, CERTIFICATE_DAYS
@@ -40,6 +41,11 @@ class WebAuthority:
         return self._sign(
             draft.add_extension(x509.BasicConstraints(True, 0), True).add_extension(usage, True)
         )
+
+    def derived_key(self, purpose: bytes) -> bytes:
+        """32 secret bytes, which say nothing of this key or of those for other purposes."""
+        secret = self._key.private_numbers().private_value.to_bytes(32)
+        return HKDF(hashes.SHA256(), 32, salt=None, info=purpose).derive(secret)
 
     def issue(self, machine: str, host: str, public_key_pem: bytes) -> bytes:
         """Raises ValueError if that is not an elliptic-curve public key."""

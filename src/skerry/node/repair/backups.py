@@ -5,6 +5,7 @@ import hashlib
 from skerry.node.care.orders import Inspect, Restore, Upload
 from skerry.node.care.restoring import check_backup
 from skerry.node.install.inventory import Machine
+from skerry.node.repair.backup_files import decrypt
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
 from skerry.store.interface import Status
@@ -12,8 +13,9 @@ from skerry.store.interface import Status
 UPLOAD_BYTES = 128 << 10
 
 
-async def restore(crew: Crew, name: str, backup: bytes, *, even_if_serving: bool) -> None:
+async def restore(crew: Crew, name: str, file: bytes, *, even_if_serving: bool) -> None:
     """No replica is touched until all of them hold the backup and have checked it."""
+    backup = decrypt(crew.register, file)
     group, digest = crew.group(name), hashlib.sha256(backup).digest()
     check_backup(backup, name)
     statuses = (await crew.statuses(name)).values()

@@ -1,0 +1,39 @@
+"""A backup at rest. It holds password hashes and tenants' user data, so it is encrypted.
+
+A file is the header, a random nonce, and the snapshot under ChaCha20-Poly1305 (RFC 8439).
+"""
+
+import secrets
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+
+from skerry.node.install.register import Register
+from skerry.runtime.errors import Invalid
+
+HEADER = b"skerry encrypted backup 1\n"
+NONCE_BYTES = 12
+
+
+def encrypt(register: Register, snapshot: bytes) -> bytes:
+    nonce = secrets.token_bytes(NONCE_BYTES)
+    return HEADER + nonce + _cipher(register).encrypt(nonce, snapshot, HEADER)
+
+
+def decrypt(register: Register, file: bytes) -> bytes:
+    """Version 0.1.0 wrote the bare snapshot, which is returned as it is."""
+    if not file.startswith(HEADER):
+        return file
+    body = file.removeprefix(HEADER)
+    try:
+        return _cipher(register).decrypt(body[:NONCE_BYTES], body[NONCE_BYTES:], HEADER)
+    except (InvalidTag, ValueError):
+        raise Invalid(
+            f"That is not a whole backup of the fleet in {register.path}: it is damaged, or was "
+            "made with another operator's directory. Nothing was changed."
+        ) from None
+
+
+def _cipher(register: Register) -> ChaCha20Poly1305:
+    """This authority's key is never replaced, so the oldest copy of the directory will do."""
+    return ChaCha20Poly1305(register.web_authority.derived_key(HEADER))
