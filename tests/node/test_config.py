@@ -1,5 +1,6 @@
 import json
 import logging
+import os
 from pathlib import Path
 
 import pytest
@@ -8,7 +9,7 @@ from click.testing import CliRunner
 from skerry.cli import main
 from skerry.node.config import NodeConfig, load_config, save_config
 from skerry.node.logs import JsonLines
-from skerry.node.private_files import require_private
+from skerry.node.private_files import refuse_root_in, require_private
 from skerry.runtime.errors import Invalid
 
 VALID = """
@@ -78,3 +79,12 @@ def test_a_users_text_cannot_forge_a_log_line():
     line = JsonLines("site-001/node-1").format(record)
     assert "\n" not in line
     assert json.loads(line)["request_id"] == "req-1"
+
+
+def test_root_is_refused_another_users_data(tmp_path, monkeypatch):
+    assert refuse_root_in(tmp_path) == tmp_path
+    if os.geteuid() == 0:
+        os.chown(tmp_path, 65534, -1)
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    with pytest.raises(Invalid, match="not as root"):
+        refuse_root_in(tmp_path)

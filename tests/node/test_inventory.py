@@ -43,6 +43,8 @@ def test_the_example_gives_nodes_with_https_and_hosts_with_sizes(read):
         EXAMPLE.replace("ram_mb,disk_gb", "RAM (MB), Disk GB,Notes").replace(",host,", ", Host ,"),
         EXAMPLE.replace("589824", '"589,824"').replace("144", "144.0").replace("4000", "4000.00"),
         EXAMPLE.replace("north,host", ",host"),
+        EXAMPLE + "# Planned\n#alta,north,host,alta-host-01,,64,262144,2000\n",
+        "rack," + "#7,".join(EXAMPLE.splitlines(keepends=True)) + "# Checked in May\n",
     ],
 )
 def test_a_spreadsheets_habits_do_not_change_the_meaning(read, saved):
@@ -60,6 +62,7 @@ def test_a_spreadsheets_habits_do_not_change_the_meaning(read, saved):
         ("tromso,north,host", ",north,host", "line 17: `site` is empty"),
         ("tromso,north,host", "tromso,north,server", "use one of"),
         ("192.0.2.12", "192.0.2.12:0", "line 3: .* is not HOST:PORT"),
+        ("tromso,north,host", "#REF!,north,host", "line 17: '#REF!' is not a name"),
         ("kind", "type", "no header row"),
     ],
 )

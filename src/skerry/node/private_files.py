@@ -33,6 +33,13 @@ def rename_durably(source: Path, target: Path) -> None:
     sync_directory(target.parent)
 
 
+def refuse_root_in(directory: Path) -> Path:
+    """Its owner could not open the files that root would leave there."""
+    if os.geteuid() == 0 != (owner := directory.stat().st_uid):
+        raise Invalid(f"{directory} belongs to user {owner}. Run this as that user, not as root.")
+    return directory
+
+
 def require_private(path: Path) -> Path:
     if path.stat().st_mode & stat.S_IRWXO:
         raise Invalid(f"{path} holds a secret, but every user may open it. Run: chmod 600 {path}")

@@ -41,7 +41,7 @@ from skerry.node.config import (
     load_config,
 )
 from skerry.node.logs import log_as
-from skerry.node.private_files import make_private_directory, require_private
+from skerry.node.private_files import make_private_directory, refuse_root_in, require_private
 from skerry.node.wiring import SiteNode, start_node
 from skerry.runtime import Runtime, real_runtime
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
@@ -254,7 +254,7 @@ def _reload(network: TlsNetwork) -> None:
 
 def _lock(data_dir: Path) -> None:
     """Hold the directory until the process ends."""
-    handle = os.open(make_private_directory(data_dir), os.O_RDONLY | os.O_DIRECTORY)
+    handle = os.open(refuse_root_in(make_private_directory(data_dir)), os.O_RDONLY | os.O_DIRECTORY)
     try:
         fcntl.flock(handle, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

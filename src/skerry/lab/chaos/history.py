@@ -17,7 +17,7 @@ import msgspec
 import zstandard
 from msgspec import Struct
 
-from skerry.lab.bench.client import BROKEN, NOT_SENT
+from skerry.lab.bench.client import BROKEN
 from skerry.runtime.errors import Invalid
 
 T = TypeVar("T")
@@ -53,10 +53,6 @@ class Call(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def may_act(self) -> bool:
         return self.is_done or self.is_unknown
-
-    @property
-    def was_sent(self) -> bool:
-        return self.status != NOT_SENT
 
 
 class Launch(Call, kw_only=True, tag=True):

@@ -25,6 +25,8 @@ KINDS = ("node", "region_node", "index_node", "host")
 # Sizes are whole, so a mark before each last three digits can only be a thousands separator.
 _WHOLE_NUMBER = re.compile(r"\+?(\d+|[1-9]\d{0,2}([ ,.'\u2019\u00a0\u202f])\d{3}(?:\2\d{3})*)")
 _ZERO_DECIMALS = re.compile(r"[.,]0{1,2}$")
+# A formula that failed leaves "#N/A", "#REF!", "#NAME?" or the like.
+_COMMENT = re.compile(r"#(?!N/A$|[A-Z/0]+[!?]$)")
 
 Row = dict[str, str]
 
@@ -66,7 +68,10 @@ def _rows(path: Path) -> Iterator[tuple[int, Row]]:
         for cells in reader:
             cells = [cell.strip() for cell in cells]
             is_repeat = [_label(cell) for cell in cells] == header
-            if reader.line_num <= header_line or not any(cells) or is_repeat or cells[0][:1] == "#":
+            if reader.line_num <= header_line or not any(cells) or is_repeat:
+                continue
+            # In a column of the operator's own, such as a rack's number, "#" is only text.
+            if _COMMENT.match(cells[0]) and (header[0] in COLUMNS or not any(cells[1:])):
                 continue
             if any(cells[len(header) :]):
                 raise Invalid(f"{path}, line {reader.line_num}: more cells than the header has.")

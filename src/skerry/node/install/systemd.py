@@ -15,15 +15,20 @@ def write_unit(name: str, config_path: Path, config: ProcessConfig) -> Path:
     template = Template(resources.files(__package__).joinpath("skerry.service").read_text())
     config_path = config_path.absolute()
     path = config_path.with_name(f"{unit}.service")
-    path.write_text(
-        template.substitute(
-            name=name,
-            command="agent" if isinstance(config, AgentConfig) else "node",
-            user=getpass.getuser(),
-            python=sys.executable,
-            config=config_path,
-            config_dir=config_path.parent,
-            data_dir=config.data_dir,
-        )
-    )
+    fields = {
+        "name": name,
+        "command": "agent" if isinstance(config, AgentConfig) else "node",
+        "user": getpass.getuser(),
+        "python": _quoted(sys.executable),
+        # Only in a command's arguments does a "$" begin a variable.
+        "config": _quoted(config_path).replace("$", "$$"),
+        "config_dir": _quoted(config_path.parent),
+        "data_dir": _quoted(config.data_dir),
+    }
+    path.write_text(template.substitute(fields))
     return path
+
+
+def _quoted(path: Path | str) -> str:
+    """As systemd.syntax(7) quotes a word. A "%" would begin a specifier."""
+    return '"' + str(path).replace("\\", "\\\\").replace('"', '\\"').replace("%", "%%") + '"'
