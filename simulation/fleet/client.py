@@ -1,5 +1,6 @@
 """A user of the HTTP API, without the sockets."""
 
+import asyncio
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
@@ -194,6 +195,8 @@ class Client:
 async def _handle(process: Process, request: Request) -> Reply:
     if process.program is None:
         raise ConnectionRefusedError(f"{process.name} is still starting")
-    response = await process.program.api.handle(request)
+    answered = asyncio.get_running_loop().create_future()
+    process.program.api.handle(request, lambda r: answered.done() or answered.set_result(r))
+    response = await answered
     headers = {name.lower(): value for name, value in response.headers.items()}
     return Reply(response.status, response.body, headers)

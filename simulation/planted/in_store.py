@@ -27,10 +27,12 @@ def commit_on_the_leaders_own_sync(flush, leadership, now):
     flush(leadership, now)
 
 
-@plant("store.replica.Replica.sync", "reads are linearizable")
-async def read_without_confirming_leadership(sync, replica, timeout_s):
-    if not replica.is_leader:
-        await sync(replica, timeout_s)
+@plant("store.replica.Replica.after_sync", "reads are linearizable")
+def read_without_confirming_leadership(after_sync, replica, then, timeout_s):
+    if replica.is_leader:
+        then(None)
+    else:
+        after_sync(replica, then, timeout_s)
 
 
 @plant("store.raft.Raft._answer_reads", "reads are linearizable")

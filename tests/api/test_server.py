@@ -13,10 +13,10 @@ from skerry.api.messages import MAX_BODY_BYTES, Response
 GET = b"GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\n"
 
 
-async def echo(request):
-    await asyncio.sleep(0.001)
+def echo(request, respond):
     text = f"[{request.method} {request.path} {request.query} {request.body.decode('latin-1')}]"
-    return Response(200, text.encode(), {"Echo": "one\r\nInjected: two"})
+    response = Response(200, text.encode(), {"Echo": "one\r\nInjected: two"})
+    asyncio.get_running_loop().call_later(0.001, respond, response)
 
 
 def talk(client):
@@ -119,10 +119,11 @@ def test_a_drain_answers_what_has_begun_closes_the_idle_and_refuses_the_new():
     async def run():
         arrived, may_answer = asyncio.Event(), asyncio.Event()
 
-        async def slow(request):
+        def slow(request, respond):
             arrived.set()
-            await may_answer.wait()
-            return await echo(request)
+            asyncio.create_task(may_answer.wait()).add_done_callback(
+                lambda _: echo(request, respond)
+            )
 
         listener = await server.serve_http(slow, "127.0.0.1:0", "")
         address = listener.sockets[0].getsockname()

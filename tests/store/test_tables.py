@@ -44,4 +44,6 @@ def test_views_and_transactions_agree_with_plain_dictionaries(script):
             assert_shows(tx, state)
             tx.abort() if step == "abort" else in_flight.append((tx, state))
         assert_shows(tables, applied)
-        assert list(tables.index) == sorted(tables.values.keys() | tables.in_flight.keys())
+        assert list(tables.index.between(b"", b"\xff" * 99, False)) == sorted(
+            tables.values.keys() | tables.in_flight.keys()
+        )

@@ -14,6 +14,8 @@ import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 
+import msgspec
+
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 
@@ -34,14 +36,11 @@ MARK_AFTER_S = 0.005
 STALL_S = 0.25
 
 
-class Turn:
-    __slots__ = ("granted", "project_id", "since")
-
-    def __init__(self, project_id: str, since: float) -> None:
-        self.project_id = project_id
-        self.since = since
-        # None if the turn began at once; otherwise await it. It may fail with Overloaded.
-        self.granted: asyncio.Future[None] | None = None
+class Turn(msgspec.Struct, eq=False):
+    project_id: str
+    since: float
+    # None if the turn began at once; otherwise await it. It may fail with Overloaded.
+    granted: asyncio.Future[None] | None = None
 
 
 class _Queue:

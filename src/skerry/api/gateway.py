@@ -1,16 +1,22 @@
 """The way in for every request: route, authenticate, admit, and answer within the deadline."""
 
 import asyncio
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
-from skerry.api.admission import Admission
+import msgspec
+
+from skerry.api.admission import Admission, Turn
 from skerry.api.errors import error_response, fault_response
-from skerry.api.messages import MAX_BODY_BYTES, Request, Response
+from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
 from skerry.api.recorder import Recorder
 from skerry.api.routing import Access, Route, Routes
-from skerry.directory import Caller, Tokens
+from skerry.directory import Tokens
+from skerry.directory.tokens import UnknownSigner
+from skerry.mapper import Homes
+from skerry.mapper.homes import TIMEOUT_S
 from skerry.monitoring.service import Monitoring
-from skerry.runtime import Runtime
 from skerry.runtime.errors import (
     Forbidden,
     OutcomeUnknown,
@@ -19,69 +25,129 @@ from skerry.runtime.errors import (
     Unauthenticated,
     Unavailable,
 )
+from skerry.runtime.workers import Workers
 
 DEADLINE_S = 9.5
 DEADLINE_STEP_S = 0.05
-_ENOUGH = {"READER": {"reader", "member"}, "MEMBER": {"member"}, "ADMIN": set[str]()}
+_PUBLIC, _TOKEN = Access.PUBLIC, Access.TOKEN
+
+
+class _Visit(msgspec.Struct):
+    request: Request
+    respond: Respond
+    began_at: float
+    route: Route | None = None
+    turn: Turn | None = None
 
 
 class Gateway:
     def __init__(
-        self,
-        runtime: Runtime,
-        tokens: Tokens,
-        routes: Routes,
-        monitoring: Monitoring,
-        admission: Admission,
+        self, homes: Homes, tokens: Tokens, routes: Routes, monitoring: Monitoring
     ) -> None:
         self.routes = routes
-        self._runtime, self._tokens = runtime, tokens
+        self._runtime = runtime = homes.runtime
+        self._tokens, self._now = tokens, runtime.clock.monotonic
+        self._random_bits, self._after_sync = runtime.random.getrandbits, homes.replica.after_sync
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
-        self._admission = admission
+        self._admission = Admission(runtime, homes.sync)
         self._recorder = Recorder(runtime, tokens, monitoring)
+        self._workers = Workers(lambda work: runtime.spawn(work, "serve requests"))
 
-    async def handle(self, request: Request) -> Response:
-        digits = self._runtime.random.randbytes(15).hex()
+    def handle(self, request: Request, respond: Respond) -> None:
+        """A refusal or a glance is answered from callbacks, as a task would cost more than they."""
+        digits = f"{self._random_bits(120):030x}"
         request.id = (
             f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"
         )
-        task = asyncio.current_task()
-        assert task is not None
-        now, route = self._runtime.clock.monotonic, None
-        began_at = now()
-        self._deadlines[task] = began_at + DEADLINE_S
-        self._runtime.request_ids[task] = request.id
-        if not self._is_watching:
-            self._cancel_late_requests()
+        visit = _Visit(request, respond, self._now())
         try:
             if len(request.body) > MAX_BODY_BYTES:
                 raise TooLarge(f"A request body may have at most {MAX_BODY_BYTES} bytes.")
             route, request.params = self.routes.match(request.method, request.path)
-            response = await self._serve(request, route)
+            visit.route = route
+            visit.turn = turn = self._admit(request, route)
+            if route.glance and not turn.granted and (answer := route.glance(request)):
+                return self._after_sync(partial(self._answer_glance, visit, answer), TIMEOUT_S)
+        except UnknownSigner:
+            pass
+        except Exception as error:
+            return self._finish(visit, self._response_to(error, request))
+        self._workers.run(self._serve(visit))
+
+    def _admit(self, request: Request, route: Route) -> Turn:
+        # Each public route queues alone, so that a storm of logins fails no health check.
+        project_id, access = route.pattern, route.access
+        if access is not _PUBLIC:
+            token = request.headers.get("x-auth-token")
+            if not token:
+                raise Unauthenticated("This request needs a token in the X-Auth-Token header.")
+            request.authenticated = caller = self._tokens.check(token)
+            if not (access is _TOKEN or access._value_ in caller.roles):
+                raise Forbidden(f"This request needs the {access.value} role.")
+            project_id = caller.project_id
+        if request.query and not route.checks_query:
+            request.take_only()
+        return self._admission.enter(project_id, request.method == "DELETE")
+
+    def _answer_glance(
+        self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None
+    ) -> None:
+        try:
+            response = self._response_to(failure, visit.request) if failure else answer()
+        except Exception as error:
+            response = self._response_to(error, visit.request)
+        self._finish(visit, response)
+
+    async def _serve(self, visit: _Visit) -> None:
+        request, route, task = visit.request, visit.route, asyncio.current_task()
+        assert task is not None and route is not None
+        self._deadlines[task] = self._now() + DEADLINE_S
+        self._runtime.request_ids[task] = request.id
+        try:
+            if not self._is_watching:
+                self._cancel_late_requests()
+            if visit.turn is None:
+                await self._tokens.authenticate(request.headers["x-auth-token"])
+                visit.turn = self._admit(request, route)
+            if visit.turn.granted:
+                await visit.turn.granted
+            response = await route.handler(request)
         except asyncio.CancelledError:
             if task in self._deadlines or task.uncancel():
                 raise
             response = error_response(_out_of_time(request), request.path)
-        except SkerryError as error:
-            # Its traceback holds the frame that holds the future that holds it. Left to the
-            # collector, a flood of such cycles stops the node for a tenth of a second at a time.
-            error.__traceback__ = None
-            response = error_response(error, request.path)
         except Exception as error:
-            self._runtime.report_bug(error, f"{request.method} {request.path!r} ({request.id})")
-            response = fault_response(500, f"Unexpected failure in {request.id}.", request.path)
+            response = self._response_to(error, request)
         finally:
             self._deadlines.pop(task, None)
             del self._runtime.request_ids[task]
-        self._recorder.record(request, route, response, now() - began_at)
+        self._finish(visit, response)
+
+    def _response_to(self, error: Exception, request: Request) -> Response:
+        if isinstance(error, SkerryError):
+            # Its traceback holds the frame that holds the future that holds it. Left to the
+            # collector, a flood of such cycles stops the node for a tenth of a second at a time.
+            error.__traceback__ = None
+            return error_response(error, request.path)
+        self._runtime.report_bug(error, f"{request.method} {request.path!r} ({request.id})")
+        return fault_response(500, f"Unexpected failure in {request.id}.", request.path)
+
+    def _finish(self, visit: _Visit, response: Response) -> None:
+        request = visit.request
+        if visit.turn:
+            self._admission.leave(visit.turn)
+        try:
+            self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
+        except Exception as error:
+            self._runtime.report_bug(error, f"recording {request.id}")
         response.headers |= request.reply_headers
         response.headers["X-OpenStack-Request-Id"] = request.id
-        return response
+        visit.respond(response)
 
     def _cancel_late_requests(self) -> None:
         """One timer serves all requests, as their deadlines come in the order of their arrival."""
-        now = self._runtime.clock.monotonic()
+        now = self._now()
         self._is_watching = False
         for task, deadline in list(self._deadlines.items()):
             if deadline > now:
@@ -91,33 +157,6 @@ class Gateway:
                 return
             del self._deadlines[task]
             task.cancel()
-
-    async def _serve(self, request: Request, route: Route) -> Response:
-        # Each public route queues alone, so that a storm of logins fails no health check.
-        project_id = route.pattern
-        if route.access is not Access.PUBLIC:
-            token = request.headers.get("x-auth-token")
-            if not token:
-                raise Unauthenticated("This request needs a token in the X-Auth-Token header.")
-            request.authenticated = caller = await self._tokens.authenticate(token)
-            _check_role(caller, route.access)
-            project_id = caller.project_id or ""
-        if request.query and not route.checks_query:
-            request.take_only()
-        turn = self._admission.enter(project_id, request.method == "DELETE")
-        try:
-            if turn.granted:
-                await turn.granted
-            return await route.handler(request)
-        finally:
-            self._admission.leave(turn)
-
-
-def _check_role(caller: Caller, access: Access) -> None:
-    if caller.is_admin or access is Access.TOKEN:
-        return
-    if _ENOUGH[access._name_].isdisjoint(caller.roles):
-        raise Forbidden(f"This request needs the {access.value} role.")
 
 
 def _out_of_time(request: Request) -> SkerryError:

@@ -1,6 +1,6 @@
 """HTTP requests and responses, apart from any socket."""
 
-from dataclasses import dataclass, field
+from collections.abc import Callable
 from functools import cached_property
 from typing import Any, TypeVar
 from urllib.parse import parse_qsl
@@ -19,22 +19,21 @@ JSON = "application/json"
 _encode_json = msgspec.json.Encoder().encode
 
 
-@dataclass
-class Request:
+class Request(msgspec.Struct, dict=True):
     """`path` and `query` are still percent-encoded, and header names are in lower case."""
 
     method: str
     path: str
     query: str = ""
-    headers: dict[str, str] = field(default_factory=dict)
+    headers: dict[str, str] = {}
     body: bytes = b""
     base_url: str = ""
     # The router fills these in.
     id: str = ""
-    params: dict[str, str] = field(default_factory=dict)
+    params: dict[str, str] = {}
     authenticated: Caller | None = None
     # Sent with the response, whether that is the handler's or an error.
-    reply_headers: dict[str, str] = field(default_factory=dict)
+    reply_headers: dict[str, str] = {}
 
     @property
     def caller(self) -> Caller:
@@ -76,12 +75,14 @@ class Request:
             raise Invalid("Invalid request body: it is nested too deeply.") from None
 
 
-@dataclass(slots=True)
-class Response:
+class Response(msgspec.Struct, gc=False):
     status: int
     body: bytes = b""
-    headers: dict[str, str] = field(default_factory=dict)
+    headers: dict[str, str] = {}
     content_type: str = JSON
+
+
+Respond = Callable[[Response], None]
 
 
 def json_response(body: Any, status: int = 200, headers: dict[str, str] | None = None) -> Response:

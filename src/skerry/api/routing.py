@@ -10,6 +10,10 @@ from skerry.api.messages import Request, Response
 from skerry.runtime.errors import Invalid, NotFound
 
 Handler = Callable[[Request], Awaitable[Response]]
+# For a request that needs only a linearizable read of this node's own replica, a glance returns
+# what answers it once that read is confirmed. Such a request costs no task. For others it returns
+# None, and the handler runs.
+Glance = Callable[[Request], Callable[[], Response] | None]
 
 
 class Access(Enum):
@@ -30,6 +34,7 @@ class Route:
     access: Access
     names: tuple[str, ...]
     checks_query: bool
+    glance: Glance | None
 
 
 @dataclass
@@ -45,6 +50,8 @@ class Routes:
     def __init__(self) -> None:
         self.all: list[Route] = []
         self._root = _Branch()
+        # The routes whose only variable is their last segment, by method and the path before it.
+        self._by_stem: dict[tuple[str, str], tuple[Route, _Branch]] = {}
 
     def add(
         self,
@@ -53,11 +60,14 @@ class Routes:
         handler: Handler,
         access: Access,
         checks_query: bool = False,
+        glance: Glance | None = None,
     ) -> None:
         """A change with a query string is refused, unless its handler checks that as reads do."""
         checks_query = checks_query or method == "GET" or access is Access.PUBLIC
-        branch, names = self._root, []
+        branch = parent = self._root
+        names = []
         for segment in _segments(pattern):
+            parent = branch
             if segment.startswith("{"):
                 names.append(segment[1:-1])
                 branch.variable = branch.variable or _Branch()
@@ -65,10 +75,17 @@ class Routes:
             else:
                 branch = branch.literals.setdefault(segment, _Branch())
         assert method not in branch.routes, f"{method} {pattern} is routed twice"
-        branch.routes[method] = Route(method, pattern, handler, access, tuple(names), checks_query)
-        self.all.append(branch.routes[method])
+        route = Route(method, pattern, handler, access, tuple(names), checks_query, glance)
+        branch.routes[method] = route
+        self.all.append(route)
+        if len(names) == 1 and branch is parent.variable:
+            self._by_stem[method, pattern.rpartition("/")[0]] = route, parent
 
     def match(self, method: str, path: str) -> tuple[Route, dict[str, str]]:
+        stem, _, last = path.rpartition("/")
+        found = self._by_stem.get((method, stem))
+        if found and last and "%" not in last and last not in found[1].literals:
+            return found[0], {found[0].names[0]: last}
         branch, values = self._root, []
         for segment in _segments(path):
             if literal := branch.literals.get(segment):

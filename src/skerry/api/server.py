@@ -4,18 +4,18 @@ import asyncio
 import resource
 import ssl
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from http import HTTPStatus
 from typing import Any, cast
 
 import httptools
 
 from skerry.api.errors import fault_response
-from skerry.api.messages import MAX_BODY_BYTES, Request, Response
+from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
 from skerry.net.tls import HANDSHAKE_TIMEOUT_S, LISTEN_BACKLOG, split_address
-from skerry.runtime.workers import Work, Workers
 
-Handle = Callable[[Request], Awaitable[Response]]
+# It responds exactly once, either before it returns or later.
+Handle = Callable[[Request, Respond], None]
 
 MAX_HEAD_BYTES = 64 << 10
 MAX_PIPELINED = 16
@@ -81,8 +81,6 @@ class _Connections:
         # Clients must never take the descriptors that peers, agents and the log need.
         files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._most = MAX_CONNECTIONS if files < 0 else min(MAX_CONNECTIONS, files // 2)
-        self.workers = Workers(self._spawn)
-        self._tasks: set[asyncio.Task[None]] = set()
         self._sweep()
 
     def add(self, connection: "_Connection") -> None:
@@ -94,11 +92,6 @@ class _Connections:
             )
             for oldest in idle[: self._most // 16]:
                 oldest.drop()
-
-    def _spawn(self, work: Work) -> None:
-        task = self.loop.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
     def _sweep(self) -> None:
         now = self.loop.time()
@@ -120,15 +113,19 @@ class _Connection(asyncio.Protocol):
         self._parser = httptools.HttpRequestParser(cast(Any, self))
         # Each entry is a request or its refusal, and whether the connection outlives it.
         self._queue: deque[tuple[Request | Response, bool]] = deque()
+        self._current: tuple[Request | Response, bool] | None = None
         self._is_reading, self._has_hung_up = True, False
-        self._writable: asyncio.Future[None] | None = None
-        self._begin_request()
+        self._is_writable = True
+        self._bytes, self._has_head = 0, False
+        self._url, self._body = b"", bytearray()
+        self._headers: dict[str, str] = {}
 
     def expire(self, now: float) -> None:
         waited_s = now - self.waiting_since
         if not self.is_answering and self._bytes and self._is_reading:
             if waited_s > REQUEST_TIMEOUT_S:
                 self._refuse(408, f"A request must arrive within {REQUEST_TIMEOUT_S:g} s.")
+                self._answer_next()
         elif waited_s > (IDLE_TIMEOUT_S if self._is_reading else 2 * REQUEST_TIMEOUT_S):
             self.drop()
 
@@ -150,7 +147,6 @@ class _Connection(asyncio.Protocol):
         self._connections.open.discard(self)
         self._queue.clear()
         del self._parser  # It refers back to this, and cycles cost the collector's pauses.
-        self.resume_writing()
 
     def eof_received(self) -> bool:
         # A client may close its half and still wait for the answer.
@@ -158,12 +154,12 @@ class _Connection(asyncio.Protocol):
         return self.is_answering and not self._transport.get_extra_info("sslcontext")
 
     def pause_writing(self) -> None:
-        self._writable = self._connections.loop.create_future()
+        self._is_writable = False
 
     def resume_writing(self) -> None:
-        if self._writable:
-            self._writable.set_result(None)
-            self._writable = None
+        self._is_writable = True
+        if self._current is None:
+            self._answer_next()
 
     def data_received(self, data: bytes) -> None:
         if not self._is_reading:
@@ -183,6 +179,8 @@ class _Connection(asyncio.Protocol):
         else:
             if self._bytes > MAX_HEAD_BYTES + (2 * MAX_BODY_BYTES if self._has_head else 0):
                 self._refuse(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
+        if self._queue and not self.is_answering:
+            self._answer_next()
 
     def on_url(self, part: bytes) -> None:
         self._url += part
@@ -217,48 +215,45 @@ class _Connection(asyncio.Protocol):
         path, _, query = self._url.decode(errors="replace").partition("?")
         method = self._parser.get_method().decode()
         request = Request(method, path, query, self._headers, bytes(self._body), self._base_url)
-        self._begin_request()
-        self._enqueue(request, self._parser.should_keep_alive() and not offers_upgrade)
-
-    def _begin_request(self) -> None:
-        self._bytes, self._has_head = 0, False
-        self._url, self._body = b"", bytearray()
-        self._headers: dict[str, str] = {}
+        self._queue.append((request, self._parser.should_keep_alive() and not offers_upgrade))
+        self._bytes, self._has_head, self._url, self._headers = 0, False, b"", {}
+        self._body.clear()
 
     def _refuse(self, status: int, message: str) -> None:
         self._is_reading = False
-        self._enqueue(fault_response(status, message, self._url.decode(errors="replace")), False)
+        refusal = fault_response(status, message, self._url.decode(errors="replace"))
+        self._queue.append((refusal, False))
 
-    def _enqueue(self, item: Request | Response, keep_alive: bool) -> None:
-        self._queue.append((item, keep_alive))
-        if not self.is_answering:
+    def _answer_next(self) -> None:
+        self.is_answering = bool(self._queue)
+        if self._queue:
+            item, _ = self._current = self._queue.popleft()
+            if isinstance(item, Request):
+                self._handle(item, self._respond)
+            else:
+                self._respond(item)
+
+    def _respond(self, response: Response) -> None:
+        assert self._current is not None
+        (item, keep_alive), transport = self._current, self._transport
+        self._current, self.is_answering = None, False
+        if transport.is_closing():
+            return
+        if self._connections.is_draining and not (self._queue or self._bytes):
+            keep_alive, self._connections.told_at = False, self._connections.loop.time()
+        is_request = isinstance(item, Request)
+        is_head = isinstance(item, Request) and item.method == "HEAD"
+        transport.write(_head(response, keep_alive) + (b"" if is_head else response.body))
+        if not (is_request or self._has_hung_up) and transport.can_write_eof():
+            # Closing with input unread would reset the connection and lose the refusal.
+            transport.write_eof()
+        elif not keep_alive or not (self._is_reading or self._queue):
+            self._queue.clear()
+            transport.close()
+        elif not self._is_writable:
             self.is_answering = True
-            self._connections.workers.run(self._answer_all())
-
-    async def _answer_all(self) -> None:
-        transport = self._transport
-        try:
-            while self._queue:
-                item, keep_alive = self._queue.popleft()
-                is_request = isinstance(item, Request)
-                response = await self._handle(item) if isinstance(item, Request) else item
-                if transport.is_closing():
-                    return
-                if self._connections.is_draining and not (self._queue or self._bytes):
-                    keep_alive, self._connections.told_at = False, self._connections.loop.time()
-                is_head = isinstance(item, Request) and item.method == "HEAD"
-                transport.writelines(
-                    (_head(response, keep_alive), b"" if is_head else response.body)
-                )
-                if not (is_request or self._has_hung_up) and transport.can_write_eof():
-                    # Closing with input unread would reset the connection and lose the refusal.
-                    return transport.write_eof()
-                if not keep_alive or not (self._is_reading or self._queue):
-                    return transport.close()
-                if self._writable:
-                    await self._writable
-        finally:
-            self.is_answering = False
+        elif self._queue:
+            self._answer_next()
 
 
 def _check_body_size(size: int) -> None:
@@ -267,10 +262,11 @@ def _check_body_size(size: int) -> None:
 
 
 def _head(response: Response, keep_alive: bool) -> bytes:
-    head = _STATUS_LINES[response.status]
-    for name, value in response.headers.items():
+    status, headers = response.status, response.headers
+    head = _STATUS_LINES[status]
+    for name, value in headers.items():
         # A value may hold a user's text, which must not start a new line.
         head += f"{name}: {value if value.isprintable() else ascii(value)}\r\n"
-    if response.status != 204:
+    if status != 204:
         head += f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n"
     return (head + ("\r\n" if keep_alive else "Connection: close\r\n\r\n")).encode()

@@ -53,6 +53,7 @@ class Compute:
         self._homes, self._directory, self._listing = homes, directory, listing
         self._clock, self._copy = homes.runtime.clock, tokens.copy
         self._siting, self._keys = Siting(homes), keys.EntryKeys(homes)
+        self._site_number = homes.topology.group(homes.site).number
         self.hosts = HostAdmin(homes)
         self.aggregates = Aggregates(homes)
 
@@ -91,10 +92,26 @@ class Compute:
                 self._listing.note_write(server)
         return launched
 
+    def may_be_here(self, server_id: str) -> bool:
+        """Whether this site is its home. Raises NotFound if this replica applied its deletion.
+
+        That needs no quorum: a deletion that was applied is committed, and no id is used twice.
+        """
+        if site_number_of(server_id) != self._site_number:
+            return False
+        if self._homes.was_deleted(Server, server_id):
+            raise no_such_server(server_id)
+        return True
+
+    def show_applied(self, caller: Caller, server_id: str) -> Server:
+        """As this replica has it, which is linearizable just after a sync."""
+        return actions.visible_server(self._homes.local, caller, server_id)
+
     async def show(self, caller: Caller, server_id: str) -> Server:
+        if self.may_be_here(server_id):
+            await self._homes.sync()
+            return self.show_applied(caller, server_id)
         home = await self._home_of(server_id)
-        if home == self._homes.site:
-            return actions.visible_server(await self._homes.sync(), caller, server_id)
         about = About(caller.token, server_id)
         try:
             return await self._homes.read(home, actions.SHOW, about, SHOW_TIMEOUT_S)

@@ -38,6 +38,9 @@ from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 # Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
 ROUND_S = 5.0
 SILENT_ROUNDS = 3
+# Reports wait for a client's write to share its commit, which is most of what either one costs.
+REPORTS_WAIT_S = 0.015
+REMOVALS_WAIT_S = 0.06
 RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
 
@@ -114,7 +117,12 @@ class Sessions:
         if exchange.reports:
             if not all(report.host in session.hosts for report in exchange.reports):
                 raise Forbidden(f"{peer.name} may report only on its own hosts.")
-            await homes.write_now(partial(self._take_reports, exchange.reports))
+            are_removals = all(report.power == "absent" for report in exchange.reports)
+            within_s = REMOVALS_WAIT_S if are_removals else REPORTS_WAIT_S
+            taken = homes.write_soon(
+                partial(self._take_reports, session, exchange.reports), within_s
+            )
+            taken.add_done_callback(partial(self._end_if_lost, session))
         instructions = []
         if exchange.after is not None:
             instructions = await self._await_instructions(peer, session, exchange.after)
@@ -142,9 +150,15 @@ class Sessions:
             "Rebuild the server, or create it again."
         )
 
-    def _take_reports(self, reports: list[Report], tx: Transaction) -> None:
-        for report in reports:
-            self._progress.take_report(tx, report)
+    def _take_reports(self, session: Session, reports: list[Report], tx: Transaction) -> None:
+        if session.number in self._sessions:
+            for report in reports:
+                self._progress.take_report(tx, report)
+
+    def _end_if_lost(self, session: Session, taken: asyncio.Future[None]) -> None:
+        """The agent does not wait for the commit. Its next session makes up for lost reports."""
+        if taken.exception() and session.number in self._sessions:
+            self._end([session])
 
     async def _await_instructions(
         self, peer: Identity, session: Session, after: int

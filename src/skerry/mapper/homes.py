@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
+from functools import cached_property
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
+from skerry.mapper.keys import KeyPart, pack
 from skerry.mapper.schema import Record
 from skerry.mapper.transaction import Reader, Transaction
 from skerry.net.channel import MALFORMED, Method, encode
@@ -97,7 +99,7 @@ class Homes:
         result = await self._store.read(group, procedure.name, encode(argument), timeout_s)
         return procedure.decode_reply(result)
 
-    @property
+    @cached_property
     def replica(self) -> LocalReplica:
         replica = self._store.replica
         assert replica is not None, "this process holds no replica"
@@ -125,10 +127,24 @@ class Homes:
         await self.replica.sync(timeout_s)
         return self.local
 
+    def was_deleted(self, kind: type[Record], *key: KeyPart) -> bool:
+        """Whether this replica lately applied that record's deletion. False proves nothing."""
+        prefix = kind.schema.primary.prefix
+        return self.replica.was_deleted(prefix, prefix + pack(key))
+
     def write_now(self, transaction: Callable[[Transaction], Result]) -> asyncio.Future[Result]:
         """On the leader, run it before returning. The future ends when it is committed."""
         identity = self.rpc.identity
         return self.replica.write_now(lambda w: transaction(Transaction(w, identity, self._kind)))
+
+    def write_soon(
+        self, transaction: Callable[[Transaction], Result], within_s: float
+    ) -> asyncio.Future[Result]:
+        """Like `write_now`, but it waits up to that long to share another transaction's commit."""
+        identity = self.rpc.identity
+        return self.replica.write_now(
+            lambda writes: transaction(Transaction(writes, identity, self._kind)), within_s
+        )
 
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self.replica.while_leading(work)

@@ -11,6 +11,8 @@ import ssl
 import struct
 from collections.abc import Callable
 from contextlib import suppress
+from time import monotonic
+from typing import Any, cast
 
 from skerry.net.framing import FrameReader, framed
 from skerry.net.topology import Identity
@@ -19,7 +21,7 @@ from skerry.runtime.errors import TooLarge
 RECORD_BYTES = 16_384
 MAX_RECORDS_A_TURN = 64
 # A link that spoke this recently probably has more waiting, so it is worth a read that may fail.
-BUSY_WITHIN_S = 0.0015
+BUSY_WITHIN_S = 0.0005
 MAX_LONE_FRAMES = 2
 DROP_UNSENT = struct.pack("ii", 1, 0)
 _NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -46,6 +48,9 @@ class TlsLink:
         self.peer = peer
         self.backlog_bytes = 0
         self._connection, self._descriptor = connection, connection.fileno()
+        # The socket's own `read` and `write` add two Python calls to every message, and no more.
+        session = cast(Any, connection)._sslobj
+        self._receive, self._transmit = session.read, session.write
         self._loop = asyncio.get_running_loop()
         self._reader = FrameReader()
         self._backlog = bytearray()
@@ -61,19 +66,16 @@ class TlsLink:
 
     def send(self, frame: bytes) -> None:
         """A quiet link writes at once. A busy one gathers a turn's frames into one system call."""
-        if self._gathered:
-            return self._gather(frame)
-        now = self._loop.time()
-        if now - self._sent_at > BUSY_WITHIN_S:
-            self._sent_at, self._sent_lately = now, 0
-        self._sent_lately += 1
-        if self._sent_lately <= MAX_LONE_FRAMES:
-            return self._send(framed(frame))
-        self._loop.call_soon(self._send_gathered)
-        self._gather(frame)
-
-    def _gather(self, frame: bytes) -> None:
-        self._gathered.append(framed(frame))
+        data = framed(frame)
+        if not self._gathered:
+            now = monotonic()
+            if now - self._sent_at > BUSY_WITHIN_S:
+                self._sent_at, self._sent_lately = now, 0
+            self._sent_lately += 1
+            if self._sent_lately <= MAX_LONE_FRAMES:
+                return self._send(data)
+            self._loop.call_soon(self._send_gathered)
+        self._gathered.append(data)
         self.backlog_bytes += len(frame)
 
     def _send_gathered(self) -> None:
@@ -109,13 +111,13 @@ class TlsLink:
 
     def _read(self) -> None:
         """OpenSSL takes one record at a time from the socket, so any other keeps it readable."""
-        now = self._loop.time()
+        now = monotonic()
         records_left = MAX_RECORDS_A_TURN if now - self._read_at < BUSY_WITHIN_S else 1
         self._read_at = now
         while records_left and not self._closed:
             records_left -= 1
             try:
-                data = self._connection.read(RECORD_BYTES)
+                data = self._receive(RECORD_BYTES)
                 frames = self._reader.feed(data)
             except _NOT_YET:
                 return
@@ -131,7 +133,8 @@ class TlsLink:
     def _write(self, data: bytes | bytearray) -> int:
         """OpenSSL wants a write that it could not finish to be offered again, unchanged."""
         try:
-            return self._connection.write(data)
+            written: int = self._transmit(data)
+            return written
         except _NOT_YET:
             return 0
         except OSError:

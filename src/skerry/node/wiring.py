@@ -7,7 +7,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.api import compute as compute_api
 from skerry.api import console, fleet, identity, image
 from skerry.api import network as network_api
-from skerry.api.admission import Admission
 from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
@@ -90,6 +89,4 @@ def _gateway(services: Services) -> Gateway:
     routes = Routes()
     for package in (identity, image, compute_api, network_api, fleet, console):
         package.add_routes(routes, services)
-    runtime = services.homes.runtime
-    admission = Admission(runtime, services.homes.sync)
-    return Gateway(runtime, services.tokens, routes, services.monitoring, admission)
+    return Gateway(services.homes, services.tokens, routes, services.monitoring)

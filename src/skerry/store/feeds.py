@@ -23,6 +23,8 @@ class _Feed:
     changes: list[Change] = field(default_factory=list)
     watchers: list[Notify] = field(default_factory=list)
     notified: int = 0
+    # The keys that `changes` deletes.
+    deleted: set[bytes] = field(default_factory=set)
 
     def start_after(self, revision: int) -> int:
         return bisect_right(self.changes, revision, key=lambda change: change.revision)
@@ -42,13 +44,17 @@ class Feeds:
             return feed.changes[feed.start_after(revision) :]
         return None
 
+    def was_deleted(self, prefix: bytes, key: bytes, applied: int) -> bool:
+        return key in (self._feeds.get(prefix) or self._feed(prefix, applied)).deleted
+
     def record(self, revision: int, writes: KeyWrites, before: dict[bytes, bytes]) -> None:
         prefixes = self._prefixes
         for key in writes:
             if key.startswith(prefixes) and (old := before.get(key)) != (after := writes[key]):
-                self._feeds[key[: key.find(0) + 1]].changes.append(
-                    Change(revision, key, old, after)
-                )
+                feed = self._feeds[key[: key.find(0) + 1]]
+                feed.changes.append(Change(revision, key, old, after))
+                if after is None:
+                    feed.deleted.add(key)
 
     def notify(self) -> None:
         for feed in list(self._feeds.values()):
@@ -62,6 +68,7 @@ class Feeds:
         feeds = list(self._feeds.values())
         for feed in feeds:
             feed.floor, feed.changes, feed.notified = revision, [], 0
+            feed.deleted.clear()
         for feed in feeds:
             for notify in feed.watchers:
                 notify(None)
@@ -74,6 +81,7 @@ class Feeds:
             if dropped > 0:
                 feed.floor = feed.changes[dropped - 1].revision
                 feed.notified -= dropped
+                feed.deleted -= {change.key for change in feed.changes[:dropped]}
                 del feed.changes[:dropped]
 
     def _feed(self, prefix: bytes, applied: int) -> _Feed:

@@ -137,10 +137,19 @@ class LocalReplica(Protocol):
     async def sync(self, timeout_s: float) -> None:
         """Wait until `view` has all that was acknowledged before now, or raise Unavailable."""
 
-    def write_now(self, transaction: Callable[[Writes], T]) -> asyncio.Future[T]:
+    def after_sync(self, then: Callable[[Refused | None], None], timeout_s: float) -> None:
+        """`sync` with no task: it refuses at once, or calls `then` once, with any failure."""
+
+    def was_deleted(self, prefix: bytes, key: bytes) -> bool:
+        """Whether the table's feed still holds a deletion of that key, and the group is served."""
+
+    def write_now(
+        self, transaction: Callable[[Writes], T], within_s: float = 0.0
+    ) -> asyncio.Future[T]:
         """Run a transaction before returning; the future ends when its outcome is committed.
 
         On a replica that does not lead, nothing runs and the future fails with Unavailable.
+        With `within_s` it runs just before the next transaction, or after that long.
         """
 
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:

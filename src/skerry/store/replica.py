@@ -10,6 +10,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any, TypeVar
 
 from skerry.net.rpc import Method, Rpc
@@ -26,10 +27,12 @@ from skerry.store.raft import Raft
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.transactions import Request, Transactions
-from skerry.store.waiting import Alarm, Deadlines, fail
+from skerry.store.waiting import RESOLUTION_S, Alarm, Deadlines, fail, settle
 from skerry.store.writer import LogWriter
 
 T = TypeVar("T")
+# A read's ticket, its deadline, and whom to tell how it ended.
+Reader = tuple[int, float, Callable[[Refused | None], None]]
 
 RAFT: Method[Message, None] = Method("raft", Message, None)
 MAX_WAITING_READS = 16_384
@@ -55,7 +58,8 @@ class Replica:
         self._transactions: Transactions | None = None
         self._duties: list[Callable[[], Coroutine[Any, Any, None]]] = []
         self._duty_tasks: list[asyncio.Task[None]] = []
-        self._readers: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._readers: deque[Reader] = deque()
+        self._readers_alarm = Alarm(self._expire_readers)
         self._known: tuple[str | None, bool, bool] = (None, False, False)
         self._leaderless_since = now
         # It cannot keep up with its group just now, so requests should go to the others.
@@ -141,33 +145,38 @@ class Replica:
         )
 
     async def sync(self, timeout_s: float) -> None:
-        now = self._now()
+        future: asyncio.Future[None] = self._loop.create_future()
+        self.after_sync(partial(settle, future), timeout_s)
+        await future
+
+    def after_sync(self, then: Callable[[Refused | None], None], timeout_s: float) -> None:
+        now, readers = self._now(), self._readers
         if now - self._leaderless_since > self.raft.timing.leaderless_s:
             raise self.unavailable()
-        if len(self._readers) >= MAX_WAITING_READS:
-            self._readers = deque(reader for reader in self._readers if not reader[1].done())
-            if len(self._readers) >= MAX_WAITING_READS:
-                raise Overloaded("Too many reads are waiting. Try again shortly.")
-        future: asyncio.Future[None] = self._loop.create_future()
-        self._readers.append((self.raft.ask_read(), future))
+        if len(readers) >= MAX_WAITING_READS:
+            raise Overloaded("Too many reads are waiting. Try again shortly.")
+        deadline = now + timeout_s
+        readers.append((self.raft.ask_read(), deadline, then))
         self._runtime.counts["store_reads"] += 1
-        self.deadlines.add(future, now + timeout_s)
-        try:
-            # A lone read goes at once; under load, those of one turn share a message.
-            if len(self._readers) == 1:
-                self._advance(now)
-            else:
-                self.wake()
-            await future
-        except TimeoutError:
-            raise self.unavailable() from None
-        finally:
-            self.deadlines.drop(future)
+        if deadline < self._readers_alarm.due:
+            self._readers_alarm.set(deadline, now)
+        # A lone read goes at once; under load, those of one turn share a message.
+        if len(readers) == 1:
+            self._advance(now)
+        else:
+            self.wake()
 
-    def write_now(self, transaction: Callable[[Writes], T]) -> asyncio.Future[T]:
+    def was_deleted(self, prefix: bytes, key: bytes) -> bool:
+        machine, is_served = self.machine, self._leaderless_since == math.inf
+        return machine.feeds.was_deleted(prefix, key, machine.tables.revision) and is_served
+
+    def write_now(
+        self, transaction: Callable[[Writes], T], within_s: float = 0.0
+    ) -> asyncio.Future[T]:
         try:
             if transactions := self.transactions:
-                return transactions.start(Request(transactions, transaction, LOCAL_PATIENCE_S))
+                request = Request(transactions, transaction, LOCAL_PATIENCE_S)
+                return transactions.start(request, within_s)
             raise Unavailable(f"{self._rpc.name} does not lead its group. Nothing was done.")
         except Refused as error:
             refused: asyncio.Future[T] = self._loop.create_future()
@@ -261,10 +270,11 @@ class Replica:
                 self._review(now)
             if has_applied:
                 self.machine.feeds.notify()
-            if raft.read_indexes:
-                self._release_readers()
             if leadership and leadership.hedge_at != self._hedge_alarm.due:
                 self._hedge_alarm.set(leadership.hedge_at, now)
+            # Last, as a reader's answer may start another read.
+            if raft.read_indexes:
+                self._release_readers()
         except Exception as error:
             self._runtime.crash(error)
 
@@ -289,8 +299,7 @@ class Replica:
             or raft.stable.stalled_s(now) > timing.slow_disk_s
         )
         if now - self._leaderless_since > timing.leaderless_s:
-            while self._readers:
-                fail(self._readers.pop()[1], self.unavailable())
+            self._fail_readers(math.inf)
         # Moving a timer costs far less than waking for one that is no longer needed.
         due, set_for = raft.deadline, self._alarm.due
         if due < set_for or (due > set_for and set_for < now + 1.5 * timing.heartbeat_s):
@@ -329,5 +338,18 @@ class Replica:
         while indexes and indexes[0][1] <= self.machine.tables.revision:
             ticket, _ = indexes.popleft()
             while readers and readers[0][0] <= ticket:
-                if not (future := readers.popleft()[1]).done():
-                    future.set_result(None)
+                readers.popleft()[2](None)
+
+    def _expire_readers(self) -> None:
+        now = self._now()
+        self._fail_readers(now)
+        due = min((deadline for _, deadline, _ in self._readers), default=math.inf)
+        self._readers_alarm.set(max(due, now + RESOLUTION_S), now)
+
+    def _fail_readers(self, due_by: float) -> None:
+        for _ in range(len(self._readers)):
+            _, deadline, then = reader = self._readers.popleft()
+            if deadline <= due_by:
+                self._loop.call_soon(then, self.unavailable())
+            else:
+                self._readers.append(reader)

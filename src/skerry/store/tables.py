@@ -5,14 +5,39 @@ merges anything: it walks the index, looks each key up, and skips those with no 
 """
 
 import random
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from sortedcontainers import SortedList
 
 KeyWrites = dict[bytes, bytes | None]
 # No table has an empty name, so this key is nobody else's.
 RESTORED_AT = b"\0restored_at"
+MAX_UNSORTED_KEYS = 512
 _HALF_OPEN = (True, False)
+
+
+class KeyIndex:
+    """Sorts new keys only when a scan needs them, or in bulk: most are gone again before either."""
+
+    def __init__(self, keys: Iterable[bytes]) -> None:
+        self._sorted = SortedList(keys)
+        self.unsorted: set[bytes] = set()
+
+    def remove(self, key: bytes) -> None:
+        if key in self.unsorted:
+            self.unsorted.remove(key)
+        else:
+            self._sorted.remove(key)
+
+    def sort(self) -> None:
+        for key in self.unsorted:
+            self._sorted.add(key)
+        self.unsorted.clear()
+
+    def between(self, start: bytes, end: bytes, reverse: bool) -> Iterator[bytes]:
+        if self.unsorted:
+            self.sort()
+        return self._sorted.irange(start, end, _HALF_OPEN, reverse)
 
 
 class Tables:
@@ -20,7 +45,7 @@ class Tables:
 
     def __init__(self, values: dict[bytes, bytes], revision: int) -> None:
         self.values, self.revision = values, revision
-        self.index = SortedList(values)
+        self.index = KeyIndex(values)
         self.in_flight: dict[bytes, tuple[int, bytes | None]] = {}
         self.get = values.get
         self.restored_at = int(values.get(RESTORED_AT, 0))
@@ -29,7 +54,7 @@ class Tables:
         self, start: bytes, end: bytes, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
         get = self.get
-        for key in self.index.irange(start, end, _HALF_OPEN, reverse):
+        for key in self.index.between(start, end, reverse):
             if (value := get(key)) is not None:
                 yield key, value
 
@@ -41,10 +66,12 @@ class Tables:
                 del in_flight[key]
             if value is not None:
                 if newest is None and key not in values:
-                    self.index.add(key)
+                    self.index.unsorted.add(key)
                 values[key] = value
             elif (values.pop(key, None) is not None or newest) and key not in in_flight:
                 self.index.remove(key)
+        if len(self.index.unsorted) > MAX_UNSORTED_KEYS:
+            self.index.sort()
 
     def discard_in_flight(self) -> None:
         for key in self.in_flight:
@@ -76,7 +103,7 @@ class Transaction:
     def scan(
         self, start: bytes, end: bytes, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
-        for key in self._tables.index.irange(start, end, _HALF_OPEN, reverse):
+        for key in self._tables.index.between(start, end, reverse):
             if (value := self.get(key)) is not None:
                 yield key, value
 
@@ -85,7 +112,7 @@ class Transaction:
         newest = tables.in_flight.get(key)
         if newest is None:
             if key not in tables.values:
-                tables.index.add(key)
+                tables.index.unsorted.add(key)
         elif key not in self.writes:
             self._undo[key] = newest
         tables.in_flight[key] = self.revision, value

@@ -5,6 +5,7 @@ A quorum's acknowledgement of that entry is also the proof that this replica sti
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import Any
 
@@ -23,7 +24,7 @@ from skerry.store.machine import Effect, Machine, encode_effect
 from skerry.store.outcomes import Outcome
 from skerry.store.raft import Raft
 from skerry.store.tables import Transaction
-from skerry.store.waiting import fail
+from skerry.store.waiting import Alarm, fail
 
 MAX_IN_FLIGHT = 8192
 MAX_IN_FLIGHT_BYTES = 64 << 20
@@ -94,6 +95,8 @@ class Transactions:
         self._parked: dict[Request, None] = {}
         self._by_id: dict[bytes, Request] = {}
         self._is_running = False
+        self._riders: list[Request] = []
+        self._riders_alarm = Alarm(self._run_riders)
 
     def submit(
         self, body: Callable[[Writes], bytes], patience_s: float, request_id: bytes, stamp_ms: int
@@ -111,17 +114,33 @@ class Transactions:
         outcomes.check_stamp(stamp_ms, int(self._runtime.clock.wall() * 1000))
         return self.start(Request(self, body, patience_s, request_id, stamp_ms))
 
-    def start(self, request: Request) -> asyncio.Future[Any]:
+    def start(self, request: Request, within_s: float = 0.0) -> asyncio.Future[Any]:
+        """With `within_s` it may wait that long for another, to share its messages and syncs."""
         log = self._raft.log
-        backlog = log.last - min(log.durable, self._machine.tables.revision)
+        backlog = log.last - min(log.durable, self._machine.tables.revision) + len(self._riders)
         if backlog >= MAX_IN_FLIGHT or self._in_flight_bytes > MAX_IN_FLIGHT_BYTES:
             self._runtime.counts["store_overloaded"] += 1
             raise Overloaded("Too many writes are waiting for the disks. Try again shortly.")
         future = request.wait()
         if request.id:
             self._by_id[request.id] = request
+        if within_s:
+            self._riders.append(request)
+            now = self._runtime.clock.monotonic()
+            if now + within_s < self._riders_alarm.due:
+                self._riders_alarm.set(now + within_s, now)
+            return future
+        if self._riders:
+            self._run_riders()
         self.run(request)
         return future
+
+    def _run_riders(self) -> None:
+        if self._raft.leadership is self.leadership:
+            self._riders_alarm.set(math.inf, 0.0)
+            riders, self._riders = self._riders, []
+            for rider in riders:
+                self.run(rider)
 
     def run(self, request: Request) -> None:
         if self._is_running:
@@ -173,7 +192,8 @@ class Transactions:
         self._machine.tables.discard_in_flight()
         for request, *_ in self._in_flight.values():
             request.settle(None, OutcomeUnknown("The leader changed before the write committed."))
-        for request in list(self._parked):
+        self._riders_alarm.set(math.inf, 0.0)
+        for request in (*self._parked, *self._riders):
             self._close(request)
             request.settle(None, Unavailable("The leader changed. Nothing was done; try again."))
 

@@ -18,6 +18,13 @@ def fail(future: asyncio.Future[Any], error: BaseException) -> None:
         future.exception()  # Whoever started it may not care how it ends.
 
 
+def settle(future: asyncio.Future[None], error: BaseException | None) -> None:
+    if error:
+        fail(future, error)
+    elif not future.done():
+        future.set_result(None)
+
+
 class Alarm:
     def __init__(self, ring: Callable[[], None]) -> None:
         self.due = math.inf

@@ -6,7 +6,8 @@ A microversion is held as its minor number: 47 stands for 2.47.
 import re
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
 
 import msgspec
 
@@ -15,6 +16,8 @@ from skerry.api.messages import Request, Response
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
 from skerry.runtime.errors import Invalid, NotFound, OutcomeUnknown, Refused
+
+T = TypeVar("T")
 
 ROOT = "/compute/v2.1"
 OLDEST, NEWEST = 1, 79
@@ -32,8 +35,7 @@ _VERSION_HEADERS = {
 }
 
 
-@dataclass(slots=True)
-class Call:
+class Call(msgspec.Struct):
     request: Request
     version: int
     services: Services
@@ -54,6 +56,7 @@ class Call:
 
 
 CallHandler = Callable[[Call], Awaitable[Response]]
+CallGlance = Callable[[Call], Callable[[], Response] | None]
 
 
 class ComputeRoutes:
@@ -71,11 +74,12 @@ class ComputeRoutes:
         since: int = OLDEST,
         until: int = NEWEST,
         takes: tuple[str, ...] | None = (),
+        glance: CallGlance | None = None,
     ) -> None:
         """`takes` names its query parameters; None leaves the handler to refuse unknown ones."""
         services = self._services
 
-        def negotiate(request: Request) -> Awaitable[Response]:
+        def negotiate(serve: Callable[[Call], T], request: Request) -> T:
             headers = request.headers
             version = _USUAL.get(headers.get("openstack-api-version")) or _requested_version(
                 headers
@@ -87,9 +91,10 @@ class ComputeRoutes:
                 raise NotFound(f"{method} {path} exists in microversions 2.{since} to 2.{until}.")
             if request.query and takes is not None:
                 request.take_only(*takes)
-            return handler(Call(request, version, services))
+            return serve(Call(request, version, services))
 
-        self._routes.add(method, ROOT + path, negotiate, access, checks_query=True)
+        handle, look = partial(negotiate, handler), glance and partial(negotiate, glance)
+        self._routes.add(method, ROOT + path, handle, access, checks_query=True, glance=look)
 
 
 @contextmanager

@@ -1,5 +1,7 @@
 """One server: show, update, delete, and its addresses."""
 
+from collections.abc import Callable
+
 from msgspec import UNSET, UnsetType, field
 
 from skerry.api.compute.calls import Call, ComputeRoutes
@@ -42,7 +44,7 @@ class _Update(Fields):
 
 
 def add_routes(routes: ComputeRoutes) -> None:
-    routes.add("GET", "/servers/{id}", show, Access.READER, takes=_SHOW_TAKES)
+    routes.add("GET", "/servers/{id}", show, Access.READER, takes=_SHOW_TAKES, glance=glance)
     routes.add("PUT", "/servers/{id}", update, Access.MEMBER)
     routes.add("DELETE", "/servers/{id}", delete, Access.MEMBER)
     routes.add("GET", "/servers/{id}/ips", list_addresses, Access.READER)
@@ -69,6 +71,19 @@ async def user_data_of(call: Call, server: Server) -> str | None:
     if not server.has_user_data:
         return None
     return await call.services.compute.user_data(call.request.caller, server.id)
+
+
+def glance(call: Call) -> Callable[[], Response] | None:
+    """The usual status call: a tenant asks a server's own site, and for nothing more."""
+    request, compute = call.request, call.services.compute
+    caller, server_id = request.caller, request.params["id"]
+    if request.query or caller.is_admin or not compute.may_be_here(server_id):
+        return None
+    return lambda: _plainly(call, compute.show_applied(caller, server_id))
+
+
+def _plainly(call: Call, server: Server) -> Response:
+    return json_response({"server": view_for(call).single(server)}, 200, _CURRENT.copy())
 
 
 async def show(call: Call) -> Response:

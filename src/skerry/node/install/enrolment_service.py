@@ -67,7 +67,7 @@ def parse_token(text: str) -> Token:
 async def enrolment_service(
     register: Register, address: str, on_enrolled: Callable[[Grant], None]
 ) -> AsyncIterator[None]:
-    async def enrol(request: Request) -> Response:
+    def enrol(request: Request) -> Response:
         try:
             if (request.method, request.path) != ("POST", PATH):
                 raise Invalid(f"This service takes only POST {PATH}, from `skerry enrol`.")
@@ -82,7 +82,9 @@ async def enrolment_service(
 
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.load_cert_chain(register.tls.certificate, require_private(register.tls.key))
-    with contextlib.closing(await serve_http(enrol, address, f"https://{address}", context)):
+    url = f"https://{address}"
+    server = await serve_http(lambda sent, respond: respond(enrol(sent)), address, url, context)
+    with contextlib.closing(server):
         yield
 
 
