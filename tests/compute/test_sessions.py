@@ -3,9 +3,11 @@
 import pytest
 
 from skerry.compute.protocol import ATTACH, EXCHANGE, HELLO, SETUP, Exchange, Inventory, Report
+from skerry.compute.sessions import REMOVALS_WAIT_S
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Conflict, Forbidden
+from skerry.store import transactions
 from tests.compute.sites import HOST_1, HOST_2, Site
 
 
@@ -37,9 +39,10 @@ class Puppet:
         self.revision = news.revision
         return [guest for _, guest in news.instructions]
 
-    def report(self, guest, host=HOST_1, session=None):
+    def report(self, guest, host=HOST_1, session=None, then_wait_s=2 * REMOVALS_WAIT_S):
         report = Report(host, guest.server_id, guest.generation, guest.power)
         self.call(EXCHANGE, Exchange(session or self.session, [report], None))
+        self.site.world.run_for(then_wait_s)
 
 
 @pytest.fixture
@@ -56,6 +59,21 @@ def test_a_late_report_does_not_end_a_newer_step(puppet):
     tenant.act(server_id, "os-stop").expect(202)
     puppet.report(boot)
     assert tenant.show(server_id).server["OS-EXT-STS:task_state"] == "powering-off"
+
+
+def test_a_report_that_the_store_refuses_ends_the_session(puppet, monkeypatch):
+    server_id = puppet.site.tenant.launch().id
+    puppet.hello()
+    (boot,) = puppet.attach()
+    with monkeypatch.context() as full:
+        full.setattr(transactions, "MAX_IN_FLIGHT", 0)
+        puppet.report(boot)
+    with pytest.raises(Conflict, match="session has ended"):
+        puppet.news()
+    puppet.hello()
+    assert puppet.attach([boot]) == [boot]
+    puppet.report(boot)
+    assert puppet.site.tenant.show(server_id).server["status"] == "ACTIVE"
 
 
 def test_an_instruction_given_while_attaching_is_delivered_once(puppet):

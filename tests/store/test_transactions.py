@@ -194,3 +194,36 @@ def test_write_now_runs_at_once_on_the_leader_and_never_on_a_follower(group):
     with pytest.raises(Unavailable):
         follower.run(write(follower))
     assert group.do("get") == b"7"
+
+
+def begin_rider(group, leader, within_s):
+    async def ride():
+        return await group.replica(leader).write_now(
+            lambda tx: tx.put(TABLE + b"r", b"1"), within_s
+        )
+
+    return leader.begin(ride())
+
+
+def test_a_patient_write_shares_the_next_writes_sync_or_goes_alone_at_its_time(group):
+    leader = group.leader()
+    rider = begin_rider(group, leader, 5.0)
+    group.world.run_for(1.0)
+    syncs = leader.runtime.counts["store_syncs"]
+    assert not rider.done
+    group.do("add", via=leader)
+    assert rider.done and leader.runtime.counts["store_syncs"] == syncs + 1
+    lone = begin_rider(group, leader, 0.5)
+    group.world.run_for(0.4)
+    assert not lone.done
+    lone.result(within_s=0.2)
+
+
+def test_a_patient_write_is_refused_when_its_leader_steps_down(group):
+    leader = group.leader()
+    rider = begin_rider(group, leader, 30.0)
+    assert leader.run(group.replica(leader).hand_over())
+    with pytest.raises(Unavailable, match="Nothing was done"):
+        rider.result(within_s=1.0)
+    group.world.run_for(31.0)
+    assert all(TABLE + b"r" not in group.values(node) for node in group.nodes)

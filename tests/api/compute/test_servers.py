@@ -152,3 +152,16 @@ def test_a_repeated_idempotency_key_gives_the_same_server(fleet):
     first = fleet.tenant.launch(site="site-002", key="once").expect(202)
     assert fleet.tenant.at("site-003").launch(site="site-002", key="once").id == first.id
     fleet.tenant.launch(2, site="site-002", key="once").expect(409)
+
+
+def test_without_a_majority_only_a_server_known_to_be_deleted_is_answered(fleet):
+    leader = fleet.leader("site-001")
+    tenant = fleet.tenant.at(leader)
+    kept, deleted = tenant.boot(1, "site-001"), tenant.boot(1, "site-001")
+    tenant.destroy(deleted).expect(204)
+    tenant.wait_for(deleted, "DELETED")
+    for follower in fleet.followers("site-001"):
+        follower.pause()
+    tenant.show(deleted).expect(404)
+    never_made = kept[:-12] + "0" * 12
+    assert [tenant.show(server_id).status for server_id in (kept, never_made)] == [503, 503]
