@@ -3,7 +3,7 @@
 import asyncio
 
 from skerry.directory import Caller
-from skerry.listing import Freshness, Listed, ListQuery, Page, merge, order, rows
+from skerry.listing import Freshness, ListQuery, Page, merge, order, rows
 from skerry.listing.protocol import SITE_PAGE, Codec, PageRequest
 from skerry.listing.search import NO_SITE
 from skerry.net.rpc import Rpc
@@ -22,4 +22,4 @@ async def page(rpc: Rpc, sites: list[str], caller: Caller, query: ListQuery) -> 
     batches = [merge.Batch(rows.split_bodies(codec.expand(r.servers)), r.is_all) for r in replies]
     everything = [server for batch in batches for server in batch.servers]
     servers, next_marker = merge.cut_page(everything, batches, query)
-    return Page([Listed(server, 0, False) for server in servers], Freshness(), next_marker)
+    return Page(servers, Freshness(), next_marker)

@@ -134,7 +134,6 @@ class DemandListing(RegionListing):
             return
         for site, as_of, changed, gone in decode(self._codec._decompress(packed)):
             copy = self.index.copies.get(site) or SiteCopy(site)
-            self.index.hold(copy)
             if changed or gone:
                 self.index.change(copy, changed, gone, 0, 0)
-            copy.as_of = max(copy.as_of, self._clocks[peer].no_later_than(as_of))
+            self.index.hold(copy, max(copy.as_of, self._clocks[peer].no_later_than(as_of)))

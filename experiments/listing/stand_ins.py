@@ -82,7 +82,7 @@ class Wan:
         now = self._world.now
         if not hasattr(end, "flow"):
             end.flow = Flow(2 * end._delay_s, self._loss, self._chance, now)
-            end.frames, end.timer = deque(), None
+            end.frames, end.timer, end.backoff_s = deque(), None, 0.0
         size = len(frame) + FRAME_OVERHEAD_BYTES
         segments = -(-size // SEGMENT_BYTES)
         on_wire = size + segments * SEGMENT_OVERHEAD_BYTES
@@ -91,15 +91,31 @@ class Wan:
         self.bytes_by_process[end.peer.name] += on_wire
         self.bytes_by_process[end.owner.identity.name] += on_wire
         end.flow.send(now, bytes(size))
-        end.frames.append((end.flow.deliveries[-1], frame))
-        self._deliver(end)
+        end.written = getattr(end, "written", 0) + size
+        end.frames.append((end.written, frame))
+        if not end.backoff_s:
+            self._deliver(end)
 
     def _deliver(self, end: End) -> None:
         world, deliveries = self._world, end.flow.deliveries
-        while deliveries and deliveries[0].due <= world.now + 1e-9:
-            if deliveries.popleft() is end.frames[0][0]:
-                end.other.owner.loop.after(0, end.other._receive, end.frames.popleft()[1])
         if end.timer:
             end.timer.cancel()
+        while deliveries and deliveries[0].due <= world.now + 1e-9:
+            if not world.internet.passes(end.owner.identity, end.peer):
+                end.backoff_s = end.flow.timeout_s
+                world.after(end.backoff_s, self._retransmit, end)
+                return
+            end.arrived = getattr(end, "arrived", 0) + len(deliveries.popleft().data)
+            while end.frames and end.frames[0][0] <= end.arrived:
+                end.other.owner.loop.after(0, end.other._receive, end.frames.popleft()[1])
         if deliveries:
             end.timer = world.after(deliveries[0].due - world.now, self._deliver, end)
+
+    def _retransmit(self, end: End) -> None:
+        if self._world.internet.passes(end.owner.identity, end.peer):
+            end.backoff_s = 0.0
+            end.flow.resume(self._world.now)
+            self._deliver(end)
+        else:
+            end.backoff_s *= 2
+            self._world.after(end.backoff_s, self._retransmit, end)

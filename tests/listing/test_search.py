@@ -43,7 +43,7 @@ class Library:
         self.process = world.add(Identity("region", "site-001", "region-01/node-1")).start()
         self.index, self.servers = Index(self.process.runtime.clock), {}
         self.copy = SiteCopy(1)
-        self.index.hold(self.copy)
+        self.index.hold(self.copy, 0)
         self.searcher = Searcher(self.process.runtime, self.index)
 
     def put(self, server):

@@ -7,6 +7,8 @@ from skerry.listing.query import (
     Listed,
     ListQuery,
     Page,
+    Rendered,
+    Showing,
     SiteSummary,
     SortKey,
 )
@@ -21,6 +23,8 @@ __all__ = [
     "Listed",
     "Page",
     "RegionListing",
+    "Rendered",
+    "Showing",
     "SiteListing",
     "SiteSummary",
     "SortKey",

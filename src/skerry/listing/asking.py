@@ -5,6 +5,7 @@ from collections import Counter
 from typing import NamedTuple, TypeVar
 
 from skerry.listing.protocol import Answer
+from skerry.listing.query import BOUND_MS
 from skerry.listing.routes import index_line
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Group
@@ -102,7 +103,7 @@ class Indexes:
                     break
                 if not answer.is_behind:
                     return Asked(answer, asked_at)
-                if best is None or _sites_held(answer) > _sites_held(best.answer):
+                if best is None or _merit(answer) > _merit(best.answer):
                     best = Asked(answer, asked_at)
                 others = [member for member in members if member != answer.index]
                 members = others if len(others) < len(members) else []
@@ -127,5 +128,7 @@ class Indexes:
         return self._lines
 
 
-def _sites_held(answer: Answer) -> int:
-    return int.from_bytes(answer.ages.held).bit_count()
+def _merit(answer: Answer) -> tuple[int, int]:
+    """More sites held, and then fewer of them past the bound. An outdated node holds none."""
+    stale = sum(age_ms > BOUND_MS for age_ms in answer.ages.by_site.values())
+    return int.from_bytes(answer.ages.held).bit_count(), -stale

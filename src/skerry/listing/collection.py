@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from skerry.listing.archive import UNKNOWN_AGE_S, Archive
 from skerry.listing.index import Index
-from skerry.listing.protocol import PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
+from skerry.listing.protocol import CONFIRM, PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
 from skerry.listing.routes import index_line, index_members
 from skerry.listing.upstream import RENEW_S, Intake, Upstream
@@ -58,6 +58,7 @@ class Collection:
         self._read_fleet_map()
         rpc.topology.watch(self._note_map_change)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
+        rpc.serve(CONFIRM, self._serve_confirm, any_node)
         rpc.receive(PUSH, self._receive, any_node)
         rpc.runtime.spawn(self._run(), "collect and publish listing updates")
         rpc.runtime.spawn(self._rebuild(disk), "rebuild and archive the listing index")
@@ -89,6 +90,9 @@ class Collection:
         if upstream := self._peers.get(peer.name):
             upstream.notice_run(request.run)
         return self._publisher.subscribe(peer, request)
+
+    async def _serve_confirm(self, _peer: Identity, _request: None) -> None:
+        """Calls and pushes share a connection, so there is nothing left to wait for."""
 
     def _receive(self, peer: Identity, push: Push) -> None:
         if peer.role == "region":
@@ -135,9 +139,11 @@ class Collection:
     def _tend(self, duty: _Duty, now: float) -> None:
         number, upstream = duty.site.number, duty.upstream
         if duty.earlier_collectors and not self._must_stand_in(duty, now):
-            duty.upstream = None
+            if upstream:
+                duty.upstream = None
+                self._publisher.forget(number)
             return
-        if upstream and (upstream.is_subscribing or upstream.is_pulling):
+        if upstream and (upstream.is_pulling or upstream.is_being_introduced):
             duty.began_at = now
         elif upstream and now - max(duty.began_at, upstream.pushed_at.get(number, 0)) > SILENT_S:
             duty.turn, upstream = duty.turn + 1, None
@@ -185,8 +191,10 @@ class Collection:
         if now - self._cut_off_at < REBUILD_PATIENCE_S and self.intake.lacking():
             return True
         is_alone = bool(self._peers) and now - self.intake.peer_answered_at > OFFER_STANDS_S
+        if is_alone and self.intake.lacking():
+            return True
         is_offered = now - self.intake.offered_at < OFFER_STANDS_S
-        return (is_alone or is_offered) and self._has_unheard_or_recalled(now)
+        return is_offered and self._has_unheard_or_recalled(now)
 
     def _is_cut_off(self) -> bool:
         return self.is_ready and 0 < len(self.intake.live_sites) - 1 <= len(self.intake.lacking())

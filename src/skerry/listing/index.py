@@ -111,6 +111,8 @@ class Index:
         self.copies: dict[int, SiteCopy] = {}
         # Bit n is set if there is a copy of site n.
         self.held = 0
+        # Each copy's `as_of` again, so that a page need not visit every copy.
+        self.watermarks: dict[int, float] = {}
         self.shelves: dict[bytes, Shelf] = {}
         self._clock = clock
         self._watchers: dict[bytes, list[Watcher]] = {}
@@ -133,16 +135,15 @@ class Index:
     def apply(self, update: Update) -> Fit:
         copy = self.copies.get(update.site) or SiteCopy(update.site)
         if update.digest == copy.digest:
-            self.hold(copy)
             if update.as_of > copy.as_of:
-                copy.revision, copy.as_of = update.revision, update.as_of
+                copy.revision = update.revision
+                self.hold(copy, update.as_of)
             return Fit.APPLIED
         if not copy.is_behind(update):
             return Fit.OUTDATED
         if not self.install(copy, update):
             return Fit.GAP
-        self.hold(copy)
-        copy.as_of = update.as_of
+        self.hold(copy, update.as_of)
         return Fit.APPLIED
 
     def install(self, copy: SiteCopy, update: Update) -> bool:
@@ -157,7 +158,8 @@ class Index:
             copy.rows = {row[:ID_BYTES]: copy.rows[row[:ID_BYTES]] for row in update.rows}
         return True
 
-    def hold(self, copy: SiteCopy) -> None:
+    def hold(self, copy: SiteCopy, as_of: float) -> None:
+        self.watermarks[copy.number] = copy.as_of = as_of
         if copy.number not in self.copies:
             self.copies[copy.number] = copy
             self.held |= 1 << copy.number
@@ -165,6 +167,7 @@ class Index:
     def drop(self, site: int) -> None:
         if copy := self.copies.pop(site, None):
             self.held ^= 1 << site
+            del self.watermarks[site]
             self.change(copy, (), list(copy.rows), copy.revision, 0)
 
     def change(

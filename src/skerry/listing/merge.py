@@ -4,6 +4,7 @@ Merging comes before paging. A source that stopped early vouches for nothing pas
 the page ends there at the latest, and the next page misses nothing.
 """
 
+from collections.abc import Sequence
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ from skerry.listing.clocks import at_most_ms
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Note
 from skerry.listing.protocol import Ages
-from skerry.listing.query import BOUND_MS, Freshness, Listed, ListQuery
+from skerry.listing.query import BOUND_MS, Freshness, ListQuery, Rendered
 from skerry.listing.search import NO_SITE, Found
 from skerry.models.servers import Server
 from skerry.net.topology import Topology
@@ -21,24 +22,23 @@ from skerry.net.topology import Topology
 LONGEST_CALL_S = 10.0
 # The age of a site that the index does not hold. Only a forwarded write can be from one.
 NEVER_MS = 2**62
-NO_AGES = Ages(b"", {}, 0, {})
 
 
 class Batch(NamedTuple):
     """Servers in the query's order."""
 
-    servers: list[Server]
+    servers: Sequence[Server | Rendered]
     is_all: bool
 
 
 def overlay(
-    indexed: list[Server],
+    indexed: Sequence[Server | Rendered],
     notes: list[Note],
     revisions: dict[int, int],
     query: ListQuery,
     filters: Filters,
     after: bytes | None,
-) -> list[Server]:
+) -> list[Server | Rendered]:
     """The index's rows with those replaced or removed of which this endpoint knows better."""
     if not notes:
         return list(indexed)
@@ -46,7 +46,9 @@ def overlay(
     for note in notes:
         server = note.server
         if server is None:
-            if (held := servers.get(note.server_id)) and held.project_id == note.project_id:
+            held = servers.get(note.server_id)
+            # Only one project's rows come rendered, and the notes are then that project's.
+            if held and (isinstance(held, Rendered) or held.project_id == note.project_id):
                 del servers[note.server_id]
         elif server.revision > revisions.get(note.site, -1):
             servers.pop(server.id, None)
@@ -70,12 +72,12 @@ def unpack_within(found: Found, other: Batch, query: ListQuery) -> Batch:
 
 
 def cut_page(
-    servers: list[Server], sources: list[Batch], query: ListQuery
-) -> tuple[list[Server], str | None]:
+    servers: list[Server | Rendered], sources: list[Batch], query: ListQuery
+) -> tuple[list[Server | Rendered], str | None]:
     """The first page of these servers, and the marker of the next."""
     sort, descending = query.sort, query.descending
 
-    def position(server: Server) -> bytes:
+    def position(server: Server | Rendered) -> bytes:
         return order.position_of(server, sort)
 
     # An id's text sorts as its bytes do, and is already at hand.
@@ -112,21 +114,15 @@ class Dating:
         note_age_ms = (self._now - note.noted_at) * 1000
         return note_age_ms > BOUND_MS and self.site_age_ms(note.site) < note_age_ms
 
-    def listed(self, servers: list[Server], notes: list[Note], exact_site: int) -> list[Listed]:
-        # An id's fourth group is its site, and slicing it out is cheaper than parsing each id.
-        groups = [server.id[19:23] for server in servers]
-        by_group = {group: self.site_age_ms(int(group, 16) - 0x8000) for group in set(groups)}
-        by_group[f"{0x8000 + exact_site:04x}"] = 0
-        ages = [by_group[group] for group in groups]
-        doubted = f"{0x8000 + self.doubted_site:04x}"
-        flags = [by_group[group] > BOUND_MS or group == doubted for group in groups]
-        listed = list(map(Listed, servers, ages, flags))
-        if NEVER_MS in by_group.values():
-            noted_at = {note.server_id: note.noted_at for note in notes}
-            for row in listed:
-                if row.age_ms == NEVER_MS:
-                    row.age_ms = at_most_ms(self._now - noted_at[row.server.id] + LONGEST_CALL_S)
-        return listed
+    def age_of(self, notes: list[Note], exact_site: int, server_id: str) -> tuple[int, bool]:
+        """A listed server's age, and whether its site is unavailable."""
+        # An id's fourth group is its site, and slicing it out is cheaper than parsing the id.
+        site = int(server_id[19:23], 16) - 0x8000
+        age_ms = 0 if site == exact_site else self.site_age_ms(site)
+        if age_ms == NEVER_MS:
+            noted_at = next(note.noted_at for note in notes if note.server_id == server_id)
+            return at_most_ms(self._now - noted_at + LONGEST_CALL_S), True
+        return age_ms, age_ms > BOUND_MS or site == self.doubted_site
 
     def freshness(self, sites: int, topology: Topology) -> Freshness:
         """Of the sites whose bits are set in `sites`."""

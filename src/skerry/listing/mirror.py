@@ -28,8 +28,7 @@ class Mirror:
         began_at = self._clock.monotonic()
         await self._homes.sync(timeout_s)
         await self.catch_up()
-        self.copy.as_of = max(self.copy.as_of, began_at)
-        self.index.hold(self.copy)
+        self.index.hold(self.copy, max(self.copy.as_of, began_at))
 
     async def catch_up(self) -> None:
         """Make it hold what this replica has applied, which may be stale."""

@@ -8,7 +8,7 @@ server's id is its position.
 import base64
 
 from skerry.listing import rows
-from skerry.listing.query import SortKey
+from skerry.listing.query import Rendered, SortKey
 from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import Invalid
 
@@ -20,8 +20,8 @@ def is_by_id(sort: SortKey) -> bool:
     return sort in ("created_at", "id")
 
 
-def position_of(server: Server, sort: SortKey) -> bytes:
-    """Bytes that compare as the servers do. The id breaks ties."""
+def position_of(server: Server | Rendered, sort: SortKey) -> bytes:
+    """Bytes that compare as the servers do. The id breaks ties, and is all that a Rendered has."""
     server_id = rows.id_bytes(server.id)
     if is_by_id(sort):
         return server_id
@@ -40,7 +40,7 @@ def is_past(position: bytes, other: bytes | None, descending: bool) -> bool:
     return other is None or (position < other if descending else position > other)
 
 
-def marker_of(server: Server, sort: SortKey) -> str:
+def marker_of(server: Server | Rendered, sort: SortKey) -> str:
     if is_by_id(sort):
         return server.id
     return f"{sort}.{base64.urlsafe_b64encode(position_of(server, sort)).decode().rstrip('=')}"

@@ -3,8 +3,10 @@
 import msgspec
 import zstandard
 
+from skerry.listing import rows
 from skerry.listing.index import Update
-from skerry.listing.query import ListQuery, SiteSummary
+from skerry.listing.query import ListQuery, Rendered, SiteSummary
+from skerry.models.servers import Server
 from skerry.net.channel import MALFORMED, encode
 from skerry.net.rpc import Method
 from skerry.runtime.errors import Invalid
@@ -58,6 +60,9 @@ class PageRequest(msgspec.Struct, array_like=True):
     without_site: int
     # Sites whose revision and age it needs, whether or not they are on the page.
     about_sites: list[int]
+    # An index that knows this style may answer with rendered rows.
+    style: str = ""
+    wants_row_ages: bool = True
 
 
 class LookUp(msgspec.Struct, array_like=True):
@@ -76,6 +81,9 @@ class Ages(msgspec.Struct, array_like=True):
     revisions: dict[int, int]
 
 
+NO_AGES = Ages(b"", {}, 0, {})
+
+
 class Answer(msgspec.Struct, array_like=True):
     index: str
     # Another index may well know more than this one.
@@ -83,6 +91,10 @@ class Answer(msgspec.Struct, array_like=True):
     ages: Ages
     servers: bytes
     is_all: bool
+    # It has long known that a peer has far newer rows, so it lists none.
+    is_outdated: bool = False
+    # `servers` holds a list of Rendered.
+    is_rendered: bool = False
 
 
 class SitePage(msgspec.Struct, array_like=True):
@@ -92,6 +104,8 @@ class SitePage(msgspec.Struct, array_like=True):
 
 SUBSCRIBE: Method[Subscribe, Subscribed] = Method("listing.subscribe", Subscribe, Subscribed)
 PUSH: Method[Push, None] = Method("listing.push", Push, None)
+# Its reply shows that the subscriber has worked through every earlier push.
+CONFIRM: Method[None, None] = Method("listing.confirm", None, None)
 PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part)
 PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer)
 SITE_PAGE: Method[PageRequest, SitePage] = Method("listing.site_page", PageRequest, SitePage)
@@ -99,6 +113,7 @@ LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer)
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
 
 _decode_updates = msgspec.msgpack.Decoder(list[Update]).decode
+_decode_rendered = msgspec.msgpack.Decoder(list[Rendered]).decode
 
 
 class Codec:
@@ -115,6 +130,18 @@ class Codec:
             return self._decompress(compressed)
         except zstandard.ZstdError as error:
             raise Invalid(f"Cannot expand a listing message: {error}") from None
+
+    def pack_servers(self, found: list[rows.Row]) -> bytes:
+        return self.compress(rows.join_bodies(found))
+
+    def unpack_servers(self, packed: bytes) -> list[Server]:
+        return rows.split_bodies(self.expand(packed))
+
+    def pack_rendered(self, rendered: list[Rendered]) -> bytes:
+        return self.compress(encode(rendered))
+
+    def unpack_rendered(self, packed: bytes) -> list[Rendered]:
+        return _decode_rendered(self.expand(packed))
 
     def pack_updates(self, updates: list[Update]) -> bytes:
         return self.compress(encode(updates))

@@ -1,6 +1,7 @@
 """What a listing asks for, and what it answers."""
 
-from typing import Literal
+from collections.abc import Callable, Sequence
+from typing import Generic, Literal, NamedTuple, TypeVar
 
 import msgspec
 
@@ -46,6 +47,22 @@ class ListQuery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     complete: bool = False
 
 
+class Rendered(msgspec.Struct, array_like=True, gc=False):
+    """A server as the API shows it. Only the API reads `text`."""
+
+    id: str
+    text: bytes
+
+
+class Showing(NamedTuple):
+    """What the caller will do with a page."""
+
+    # It can use rows that an index has rendered in this style.
+    style: str = ""
+    # Otherwise a row's age is only an upper bound that all available sites share.
+    wants_row_ages: bool = False
+
+
 class Listed(msgspec.Struct, gc=False):
     """A server as it was at most `age_ms` ago. The API shows an unavailable one as UNKNOWN."""
 
@@ -62,11 +79,20 @@ class Freshness(msgspec.Struct, frozen=True):
     unavailable_sites: tuple[str, ...] = ()
 
 
-class Page(msgspec.Struct, frozen=True):
-    rows: list[Listed]
+def exact_age(_server_id: str) -> tuple[int, bool]:
+    return 0, False
+
+
+Item = TypeVar("Item", covariant=True, bound=Server | Rendered)
+
+
+class Page(msgspec.Struct, Generic[Item], frozen=True):
+    servers: Sequence[Item]
     freshness: Freshness
     # Set on every full page, as in Nova, so the page after it may be empty.
     next_marker: str | None
+    # From the id of a server on the page to its age, and whether its site is unavailable.
+    age_of: Callable[[str], tuple[int, bool]] = exact_age
 
 
 class SiteSummary(msgspec.Struct, frozen=True, array_like=True):

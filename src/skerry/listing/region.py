@@ -5,11 +5,13 @@ from typing import NamedTuple
 from skerry.directory import Tokens
 from skerry.listing import rows
 from skerry.listing.access import check_query, require_reader
+from skerry.listing.arrears import Lateness
 from skerry.listing.clocks import at_most_ms
 from skerry.listing.collection import Collection
 from skerry.listing.index import Index
 from skerry.listing.protocol import (
     LOOK_UP,
+    NO_AGES,
     PAGE,
     SUMMARIES,
     Ages,
@@ -19,7 +21,8 @@ from skerry.listing.protocol import (
     PageRequest,
 )
 from skerry.listing.query import BOUND_MS, SiteSummary
-from skerry.listing.search import Found, Searcher
+from skerry.listing.renderings import Renderings, Styles
+from skerry.listing.search import Searcher
 from skerry.mapper import Homes
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import any_node, nodes_and_operators
@@ -29,6 +32,8 @@ from skerry.runtime.errors import Invalid, Unavailable
 
 # Older sites are reported one by one, so that the asker can tell which have passed the bound.
 LAGGING_S = 2.0
+# A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
+MAX_BYTES_TO_RENDER = 768 << 10
 
 
 class _Standing(NamedTuple):
@@ -38,13 +43,16 @@ class _Standing(NamedTuple):
 
 
 class RegionListing:
-    def __init__(self, homes: Homes, tokens: Tokens, disk: Disk | None = None) -> None:
+    def __init__(
+        self, homes: Homes, tokens: Tokens, disk: Disk | None = None, styles: Styles | None = None
+    ) -> None:
         self._rpc, self._runtime, self._tokens = homes.rpc, homes.runtime, tokens
         self._clock = homes.runtime.clock
         self._codec = Codec()
         self.index = Index(self._clock)
         self.collection = Collection(homes.rpc, self.index, self._codec, disk)
         self._searcher = Searcher(homes.runtime, self.index)
+        self._renderings = Renderings(styles or {})
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(LOOK_UP, self._serve_look_up, any_node)
         homes.rpc.serve(SUMMARIES, self._serve_summaries, nodes_and_operators)
@@ -58,13 +66,28 @@ class RegionListing:
         arrived_at = self._clock.monotonic()
         self._require_ready()
         require_reader(await self._tokens.authenticate(request.token), request.query.project_id)
+        if self._lateness() is Lateness.OUTDATED:
+            self._runtime.counts["listing_pages_withheld"] += 1
+            nothing = self._codec.pack_servers([])
+            return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True)
         search = await self._searcher.prepare(request.query, check_query(request.query))
         # Read before the search's first turn, as that is the state which it lists.
         standing = self._standing(request.about_sites)
         found = await search.run(request.after, request.count, request.without_site)
         standing.watermarks.pop(request.without_site, None)
         self._runtime.counts["listing_pages_served"] += 1
-        return self._answer(found, arrived_at, standing)
+        dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
+        is_behind, ages = self._date(dated, arrived_at, standing)
+        is_rendered = (
+            request.style in self._renderings.styles
+            and sum(map(len, found.rows)) <= MAX_BYTES_TO_RENDER
+        )
+        if is_rendered:
+            rendered = self._renderings.of(found.rows, request.style, request.query)
+            servers = self._codec.pack_rendered(rendered)
+        else:
+            servers = self._codec.pack_servers(found.rows)
+        return Answer(self._rpc.name, is_behind, ages, servers, found.is_all, False, is_rendered)
 
     async def _serve_look_up(self, _peer: Identity, request: LookUp) -> Answer:
         arrived_at = self._clock.monotonic()
@@ -75,7 +98,8 @@ class RegionListing:
             raise Invalid(f"{request.server_id[:100]!r} is not a server's id.")
         row = self.index.get(rows.id_bytes(request.server_id))
         found = [row] if row and caller.has("reader", rows.project_of(row).decode()) else []
-        return self._answer(Found(found, True), arrived_at, self._standing([site]))
+        is_behind, ages = self._date(set(), arrived_at, self._standing([site]))
+        return Answer(self._rpc.name, is_behind, ages, self._codec.pack_servers(found), True)
 
     async def _serve_summaries(self, peer: Identity, token: str) -> list[SiteSummary]:
         self._require_ready()
@@ -92,17 +116,21 @@ class RegionListing:
         if self.collection.is_rebuilding():
             raise Unavailable(f"{self._rpc.name} is rebuilding its listing index.")
 
+    def _lateness(self) -> Lateness:
+        return self.collection.intake.arrears.lateness(self._clock.monotonic())
+
     def _standing(self, about_sites: list[int]) -> _Standing:
         copies, held = self.index.copies, self.index.held
         return _Standing(
             held.to_bytes(held.bit_length() // 8 + 1),
-            {number: copy.as_of for number, copy in copies.items()},
+            self.index.watermarks.copy(),
             {number: copies[number].revision for number in about_sites if number in copies},
         )
 
-    def _answer(self, found: Found, arrived_at: float, standing: _Standing) -> Answer:
+    def _date(self, sites: set[int], arrived_at: float, standing: _Standing) -> tuple[bool, Ages]:
+        """Whether another node may know better, and the ages, with those of `sites` one by one."""
         held, watermarks, revisions = standing
-        named = {*rows.sites_of(found.rows), *revisions}
+        named = {*sites, *revisions}
         oldest = min(watermarks.values(), default=arrived_at)
         stale = 0
         if oldest < arrived_at - LAGGING_S:
@@ -114,9 +142,12 @@ class RegionListing:
             n: at_most_ms(arrived_at - watermarks[n]) for n in sorted(named) if n in watermarks
         }
         ages = Ages(held, by_site, at_most_ms(arrived_at - oldest), revisions)
-        is_behind = 2 * stale > len(watermarks) or self.collection.may_lack_known_rows()
-        servers = self._codec.compress(rows.join_bodies(found.rows))
-        return Answer(self._rpc.name, is_behind, ages, servers, found.is_all)
+        is_behind = (
+            2 * stale > len(watermarks)
+            or self._lateness() is not Lateness.NONE
+            or self.collection.may_lack_known_rows()
+        )
+        return is_behind, ages
 
     def _age_of_available_ms(self) -> float:
         now = self._clock.monotonic()

@@ -2,6 +2,8 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -12,10 +14,11 @@ from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Asked, In
 from skerry.listing.clocks import at_most_ms
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
-from skerry.listing.merge import NO_AGES, Batch, Dating
+from skerry.listing.merge import Batch, Dating
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import (
     LOOK_UP,
+    NO_AGES,
     PAGE,
     SITE_PAGE,
     SUBSCRIBE,
@@ -28,7 +31,7 @@ from skerry.listing.protocol import (
     Subscribed,
 )
 from skerry.listing.publisher import Publisher, index_nodes
-from skerry.listing.query import Freshness, Listed, ListQuery, Page, SiteSummary
+from skerry.listing.query import Freshness, Listed, ListQuery, Page, Rendered, Showing, SiteSummary
 from skerry.listing.search import NO_SITE, Found, Searcher
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
@@ -42,6 +45,8 @@ SYNC_TIMEOUT_S = 2.0
 SITE_TIMEOUT_S = 3.0
 MAX_PAGE_S = 9.0
 MAX_SITES_IN_AN_ERROR = 10
+
+MixedPage = Page[Server | Rendered]
 
 
 class SiteListing:
@@ -62,12 +67,16 @@ class SiteListing:
         homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
         homes.runtime.spawn(self._feed(), "feed the listing index")
 
-    async def page(self, caller: Caller, query: ListQuery) -> Page:
+    async def page(self, caller: Caller, query: ListQuery) -> Page[Server]:
+        return cast(Page[Server], await self.page_to_show(caller, query, Showing()))
+
+    async def page_to_show(self, caller: Caller, query: ListQuery, showing: Showing) -> MixedPage:
+        """With a style, any of the servers may come rendered in it."""
         require_reader(caller, query.project_id)
         filters = check_query(query)
         try:
             async with asyncio.timeout(MAX_PAGE_S):
-                page = await self._page(caller, query, filters)
+                page = await self._page(caller, query, filters, showing)
         except TimeoutError:
             raise Unavailable("No listing index answered in time. Try again.") from None
         if names := page.freshness.unavailable_sites:
@@ -94,7 +103,9 @@ class SiteListing:
         servers = merge.overlay(
             indexed.servers, notes, dating.revisions, query, Filters(query), None
         )
-        return next(iter(dating.listed(servers, notes, NO_SITE)), None)
+        if not servers:
+            return None
+        return Listed(cast(Server, servers[0]), *dating.age_of(notes, NO_SITE, server_id))
 
     async def summaries(self, caller: Caller) -> list[SiteSummary]:
         """Each site's age and size at the nearest index. A cut site knows only its own."""
@@ -131,10 +142,15 @@ class SiteListing:
             bit = 1 << group.number
             self._sites = self._sites & ~bit if group.retired else self._sites | bit
 
-    async def _page(self, caller: Caller, query: ListQuery, filters: Filters) -> Page:
+    async def _page(
+        self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
+    ) -> MixedPage:
         after = await self._position(caller, query)
+        if query.project_id is None or not order.is_by_id(query.sort):
+            showing = showing._replace(style="")  # Merging these takes more than a row's id.
+        from_index = partial(self._from_index, caller, query, filters, after, showing)
         if query.site is None:
-            page = await self._from_index(caller, query, filters, after, self._sites, self._number)
+            page = await from_index(self._sites, self._number)
             sites = self._sites
         else:
             site = self._topology.find(query.site)
@@ -143,7 +159,7 @@ class SiteListing:
             page = await self._from_site(caller, query, filters, after, site)
             sites = 1 << site.number
         # The site that should have answered for itself cannot, so the index stands in for it.
-        page = page or await self._from_index(caller, query, filters, after, sites, NO_SITE)
+        page = page or await from_index(sites, NO_SITE)
         if page is None:
             raise Unavailable(
                 f"Cannot list servers: neither {query.site or self._rpc.site} nor a listing index "
@@ -171,27 +187,27 @@ class SiteListing:
 
     async def _from_site(
         self, caller: Caller, query: ListQuery, filters: Filters, after: bytes | None, site: Group
-    ) -> Page | None:
+    ) -> MixedPage | None:
         if site.number == self._number:
             found = await self._search_here(query, filters, after)
             if found is None:
                 return None
-            batch = Batch(list(map(rows.unpack, found.rows)), found.is_all)
+            listed, is_all = list(map(rows.unpack, found.rows)), found.is_all
         else:
             request = PageRequest(caller.token, query, after, query.limit, NO_SITE, [])
             try:
                 reply = await self._rpc.call_group(site.name, SITE_PAGE, request, SITE_TIMEOUT_S, 1)
             except NO_ANSWER:
                 return None
-            batch = Batch(self._expand(reply.servers), reply.is_all)
-        own = [
+            listed, is_all = self._codec.unpack_servers(reply.servers), reply.is_all
+        own: list[Server | Rendered] = [
             server
-            for server in batch.servers
+            for server in listed
             if site_number_of(server.id) == site.number
             and query.project_id in (None, server.project_id)
         ]
-        servers, next_marker = merge.cut_page(own, [Batch(list(own), batch.is_all)], query)
-        return Page([Listed(server, 0, False) for server in servers], Freshness(), next_marker)
+        servers, next_marker = merge.cut_page(own, [Batch(list(own), is_all)], query)
+        return Page(servers, Freshness(), next_marker)
 
     async def _from_index(
         self,
@@ -199,9 +215,10 @@ class SiteListing:
         query: ListQuery,
         filters: Filters,
         after: bytes | None,
+        showing: Showing,
         sites: int,
         exact_site: int,
-    ) -> Page | None:
+    ) -> MixedPage | None:
         """A page of `sites`. None if `exact_site`, which is this one, or all of them are silent."""
         notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
         about = sorted({self._number, *(note.site for note in notes)})
@@ -210,10 +227,15 @@ class SiteListing:
         sites &= ~(1 << exact_site)
         # A note can take a row out of the page, so the index is asked for one more for each.
         count = query.limit + len(notes)
-        request = PageRequest(caller.token, query, after, count, exact_site, about)
+        request = PageRequest(caller.token, query, after, count, exact_site, about, *showing)
         is_quick = filters.is_quick and query.project_id and order.is_by_id(query.sort)
         patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
         asked = await self._indexes.ask(PAGE, request, patience) if sites else None
+        if asked and asked.answer.is_outdated:
+            raise Unavailable(
+                f"Cannot list servers: {asked.answer.index} is catching up with the other listing "
+                "indexes, and would leave some out. Try again shortly, or at another site."
+            )
         if asked is None and exact_site == NO_SITE:
             return None
         indexed, dating, notes = self._read_answer(asked, notes)
@@ -232,8 +254,8 @@ class SiteListing:
             servers += sources[-1].servers
         servers, next_marker = merge.cut_page(servers, sources, query)
         dating.move_to(self._clock.monotonic())
-        listed = dating.listed(servers, notes, exact_site)
-        return Page(listed, dating.freshness(sites, self._topology), next_marker)
+        age_of = partial(dating.age_of, notes, exact_site)
+        return Page(servers, dating.freshness(sites, self._topology), next_marker, age_of)
 
     async def _applied_after(self, revision: int | None, query: ListQuery) -> list[Note]:
         if revision is None:
@@ -259,10 +281,9 @@ class SiteListing:
                 self._forwarded.drop(note)
             else:
                 standing.append(note)
-        return Batch(self._expand(asked.answer.servers), asked.answer.is_all), dating, standing
-
-    def _expand(self, servers: bytes) -> list[Server]:
-        return rows.split_bodies(self._codec.expand(servers))
+        answer, codec = asked.answer, self._codec
+        unpack = codec.unpack_rendered if answer.is_rendered else codec.unpack_servers
+        return Batch(unpack(answer.servers), answer.is_all), dating, standing
 
     async def _refresh(self) -> bool:
         try:
@@ -286,7 +307,7 @@ class SiteListing:
         found = await self._search_here(query, check_query(query), request.after)
         if found is None:
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
-        return SitePage(self._codec.compress(rows.join_bodies(found.rows)), found.is_all)
+        return SitePage(self._codec.pack_servers(found.rows), found.is_all)
 
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         return self._publisher.subscribe(peer, request)

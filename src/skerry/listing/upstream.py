@@ -8,6 +8,7 @@ import logging
 import math
 
 from skerry.listing import rows
+from skerry.listing.arrears import Arrears
 from skerry.listing.clocks import PeerClock
 from skerry.listing.index import Fit, Index, Update
 from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Pull, Push, Subscribe
@@ -18,9 +19,16 @@ from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 LONG_OUTDATED_S = 86_400.0
 RENEW_S = 5.0
 RETRY_S = 0.5
-SUBSCRIBE_TIMEOUT_S = 2.0
+# A site has other replicas to try. A peer's late reply still says what this node lacks.
+SITE_TIMEOUT_S = 2.0
+PEER_TIMEOUT_S = 8.0
 PULL_TIMEOUT_S = 8.0
+# A site is pulled from one publisher, unless that has taken this long over a part, or another
+# answers this many times as fast.
+STALLED_S = 1.5
+SLOWER_TIMES = 4
 MAX_PULLS_PER_PUBLISHER = 3
+MAX_PULLS_PER_SITE = 3
 MAX_SITE_BYTES = 512 << 20
 MAX_REVISION = 2**63
 log = logging.getLogger(__name__)
@@ -32,7 +40,9 @@ class Intake:
     def __init__(self, rpc: Rpc, index: Index, codec: Codec, run: int) -> None:
         self.rpc, self.index, self.codec, self.run = rpc, index, codec, run
         self.live_sites: dict[int, str] = {}
-        self.pulling: set[int] = set()
+        self.arrears = Arrears(index)
+        # For each site that is being pulled: from whom, and when each was last asked for a part.
+        self.pulling: dict[int, dict[Upstream, float]] = {}
         # When a site that this node has no copy of, or only a saved one, was last on offer,
         # and when a peer last answered.
         self.offered_at = self.peer_answered_at = -math.inf
@@ -48,22 +58,30 @@ class Intake:
 class Upstream:
     def __init__(self, intake: Intake, publisher: str, only_site: int | None = None) -> None:
         self.publisher = publisher
-        self.is_subscribing = False
-        # When each site last came in a push.
+        # Of the last subscription, so with any queue on the way.
+        self.round_trip_s = math.inf
+        # When each site last came in a push that was within the bound.
         self.pushed_at: dict[int, float] = {}
         self._intake, self._runtime, self._only_site = intake, intake.rpc.runtime, only_site
         self._clock: PeerClock | None = None
         self._renew_at = -math.inf
         self._gaps: dict[int, Update] = {}
-        self._pullers = 0
+        self._pullers = self._requests = 0
+        self._is_subscribing = False
 
     @property
     def is_pulling(self) -> bool:
         return self._pullers > 0
 
+    @property
+    def is_being_introduced(self) -> bool:
+        """Whether the first request is under way. Silence during a later one is no excuse."""
+        return self._is_subscribing and self._requests == 1
+
     def tend(self, now: float) -> None:
-        if now >= self._renew_at and not self.is_subscribing:
-            self.is_subscribing = True
+        if now >= self._renew_at and not self._is_subscribing:
+            self._is_subscribing = True
+            self._requests += 1
             self._runtime.spawn(self._subscribe(), "subscribe to listing updates")
 
     def notice_run(self, run: int) -> None:
@@ -79,17 +97,19 @@ class Upstream:
             return
         now = self._runtime.clock.monotonic()
         for update in updates:
-            self.pushed_at[update.site] = now
+            if now - update.as_of < BOUND_MS / 1000:
+                self.pushed_at[update.site] = now
             self._take(update)
 
     async def _subscribe(self) -> None:
         intake, clock = self._intake, self._runtime.clock
-        lacking = intake.lacking() if self._only_site is None else []
+        is_peer = self._only_site is None
+        request = Subscribe(intake.run, intake.lacking() if is_peer else [])
+        timeout_s = PEER_TIMEOUT_S if is_peer else SITE_TIMEOUT_S
         asked_at = clock.monotonic()
         try:
-            reply = await intake.rpc.call(
-                self.publisher, SUBSCRIBE, Subscribe(intake.run, lacking), SUBSCRIBE_TIMEOUT_S
-            )
+            reply = await intake.rpc.call(self.publisher, SUBSCRIBE, request, timeout_s)
+            self.round_trip_s = clock.monotonic() - asked_at
             if not math.isfinite(reply.clock):
                 raise Invalid("Its clock reading is not a number.")
             if self._clock and self._clock.run == reply.run:
@@ -98,13 +118,13 @@ class Upstream:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
-            if self._only_site is None:
+            if is_peer:
                 intake.peer_answered_at = asked_at
             self._renew_at = asked_at + RENEW_S * self._runtime.random.uniform(0.8, 1)
         except SkerryError:
             self._renew_at = clock.monotonic() + RETRY_S
         finally:
-            self.is_subscribing = False
+            self._is_subscribing = False
 
     def _unpack(self, run: int, packed: bytes) -> list[Update]:
         return self._admit(run, self._intake.codec.unpack_updates(packed))
@@ -124,9 +144,11 @@ class Upstream:
 
     def _take(self, update: Update) -> None:
         if self._apply(update) is Fit.GAP:
-            held = self._intake.index.copies.get(update.site)
+            held, now = self._intake.index.copies.get(update.site), self._runtime.clock.monotonic()
             if held is None or update.as_of - held.as_of > LONG_OUTDATED_S:
-                self._intake.offered_at = self._runtime.clock.monotonic()
+                self._intake.offered_at = now
+            if self._only_site is None:
+                self._intake.arrears.note(update, now)
             self._gaps[update.site] = Update(update.site, update.revision, 0, update.as_of)
             if self._pullers < MAX_PULLS_PER_PUBLISHER:
                 self._pullers += 1
@@ -148,14 +170,15 @@ class Upstream:
             while self._gaps:
                 offer = self._gaps.pop(next(iter(self._gaps)))
                 copy = intake.index.copies.get(offer.site)
-                if offer.site in intake.pulling or (copy and not copy.is_behind(offer)):
+                if not self._may_pull(offer.site) or (copy and not copy.is_behind(offer)):
                     continue
-                intake.pulling.add(offer.site)
                 try:
                     if not copy or await self._pull(offer.site, copy.revision) is Fit.GAP:
                         await self._pull(offer.site, None)
                 finally:
-                    intake.pulling.discard(offer.site)
+                    del intake.pulling[offer.site][self]
+                    if not intake.pulling[offer.site]:
+                        del intake.pulling[offer.site]
         except SkerryError:
             # The next push or renewal shows the gaps again.
             self._runtime.counts["listing_pulls_failed"] += 1
@@ -163,12 +186,25 @@ class Upstream:
         finally:
             self._pullers -= 1
 
+    def _may_pull(self, site: int) -> bool:
+        pulls = self._intake.pulling.get(site, {})
+        stalled_at = self._runtime.clock.monotonic() - STALLED_S
+        return (
+            self not in pulls
+            and len(pulls) < MAX_PULLS_PER_SITE
+            and all(
+                asked_at < stalled_at or other.round_trip_s > SLOWER_TIMES * self.round_trip_s
+                for other, asked_at in pulls.items()
+            )
+        )
+
     async def _pull(self, site: int, since: int | None) -> Fit:
         self._runtime.counts["listing_whole_pulls" if since is None else "listing_pulls"] += 1
         request = Pull(site, since)
         arrived: list[rows.Row] = []
         size = 0
         while size <= MAX_SITE_BYTES:
+            self._intake.pulling.setdefault(site, {})[self] = self._runtime.clock.monotonic()
             part = await self._intake.rpc.call(self.publisher, PULL, request, PULL_TIMEOUT_S)
             updates = self._unpack(part.run, part.update)
             if len(updates) != 1 or updates[0].site != site:

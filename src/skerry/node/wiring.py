@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.api import compute as compute_api
 from skerry.api import console, fleet, identity, image
 from skerry.api import network as network_api
+from skerry.api.compute.server_rows import STYLES
 from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
@@ -73,7 +74,7 @@ async def start_node(
     shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode
     if network.identity.role == "region":
-        index = RegionListing(homes, tokens, disk) if member.keeps_index else None
+        index = RegionListing(homes, tokens, disk, STYLES) if member.keeps_index else None
         serve_pins(homes, tokens)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:

@@ -206,10 +206,11 @@ async def _refusal(call: Call, name: str) -> Exception:
 
 
 async def _rebuilding(call: Call, server: Server) -> Response:
-    row = view_for(call).after_change(server)
+    view = view_for(call)
+    row = view.after_change(server)
     if call.version >= 54:
         row.key_name = server.key_name
     if call.version >= 57:
         with after("The rebuild began"):
             row.user_data = await user_data_of(call, server)
-    return json_response({"server": row}, 202, {"Location": row.links[0].href})
+    return json_response({"server": row}, 202, {"Location": view.links(server.id)[0].href})

@@ -106,7 +106,7 @@ async def _members(call: Call, group: ServerGroup) -> list[str]:
     while True:
         wanted = ListQuery(project_id=group.project_id, server_group_id=group.id, marker=marker)
         page = await call.services.listing.page(call.request.caller, wanted)
-        members += (row.server.id for row in page.rows)
+        members += (server.id for server in page.servers)
         if (marker := page.next_marker) is None:
             return members
 

@@ -1,10 +1,10 @@
 """GET /servers and /servers/detail: Nova's filters, sorting and paging over the listing index."""
 
-from collections.abc import Callable
-from typing import Any, Literal, get_args
+from typing import Literal, get_args
 
 from msgspec import UNSET, UnsetType, field
 
+from skerry.api.compute import server_rows
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import (
     Count,
@@ -16,12 +16,19 @@ from skerry.api.compute.fields import (
     reference,
     switch,
 )
-from skerry.api.compute.server_view import Brief, Detail, age_headers
-from skerry.api.compute.servers import view_for
-from skerry.api.messages import Response, json_response
+from skerry.api.compute.server_view import age_headers
+from skerry.api.messages import Response
 from skerry.api.network.selection import next_link
 from skerry.api.routing import Access
-from skerry.listing.query import MAX_PAGE_ROWS, Freshness, ListQuery, Page, SortKey
+from skerry.listing.query import (
+    MAX_PAGE_ROWS,
+    Freshness,
+    ListQuery,
+    Page,
+    Rendered,
+    Showing,
+    SortKey,
+)
 from skerry.models.servers import Server, Status
 from skerry.runtime.errors import Forbidden, Invalid
 
@@ -40,6 +47,7 @@ _STATUSES = {
     *get_args(Status),
     *("MIGRATING", "PASSWORD", "RESCUE", "SHELVED", "SHELVED_OFFLOADED", "SOFT_DELETED"),
 }
+_NOTHING: Page[Server] = Page((), Freshness(), None)
 
 
 class _Filters(Fields):
@@ -79,35 +87,31 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 
 async def list_brief(call: Call) -> Response:
-    return await _list(call, view_for(call).brief)
+    return await _list(call, is_detailed=False)
 
 
 async def list_detail(call: Call) -> Response:
-    return await _list(call, view_for(call).detail)
+    return await _list(call, is_detailed=True)
 
 
-async def _list(call: Call, render: Callable[[Server], Brief | Detail]) -> Response:
+async def _list(call: Call, is_detailed: bool) -> Response:
     request = call.request
     filters = query(request, _Filters)
     wants_ages = switch(filters.freshness, "freshness")
     wanted = _list_query(call, filters)
-    page = Page([], Freshness(), None)
+    style = server_rows.style_name(is_detailed, call.version, request.caller.is_admin)
+    page: Page[Server | Rendered] = _NOTHING
     if wanted.limit:
-        page = await call.services.listing.page(request.caller, wanted)
-    rows = []
-    for listed in page.rows:
-        row = render(listed.server)
-        if listed.is_unavailable:
-            row.status = "UNKNOWN"
-        if wants_ages:
-            row.age_ms = listed.age_ms
-        rows.append(row)
-    body: dict[str, Any] = {"servers": rows}
+        showing = Showing(style, wants_ages)
+        page = await call.services.listing.page_to_show(request.caller, wanted, showing)
+    members: dict[str, object] = {}
     if page.next_marker:
-        body["servers_links"] = next_link(request, page.next_marker)
+        members["servers_links"] = next_link(request, page.next_marker)
     if wants_ages:
-        body["freshness"] = page.freshness
-    return json_response(body, 200, age_headers(page.freshness))
+        members["freshness"] = page.freshness
+    rows = server_rows.rows_of(page, style, wants_ages)
+    body = server_rows.body_of(rows, members, request.base_url)
+    return Response(200, body, age_headers(page.freshness))
 
 
 def _list_query(call: Call, sent: _Filters) -> ListQuery:

@@ -21,8 +21,11 @@ from skerry.models.servers import Server, ServerFlavor
 
 MAX_SHARED_PARTS = 512
 MAX_HOST_IDS = 1024
+# Stands for a base URL. JSON escapes this character, so no tenant's text can pass for it.
+ANY_ENDPOINT = "\x01"
 
 _SERVERS, _FLAVORS, _IMAGES = f"{ROOT}/servers/", f"{ROOT}/flavors/", "/image/v2/images/"
+_LINK_TAIL = '"}]'
 _NO_ITEMS = Raw(b"[]")
 _NO_MEMBERS = Raw(b"{}")
 _NOT_IN_HOSTNAME = re.compile(r"[^a-z0-9]+")
@@ -54,19 +57,17 @@ class _Flavor(Struct, gc=False):
 class Brief(Struct, gc=False):
     id: str
     name: str
-    links: tuple[Link, ...]
-    # Only for a server whose site is unavailable.
-    status: str | UnsetType = UNSET
-    age_ms: int | UnsetType = field(default=UNSET, name="skerry:age_ms")
+    links: Raw
 
 
 class Detail(Struct, gc=False):
     id: str
-    name: str
+    # Second, where `server_rows` looks for it.
     status: str
+    name: str
     tenant_id: str
     user_id: str
-    links: tuple[Link, ...]
+    links: Raw
     flavor: Raw | _Flavor
     image: Raw
     addresses: dict[str, tuple[Address]] | Raw
@@ -109,17 +110,17 @@ class Detail(Struct, gc=False):
 class ServerView:
     """Renders servers for one caller, microversion and endpoint."""
 
-    __slots__ = ("_base_url", "_is_admin", "_servers_url", "_version")
+    __slots__ = ("_base_url", "_is_admin", "_link_head", "_version")
 
     def __init__(self, base_url: str, version: int, is_admin: bool) -> None:
         self._base_url, self._version, self._is_admin = base_url, version, is_admin
-        self._servers_url = base_url + _SERVERS
+        self._link_head = _link_head(base_url)
 
     def links(self, server_id: str) -> tuple[Link, ...]:
-        return (Link("self", self._servers_url + server_id),)
+        return (Link("self", self._base_url + _SERVERS + server_id),)
 
     def brief(self, server: Server) -> Brief:
-        return Brief(server.id, server.name, self.links(server.id))
+        return Brief(server.id, server.name, Raw(self._link_head + server.id + _LINK_TAIL))
 
     def detail(self, server: Server) -> Detail:
         row = self._essentials(server)
@@ -159,11 +160,11 @@ class ServerView:
         version, flavor = self._version, server.flavor
         row = Detail(
             server.id,
-            server.name,
             server.status,
+            server.name,
             server.project_id,
             server.user_id,
-            (Link("self", self._servers_url + server.id),),
+            Raw(self._link_head + server.id + _LINK_TAIL),
             _embedded_flavor(flavor)
             if version >= 47
             else _pointer(self._base_url, _FLAVORS, flavor.id),
@@ -226,8 +227,20 @@ def host_id(project_id: str, host: str) -> str:
 
 @lru_cache(MAX_SHARED_PARTS)
 def _pointer(base_url: str, collection: str, item_id: str) -> Raw:
-    link = Link("bookmark", base_url + collection + quote(item_id))
-    return Raw(msgspec.json.encode({"id": item_id, "links": [link]}))
+    href = f'"{in_json(base_url)}{collection}{quote(item_id)}"'
+    links = [{"rel": "bookmark", "href": Raw(href)}]
+    return Raw(msgspec.json.encode({"id": item_id, "links": links}))
+
+
+@lru_cache(MAX_SHARED_PARTS)
+def _link_head(base_url: str) -> str:
+    return f'[{{"rel":"self","href":"{in_json(base_url)}{_SERVERS}'
+
+
+@lru_cache(MAX_SHARED_PARTS)
+def in_json(base_url: str) -> str:
+    """As it stands between quotes. ANY_ENDPOINT is left for the endpoint to replace."""
+    return base_url if base_url == ANY_ENDPOINT else msgspec.json.encode(base_url)[1:-1].decode()
 
 
 def _embedded_flavor(flavor: ServerFlavor) -> _Flavor:

@@ -142,7 +142,7 @@ async def _ports(services: Services, request: Request, wanted: str | None) -> _F
             marker=_server_of_port(request.args["marker"]) if "marker" in request.args else None,
         )
         page = await services.listing.page(caller, query)
-        servers = [row.server for row in page.rows]
+        servers = list(page.servers)
         marker = _port_of_server(servers[-1].id) if page.next_marker and servers else ""
     else:
         with suppress(NotFound):

@@ -1,0 +1,62 @@
+"""A listing's rows as JSON text, which an index node can render for any endpoint to join."""
+
+import msgspec
+
+from skerry.api.compute.calls import NEWEST, OLDEST
+from skerry.api.compute.server_view import ANY_ENDPOINT, ServerView, in_json
+from skerry.listing.query import Page, Rendered
+from skerry.listing.renderings import Render, Styles
+from skerry.models.servers import Server
+
+# Raise it with any change to a row's JSON, so that nodes of two versions do not mix their rows.
+LAYOUT = 1
+
+_AFTER_ID = len('{"id":"00000000-0000-0000-0000-000000000000",')
+_STATUS = b'"status":'
+_PLACEHOLDER = ANY_ENDPOINT.encode()
+_encode = msgspec.json.Encoder().encode
+
+
+def style_name(is_detailed: bool, version: int, is_admin: bool) -> str:
+    return f"{LAYOUT} 2.{version} {'admin' if is_admin else 'user'}" if is_detailed else f"{LAYOUT}"
+
+
+def _renderer(is_detailed: bool, version: int, is_admin: bool) -> Render:
+    view = ServerView(ANY_ENDPOINT, version, is_admin)
+    shape = view.detail if is_detailed else view.brief
+    return lambda server: _encode(shape(server))
+
+
+STYLES: Styles = {
+    style_name(is_detailed, version, is_admin): _renderer(is_detailed, version, is_admin)
+    for is_detailed in (False, True)
+    for version in range(OLDEST, NEWEST + 1)
+    for is_admin in (False, True)
+}
+
+
+def rows_of(page: Page[Server | Rendered], style: str, wants_ages: bool) -> list[bytes]:
+    render = STYLES[style]
+    rows = [row.text if isinstance(row, Rendered) else render(row) for row in page.servers]
+    if wants_ages or page.freshness.unavailable_sites:
+        for at, server in enumerate(page.servers):
+            age_ms, is_unavailable = page.age_of(server.id)
+            if is_unavailable:
+                rows[at] = _as_unknown(rows[at])
+            if wants_ages:
+                rows[at] = b'%b,"skerry:age_ms":%d}' % (rows[at][:-1], age_ms)
+    return rows
+
+
+def body_of(rows: list[bytes], members: dict[str, object], base_url: str) -> bytes:
+    """An object with these rows as its `servers`, and then the other members."""
+    parts = list(rows) or [b""]
+    parts[0] = b'{"servers":[' + parts[0]
+    parts[-1] += b"]," + _encode(members)[1:] if members else b"]}"
+    return b",".join(parts).replace(_PLACEHOLDER, in_json(base_url).encode())
+
+
+def _as_unknown(row: bytes) -> bytes:
+    """A brief row has no status until now."""
+    rest_at = row.index(b",", _AFTER_ID) + 1 if row.startswith(_STATUS, _AFTER_ID) else _AFTER_ID
+    return b'%b"status":"UNKNOWN",%b' % (row[:_AFTER_ID], row[rest_at:])

@@ -1,0 +1,61 @@
+"""Rows as the API shows them, kept at an index node from one first page of a project to the next.
+
+A node of a site lists too seldom to keep anything, and renders with cold caches. An index node sees
+the same first pages again and again, with few rows changed. A rendering is looked up by the row's
+own bytes, so it cannot be stale.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+
+from skerry.listing import rows
+from skerry.listing.query import ListQuery, Rendered
+from skerry.models.servers import Server
+
+MAX_KEPT_BYTES = 64 << 20
+# What a kept row takes beside its text.
+ROW_OVERHEAD_BYTES = 400
+# Rows that have left a page are dropped once they are this many to each row on it.
+MAX_LEFT_SHARE = 0.5
+
+Render = Callable[[Server], bytes]
+# By name. A style whose output changes takes a new name, as nodes are upgraded one by one.
+Styles = Mapping[str, Render]
+
+
+@dataclass(slots=True)
+class _Kept:
+    by_row: dict[rows.Row, Rendered] = field(default_factory=dict)
+    size_bytes: int = 0
+
+
+class Renderings:
+    def __init__(self, styles: Styles) -> None:
+        self.styles = styles
+        self.size_bytes = self.rendered_rows = 0
+        # Least recently read first.
+        self._pages: dict[tuple[str, ListQuery], _Kept] = {}
+
+    def of(self, page: list[rows.Row], style: str, query: ListQuery) -> list[Rendered]:
+        kept = self._pages.pop((style, query), None) or _Kept()
+        self.size_bytes -= kept.size_bytes
+        by_row = kept.by_row
+        if new := [row for row in page if row not in by_row]:
+            servers = rows.split_bodies(rows.join_bodies(new))
+            texts = list(map(self.styles[style], servers))
+            by_row.update(zip(new, map(Rendered, [s.id for s in servers], texts), strict=True))
+            kept.size_bytes += sum(map(len, texts)) + ROW_OVERHEAD_BYTES * len(new)
+            self.rendered_rows += len(new)
+        rendered = list(map(by_row.__getitem__, page))
+        if len(by_row) > len(page) * (1 + MAX_LEFT_SHARE):
+            kept.by_row = dict(zip(page, rendered, strict=True))
+            kept.size_bytes = sum([len(row.text) + ROW_OVERHEAD_BYTES for row in rendered])
+        if page and query.marker is None:
+            self._keep((style, query), kept)
+        return rendered
+
+    def _keep(self, key: tuple[str, ListQuery], kept: _Kept) -> None:
+        self._pages[key] = kept
+        self.size_bytes += kept.size_bytes
+        while self.size_bytes > MAX_KEPT_BYTES:
+            self.size_bytes -= self._pages.pop(next(iter(self._pages))).size_bytes

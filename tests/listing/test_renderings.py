@@ -1,0 +1,60 @@
+"""A row that an index rendered is the row that the server's own site would show."""
+
+import pytest
+
+from skerry.listing import ListQuery, renderings, rows
+from skerry.listing.renderings import Renderings
+from skerry.mapper import replace
+
+AWKWARD = {"href": "/\x01", "status": '"},{"id":', "\\": "%b ü\n"}
+
+
+def index_nodes(fleet):
+    return [node.program.listing for node in fleet.nodes("region-01")[:2]]
+
+
+@pytest.mark.parametrize("path", ["servers", "servers/detail"])
+def test_rows_are_the_same_whoever_renders_them(fleet, path):
+    fleet.tenant.at("site-002").boot(name='a "b" \\ ü', metadata=AWKWARD)
+    fleet.tenant.at("site-001").boot()
+    fleet.world.run_for(2)
+    everyone = f"all_tenants=1&project_id={fleet.tenant.project_id}"
+    readers = [
+        (client.at(site).using(version), f"/compute/v2.1/{path}?{query}")
+        for client, query in ((fleet.tenant, ""), (fleet.admin, everyone))
+        for site in ("site-001/node-1", "site-003/node-2")
+        for version in ("2.1", "2.47", "2.79")
+    ]
+    by_index = [client.get(url).expect(200).json for client, url in readers]
+    assert sum(index._renderings.rendered_rows for index in index_nodes(fleet)) > 0
+    for index in index_nodes(fleet):
+        index._renderings.styles = {}
+    assert by_index == [client.get(url).expect(200).json for client, url in readers]
+
+
+def test_listed_row_is_what_a_show_gives(fleet):
+    server_id = fleet.tenant.at("site-002").boot(metadata=AWKWARD)
+    fleet.world.run_for(2)
+    tenant = fleet.tenant.at("site-001/node-1").using("2.70")
+    (row,) = tenant.list().json["servers"]
+    assert row == tenant.show(server_id).server and row["metadata"] == AWKWARD
+
+
+def test_only_changed_rows_are_rendered_again(make_server):
+    kept, query = Renderings({"name": lambda s: s.name.encode()}), ListQuery(project_id="p")
+    servers = [make_server(name="old") for _ in range(5)]
+    kept.of(list(map(rows.pack, servers)), "name", query)
+    servers[2] = replace(servers[2], name="new")
+    page = kept.of(list(map(rows.pack, servers)), "name", query)
+    assert [(row.id, row.text.decode()) for row in page] == [(s.id, s.name) for s in servers]
+    assert kept.rendered_rows == 6
+
+
+def test_kept_rows_stay_bounded(make_server, monkeypatch):
+    monkeypatch.setattr(renderings, "MAX_KEPT_BYTES", 20_000)
+    kept = Renderings({"wide": lambda _: bytes(600)})
+    for number in range(200):
+        query = ListQuery(project_id=f"p{number // 10}")
+        kept.of([rows.pack(make_server()) for _ in range(4)], "wide", query)
+        held = sum(len(page.by_row) for page in kept._pages.values())
+        assert 4 <= held <= 20 and kept.size_bytes == held * 1000
