@@ -2,6 +2,9 @@
 
 A call fails with Unavailable only if its frame was never handed to a link. After that, anything
 but an answer is OutcomeUnknown.
+
+Slow is not dead. A link that misses its probe is set aside: its calls end, but it stays open for a
+while, and its next frame puts it back in use at no cost (see journal/collapse.md).
 """
 
 import asyncio
@@ -26,6 +29,7 @@ PROBE_LONG_WAIT_AFTER_S = 6.0
 LONG_WAIT_S = 10.0
 # Outlasts two retransmissions in a row on the slowest link.
 PROBE_TIMEOUT_S = 3.0
+SET_ASIDE_FOR_S = 30.0
 IDLE_CLOSE_S = 300.0
 
 
@@ -102,15 +106,16 @@ class Channel:
         link: Link,
         clock: Clock,
         on_request: Callable[["Channel", Envelope], None],
-        on_close: Callable[["Channel"], None],
+        on_change: Callable[["Channel"], None],
     ) -> None:
+        """`on_change` is told when it closes, is set aside, or is back in use."""
         self.link = link
         self.peer = link.peer
         self.calls: dict[int, Call[Any]] = {}
         self.serving = 0
-        self.closed = False
+        self.closed = self.is_set_aside = False
         self._clock = clock
-        self._on_request, self._on_close = on_request, on_close
+        self._on_request, self._on_change = on_request, on_change
         self._heard = False
         self._quiet_since = clock.monotonic()
         self._probe_at = math.inf
@@ -146,12 +151,20 @@ class Channel:
             return self.close()
         self.link.send(frame)
 
-    def check(self, now: float) -> None:
-        """Probe a link that should have spoken, and close one that is dead or long idle."""
+    def check(self, now: float, excused_s: float) -> None:
+        """Probe a link that should have spoken, and close one that is dead or long idle.
+
+        `excused_s` of its silence may be this process's own fault.
+        """
         if self._heard:
             self._heard, self._quiet_since = False, now
-        if now >= self._dead_at or now - self._quiet_since > IDLE_CLOSE_S:
+        if excused_s and self.is_silent and not self.is_set_aside:
+            self._dead_at = min(self._dead_at + excused_s, now + PROBE_TIMEOUT_S)
+        if now >= self._dead_at + SET_ASIDE_FOR_S or now - self._quiet_since > IDLE_CLOSE_S:
             self.close()
+        elif now >= self._dead_at and not self.is_set_aside:
+            self.is_set_aside = True
+            self._end_calls("fell silent before it answered")
         elif self._dead_at == math.inf and (
             now >= self._probe_at
             or (self.calls and now - self._quiet_since >= PROBE_LONG_WAIT_AFTER_S)
@@ -172,13 +185,19 @@ class Channel:
         if not self.closed:
             self.closed = True
             self.link.close()
-            self._on_close(self)
-            for call in list(self.calls.values()):
-                call.give_up("lost its connection before it answered")
+            self._end_calls("lost its connection before it answered")
+
+    def _end_calls(self, reason: str) -> None:
+        self._on_change(self)
+        for call in list(self.calls.values()):
+            call.give_up(reason)
 
     def _receive(self, frame: bytes) -> None:
         self._heard = True
         self._probe_at = self._dead_at = math.inf
+        if self.is_set_aside:
+            self.is_set_aside = False
+            self._on_change(self)
         try:
             envelope = _decode_envelope(frame)
         except MALFORMED:

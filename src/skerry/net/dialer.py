@@ -1,7 +1,8 @@
 """Connections to other members: opened on demand, shared both ways, and retried with backoff.
 
 A member that could not be reached is known to be down. Calls to it fail at once, while it is
-dialled again in the background for as long as anybody wants it.
+dialled again in the background for as long as anybody wants it. A member that is only slow
+must not be made slower by that, so neither its link nor a handshake with it is thrown away.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from skerry.net.channel import Call, Channel, Envelope
+from skerry.net.channel import SET_ASIDE_FOR_S, Call, Channel, Envelope
 from skerry.net.link import Link, Network
 from skerry.net.topology import Group, Topology
 from skerry.runtime import Runtime
@@ -19,10 +20,13 @@ from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Overloaded
 
 CONNECT_TIMEOUT_S = 3.0
+CONNECT_STEPS = 3
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 REDIAL_FOR_S = 20.0
 CHECK_EVERY_S = 1.0
+# A check that is later than this shows that the process was not running.
+LATE_CHECK_S = 0.05
 MAX_WAITING_CALLS = 4096
 MAX_WAITING_MESSAGES = 8
 log = logging.getLogger(__name__)
@@ -36,6 +40,11 @@ class _Dial:
     messages: deque[tuple[str, Any]] = field(
         default_factory=lambda: deque(maxlen=MAX_WAITING_MESSAGES)
     )
+    attempts: list[asyncio.Task[None]] = field(default_factory=list)
+
+    def end_attempts(self) -> None:
+        for attempt in self.attempts:
+            attempt.cancel()
 
 
 class Dialer:
@@ -47,10 +56,12 @@ class Dialer:
         on_request: Callable[[Channel, Envelope], None],
     ) -> None:
         self.open: dict[str, Channel] = {}
+        self.on_opened: list[Callable[[str], None]] = []
         self.on_lost: list[Callable[[str], None]] = []
         self._runtime, self._network, self._topology = runtime, network, topology
         self._on_request = on_request
         self._channels: dict[Channel, None] = {}
+        self._set_aside: dict[str, Channel] = {}
         self._dials: dict[str, _Dial] = {}
         runtime.gauges["connections"] = lambda: len(self._channels)
         runtime.spawn(self._check_channels(), "check connections")
@@ -98,64 +109,105 @@ class Dialer:
         if not self._topology.admits(link.peer):
             log.warning("refusing %r, which is not in the fleet map", link.peer.name)
             return link.close()
-        channel = Channel(link, self._runtime.clock, self._on_request, self._forget)
+        channel = Channel(link, self._runtime.clock, self._on_request, self._note_change)
         self._channels[channel] = None
         self._runtime.counts["connections_opened"] += 1
-        if link.peer.role not in ("site", "region"):
-            return channel.start()
-        # The newest link is the likeliest to be alive; an older one closes when it falls idle.
-        self.open[link.peer.name] = channel
-        dial = self._dials.pop(link.peer.name, None)
         channel.start()
-        if dial:
-            for name, body in dial.messages:
-                self.message(link.peer.name, name, body)
-            for call in dial.calls:
-                if not call.answer.done():
-                    self.call(call)
+        if link.peer.role in ("site", "region"):
+            # The newest link is the likeliest to be alive; an older one closes when it falls idle.
+            self._use(channel)
 
     def close(self) -> None:
         for channel in list(self._channels):
             channel.close()
 
+    def _use(self, channel: Channel) -> None:
+        name = channel.peer.name
+        self.open[name] = channel
+        # Closing it drops the abandoned requests that the kernel would go on sending.
+        if (replaced := self._set_aside.pop(name, channel)) is not channel:
+            replaced.close()
+        if dial := self._dials.pop(name, None):
+            dial.end_attempts()
+            for method, body in dial.messages:
+                self.message(name, method, body)
+            for call in dial.calls:
+                if not call.answer.done():
+                    self.call(call)
+        for listener in self.on_opened:
+            listener(name)
+
     async def _keep_dialling(self, target: str, dial: _Dial) -> None:
+        """One slow attempt is left to finish, while fresh ones notice a heal in good time."""
+        clock = self._runtime.clock
         backoff = Backoff(self._runtime.random, MIN_BACKOFF_S, MAX_BACKOFF_S)
-        while self._dials.get(target) is dial:
-            if self._runtime.clock.monotonic() - dial.wanted_at > REDIAL_FOR_S and dial.fault:
-                del self._dials[target]
-                return
-            try:
-                return self.adopt(await self._connect(target))
-            except OSError as error:
-                if self._dials.get(target) is not dial:
+        try:
+            while self._dials.get(target) is dial:
+                if clock.monotonic() - dial.wanted_at > REDIAL_FOR_S and dial.fault:
+                    del self._dials[target]
                     return
-                fault = f"is unreachable ({str(error) or 'no answer'})"
-            if fault != dial.fault:
-                log.info("%s %s", target, fault)
-            dial.fault = fault
-            dial.messages.clear()
-            calls, dial.calls = dial.calls, []
-            for call in calls:
-                call.give_up(fault)
-            await backoff.pause()
+                dial.attempts = [attempt for attempt in dial.attempts if not attempt.done()]
+                is_patient = not dial.attempts and target not in self._set_aside
+                attempt = self._runtime.spawn(self._attempt(target, dial), f"connect to {target}")
+                dial.attempts.append(attempt)
+                # In steps, so that a stall of this process uses up only one of them.
+                for _ in range(CONNECT_STEPS):
+                    if not attempt.done():
+                        await asyncio.wait([attempt], timeout=CONNECT_TIMEOUT_S / CONNECT_STEPS)
+                if not attempt.done():
+                    self._fail(target, dial, "no answer")
+                    if not is_patient:
+                        attempt.cancel()
+                if self._dials.get(target) is dial:
+                    await backoff.pause()
+        finally:
+            dial.end_attempts()
+
+    async def _attempt(self, target: str, dial: _Dial) -> None:
+        try:
+            link = await self._connect(target)
+        except OSError as error:
+            self._fail(target, dial, str(error) or "no answer")
+        else:
+            self.adopt(link)
+
+    def _fail(self, target: str, dial: _Dial, cause: str) -> None:
+        if self._dials.get(target) is not dial:
+            return
+        fault = f"is unreachable ({cause})"
+        if fault != dial.fault:
+            log.info("%s %s", target, fault)
+        dial.fault = fault
+        dial.messages.clear()
+        calls, dial.calls = dial.calls, []
+        for call in calls:
+            call.give_up(fault)
 
     async def _connect(self, target: str) -> Link:
         member = self._topology.member(target)
         if member is None:
             raise ConnectionError("not in the fleet map")
         is_near = member.site == self._network.identity.site
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        async with asyncio.timeout(SET_ASIDE_FOR_S):
             link = await self._network.connect(member.lan if is_near else member.wan)
         if link.peer.name != target or not self._topology.admits(link.peer):
             link.close()
             raise ConnectionError(f"{link.peer.name} answered at its address")
         return link
 
-    def _forget(self, channel: Channel) -> None:
-        del self._channels[channel]
+    def _note_change(self, channel: Channel) -> None:
         name = channel.peer.name
-        if self.open.get(name) is channel:
+        if channel.closed:
+            del self._channels[channel]
+        if self._set_aside.get(name) is channel:
+            del self._set_aside[name]
+            if not channel.closed:
+                self._runtime.counts["connections_revived"] += 1
+                self._use(channel)
+        elif self.open.get(name) is channel:
             del self.open[name]
+            if not channel.closed:
+                self._set_aside[name] = channel
             if channel.is_silent:
                 self.dial(name).fault = "is unreachable (it fell silent)"
             for listener in self.on_lost:
@@ -168,7 +220,10 @@ class Dialer:
 
     async def _check_channels(self) -> None:
         while True:
+            due = self._runtime.clock.monotonic() + CHECK_EVERY_S
             await asyncio.sleep(CHECK_EVERY_S)
             now = self._runtime.clock.monotonic()
+            # What held this process up may have held up its peer for as long.
+            excused_s = 2 * (now - due) if now - due > LATE_CHECK_S else 0.0
             for channel in list(self._channels):
-                channel.check(now)
+                channel.check(now, excused_s)

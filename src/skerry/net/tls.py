@@ -1,7 +1,12 @@
-"""The real network: TCP with mutual TLS under the fleet's authority."""
+"""The real network: TCP with mutual TLS under the fleet's authority.
+
+A handshake costs milliseconds of CPU, so a node that is behind must not spend them on callers that
+have left, nor let handshakes crowd out its open links (see journal/collapse.md).
+"""
 
 import asyncio
 import logging
+import select
 import socket
 import ssl
 from collections.abc import Callable, Coroutine
@@ -11,12 +16,14 @@ from cryptography import x509
 
 from skerry.net.certificates import identity_in
 from skerry.net.link import Link
-from skerry.net.tls_link import TlsLink, shake_hands
+from skerry.net.tls_link import DROP_UNSENT, TlsLink, shake_hands
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
 
 WIRE_VERSION = "skerry/1"
-HANDSHAKE_TIMEOUT_S = 10.0
+HELLO_TIMEOUT_S = 10.0
+HANDSHAKE_TIMEOUT_S = 30.0
+HANDSHAKES_A_TURN = 8
 LISTEN_BACKLOG = 1024
 MAX_HANDSHAKES = 1024
 ACCEPT_RETRY_S = 0.1
@@ -37,6 +44,7 @@ class TlsNetwork:
         self._files = (authorities, certificate, key)
         self._source = (source_host, 0) if source_host else None
         self._tasks: set[asyncio.Task[None]] = set()
+        self._turns = asyncio.Semaphore(HANDSHAKES_A_TURN)
         self.reload()
 
     def reload(self) -> None:
@@ -56,9 +64,15 @@ class TlsNetwork:
 
     async def connect(self, address: str) -> Link:
         loop, (host, port) = asyncio.get_running_loop(), split_address(address)
-        family, *_, target = (await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))[0]
+        try:
+            found = socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST)
+        except socket.gaierror:
+            found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        family, *_, target = found[0]
         with socket.socket(family) as plain:
             plain.setblocking(False)
+            # An abandoned attempt is then reset, and its greeting is not sent again.
+            plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, DROP_UNSENT)
             # A loopback source cannot reach another machine.
             if self._source and self._source[0].startswith("127.") == host.startswith("127."):
                 plain.bind(self._source)
@@ -78,19 +92,30 @@ class TlsNetwork:
         with listener:
             while True:
                 try:
-                    plain, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    plain, _ = listener.accept()
+                except BlockingIOError:
+                    await _readable(listener)
+                    continue
                 except OSError as error:
                     log.error("cannot accept a connection: %s", error)
                     await asyncio.sleep(ACCEPT_RETRY_S)
                     continue
                 if len(self._tasks) > MAX_HANDSHAKES:
                     plain.close()
+                    await asyncio.sleep(0)
                 else:
                     self._keep(self._welcome(plain, accept))
 
     async def _welcome(self, plain: socket.socket, accept: Callable[[Link], None]) -> None:
         try:
             with plain:
+                plain.setblocking(False)
+                async with asyncio.timeout(HELLO_TIMEOUT_S):
+                    await _readable(plain)
+                async with self._turns:
+                    if _has_hung_up(plain):
+                        return
+                    await asyncio.sleep(0)
                 async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                     link = await self._secure(plain, self._server)
         except OSError as error:
@@ -120,6 +145,21 @@ class TlsNetwork:
         context.load_verify_locations(authorities)
         context.load_cert_chain(certificate, key)
         return context
+
+
+async def _readable(sock: socket.socket) -> None:
+    loop, descriptor, ready = asyncio.get_running_loop(), sock.fileno(), asyncio.Event()
+    loop.add_reader(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(descriptor)
+
+
+def _has_hung_up(sock: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(sock, select.POLLRDHUP)
+    return bool(poller.poll(0))
 
 
 def _peer_of(connection: ssl.SSLSocket) -> Identity:

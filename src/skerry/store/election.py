@@ -7,6 +7,8 @@ from skerry.store.timing import Timing
 
 LATE_TICK_S = 0.05
 STRAIN_HALF_LIFE_S = 5.0
+MAX_STRAIN_S = 3.0
+MAX_EXCUSES = 4
 MAX_BACKOFF_DOUBLINGS = 5
 
 
@@ -29,7 +31,7 @@ class ElectionTimer:
 
     def restart(self, now: float) -> None:
         self._timeout_s = self._random.uniform(*self._timing.election_s)
-        self._was_forgiven = False
+        self._excuses = 0
         self.deadline = now + self._timeout_s
 
     def hear_leader(self, now: float, is_same_leader: bool) -> None:
@@ -38,8 +40,9 @@ class ElectionTimer:
             self._strain_s *= 0.5 ** (gap_s / STRAIN_HALF_LIFE_S)
         late_s = gap_s - 1.5 * self._timing.heartbeat_s
         if is_same_leader and late_s > self._strain_s:
-            self._strain_s = min(late_s, self._timing.election_s[1])
-        self._heard_at, self._was_forgiven, self._candidacies = now, False, 0
+            # By steps, so that one long pause does not slow the next election much.
+            self._strain_s = min(late_s, self._strain_s + self._timing.election_s[1], MAX_STRAIN_S)
+        self._heard_at, self._excuses, self._candidacies = now, 0, 0
         self._has_lost_leader = False
         self.deadline = now + self._timeout_s + 2 * self._strain_s
 
@@ -53,10 +56,12 @@ class ElectionTimer:
         return not self._has_lost_leader and now - self._heard_at < 0.8 * self._timing.election_s[0]
 
     def has_expired(self, now: float) -> bool:
-        if now - self.deadline > LATE_TICK_S and not self._was_forgiven:
+        late_s, heartbeat_s = now - self.deadline, self._timing.heartbeat_s
+        if late_s > (heartbeat_s if self._excuses else LATE_TICK_S) and self._excuses < MAX_EXCUSES:
             # This process was not running, so the leader's messages may be waiting in a socket.
-            self._was_forgiven = True
-            self.deadline = now + self._timing.heartbeat_s
+            # If that goes on, the machine is short of time, and the leader's may be too.
+            self.deadline = now + (min(2 * late_s, MAX_STRAIN_S) if self._excuses else heartbeat_s)
+            self._excuses += 1
         return now >= self.deadline
 
     def await_votes(self, now: float, is_pre_vote: bool) -> None:

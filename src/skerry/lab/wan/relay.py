@@ -7,13 +7,14 @@ costs nothing. Writing late does, and the relay counts and reports it.
 """
 
 import contextlib
-import errno
 import heapq
 import itertools
 import random
+import resource
 import select
 import socket
 import struct
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -33,6 +34,8 @@ from skerry.lab.wan.tcp import RTO_CEILING_S, SYN_TIMEOUT_S, Flow, handshake_s
 READ_BYTES = 64 * 1024
 BUFFERED_BYTES = 4 * 1024 * 1024
 BACKLOG = 1024
+# Kept for the relay's own files, and to accept a connection in order to refuse it.
+SPARE_DESCRIPTORS = 32
 # Linux gives up on unacknowledged data after 15 retransmissions, and on a SYN after 6.
 GIVE_UP_S = 924.0
 GIVE_UP_CONNECTING_S = 127.0
@@ -100,7 +103,9 @@ class Relay:
         self._cut: frozenset[str] = frozenset()
         self._loss = 0.0
         self._chance: Callable[[], float] = random.random
-        self._opened = self._messages = self._lost_segments = 0
+        self._opened = self._messages = self._lost_segments = self._turned_away = 0
+        self._descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_DESCRIPTORS
+        self._connecting = 0  # Each will need one more descriptor.
         self._sent_by_site: Counter[str] = Counter()
         self._late = [0] * LATENESS_BUCKETS
 
@@ -136,6 +141,7 @@ class Relay:
             lost_segments=lost,
             late={bucket: count for bucket, count in enumerate(self._late) if count},
             sent_by_site=dict(sent),
+            turned_away=self._turned_away,
         )
 
     def run(self) -> None:
@@ -175,12 +181,25 @@ class Relay:
         return end.site != end.other.site and (end.site in self._cut or end.other.site in self._cut)
 
     def _accept(self, listener: socket.socket, route: Route) -> None:
-        try:
-            sock, (source_ip, _) = listener.accept()
-        except OSError as error:
-            if error.errno == errno.EMFILE:
-                raise  # Carrying on would look like a fault in the fleet.
-            return
+        """Takes all that wait: one a turn would leave a late relay with only abandoned ones."""
+        for _ in range(BACKLOG):
+            try:
+                sock, (source_ip, _) = listener.accept()
+            except OSError:
+                return
+            if len(self._ends) + self._connecting + len(self._listeners) < self._descriptors:
+                self._open(sock, source_ip, route)
+            else:
+                self._turn_away(sock)
+
+    def _turn_away(self, sock: socket.socket) -> None:
+        if not self._turned_away:
+            print("Out of descriptors: refusing connections. Use more --relays.", file=sys.stderr)
+        self._turned_away += 1
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+        sock.close()
+
+    def _open(self, sock: socket.socket, source_ip: str, route: Route) -> None:
         now = time.monotonic()
         there = self._by_name[route.site]
         # A caller from any other address, such as an operator, stands at the site that it calls.
@@ -194,6 +213,7 @@ class Relay:
         caller.stalled = True
         self._adopt(caller, sock)
         self._opened += 1
+        self._connecting += 1
         connect = partial(self._connect, route.target, now, SYN_TIMEOUT_S)
         self._at(opens - round_trip / 2, connect, caller)
 
@@ -203,12 +223,14 @@ class Relay:
         """The SYN reaches the callee, unless it is lost in a cut and has to be sent again."""
         if self._is_cut(caller) or caller.closed:
             if caller.ended or caller.closed or now - began > GIVE_UP_CONNECTING_S:
+                self._connecting -= 1
                 self._close(caller, reset=True)
             else:
                 self._at(
                     now + timeout_s, partial(self._connect, target, began, 2 * timeout_s), caller
                 )
             return
+        self._connecting -= 1
         sock = socket.socket()
         sock.setblocking(False)
         sock.connect_ex(target)  # A refusal arrives as an event, like any other reset.

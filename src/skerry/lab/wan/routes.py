@@ -46,13 +46,15 @@ class RelayReport(Struct):
     # How long after its due time each delivery was written, in steps of LATENESS_STEP_MS.
     late: dict[int, int] = {}
     sent_by_site: dict[str, int] = {}
+    # Connections that were reset because the relay had no descriptors left for them.
+    turned_away: int = 0
 
 
 def combine(reports: list[RelayReport], since: RelayReport | None = None) -> RelayReport:
     """Add up several relays' reports, less an earlier sum."""
     total = RelayReport(connections=sum(report.connections for report in reports))
     for report, sign in [*((report, 1) for report in reports), (since or RelayReport(), -1)]:
-        for name in ("opened", "messages", "bytes", "lost_segments"):
+        for name in ("opened", "messages", "bytes", "lost_segments", "turned_away"):
             setattr(total, name, getattr(total, name) + sign * getattr(report, name))
         for name in ("late", "sent_by_site"):
             counts = getattr(total, name)

@@ -1,0 +1,159 @@
+"""A fleet runs short of processor time, and then gets it back.
+
+    taskset -c 0-4 python benchmarks/collapse.py --sites 70 --load 0.3 --squeeze-to 1
+    taskset -c 0-4 python benchmarks/collapse.py --sites 70 --load 0.3 --stop --overload-s 8
+
+It starts a lab on all its cores but the last, which sends `skerry bench`'s load. For a while the
+lab is then confined to fewer cores, or stopped. Goodput is the calls that were served within 2 s.
+"""
+
+import argparse
+import os
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+from statistics import fmean
+from unittest.mock import patch
+
+from skerry.lab import launch
+from skerry.lab.bench import run, usage
+from skerry.lab.bench.driver import Driver
+
+STEP_S = 2
+TIMELY_S = 2.0
+KINDS = ("good", "late", "429", "failed", "partial")
+
+
+class CountingDriver(Driver):
+    """Counts every HTTP call by its outcome, in the step in which that came."""
+
+    def __init__(self, fleet, *others):
+        super().__init__(fleet, *others)
+        calls, send = self.calls, fleet.call
+
+        async def call(*request):
+            began = time.monotonic()
+            answer = await send(*request)
+            if (now := time.monotonic()) >= calls.timed_from:
+                step = int(now - calls.timed_from) // STEP_S
+                if answer.status == 429:
+                    kind = "429"
+                    calls.figures.add("a 429", (now - began) * 1000)
+                elif 200 <= answer.status < 500:
+                    kind = "good" if now - began < TIMELY_S else "late"
+                else:
+                    kind = "failed"
+                calls.figures.counts[f"second {step}: {kind}"] += 1
+                if answer.headers.get(b"skerry-unavailable-sites", b"0") != b"0":
+                    calls.figures.counts[f"second {step}: partial"] += 1
+                calls.figures.add(f"period {step}", (now - began) * 1000)
+            return answer
+
+        fleet.call = call
+
+
+def confine(pids, cores):
+    for pid in pids:
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            os.sched_setaffinity(int(thread), cores)
+
+
+def logged(directory, words):
+    return sum(log.read_text().count(words) for log in (directory / "logs").glob("*.log"))
+
+
+def disturb(lab, directory, given, cores, samples):
+    """Overload the lab on schedule, and note after each step what it has used so far."""
+    by_role = usage.pids_by_role(lab.cluster)
+    pids = [pid for role in by_role if role != "load" for pid in by_role[role]]
+    began, ends_s = time.monotonic(), given.before_s + given.overload_s
+    for second in range(0, ends_s + given.after_s + 1, STEP_S):
+        time.sleep(max(0, began + second - time.monotonic()))
+        if second in (given.before_s, ends_s):
+            if given.stop:
+                for pid in pids:
+                    os.kill(pid, signal.SIGCONT if second == ends_s else signal.SIGSTOP)
+            else:
+                confine(pids, cores if second == ends_s else cores[: given.squeeze_to])
+        opened = samples[-1][1] if samples else 0
+        if not given.before_s <= second < ends_s:
+            opened = usage.relayed_here(directory).opened
+        samples.append((usage.cpu_seconds(by_role), opened, logged(directory, "leader is None")))
+
+
+def report(result, samples, given):
+    figures, rows = result.figures, []
+    heads = (*KINDS, "p50 ms", "p99 ms", "dials", "deposed", "sites", "regions", "relays")
+    print("second" + "".join(f"{head:>8}" for head in heads))
+    for step in range(len(samples) - 1):
+        (cpu, opened, lost), (cpu_after, opened_after, lost_after) = samples[step : step + 2]
+        row = {kind: figures.counts[f"second {step}: {kind}"] / STEP_S for kind in KINDS}
+        rows.append(row)
+        cells = [*row.values(), *(figures.percentile_ms(f"period {step}", p) for p in (50, 99))]
+        cells += [opened_after - opened, lost_after - lost]
+        used = Counter(usage.cores_between(cpu, cpu_after, STEP_S))
+        cores = "".join(f"{used[r]:8.2f}" for r in ("site nodes", "region nodes", "WAN relay"))
+        print(f"{step * STEP_S:6}" + "".join(f"{cell:8.0f}" for cell in cells) + cores)
+    first, last = given.before_s // STEP_S, (given.before_s + given.overload_s) // STEP_S
+    before, during = (fmean(row["good"] for row in part) for part in (rows[:first], rows[first:last]))
+    troubled = [
+        step
+        for step, row in enumerate(rows[last:], start=1)
+        if sum(row[kind] for kind in KINDS[1:]) > 0.01 * row["good"] or row["good"] < 0.8 * before
+    ]
+    recovery_s = max(troubled, default=0) * STEP_S
+    recovery = "never" if recovery_s >= given.after_s else f"{recovery_s} s"
+    print(
+        f"seed {result.seed}: goodput {before:.0f}/s before and {during:.0f}/s during; "
+        f"normal after: {recovery}; {samples[-1][1] - samples[first - 1][1]} dials; "
+        f"{samples[-1][2] - samples[first][2]} leaders given up; "
+        f"a 429's p50 {figures.percentile_ms('a 429', 50):.0f} ms; {result.wrong} wrong answers"
+    )
+
+
+def main(given):
+    *cores, load_core = sorted(os.sched_getaffinity(0))
+    directory = given.dir or Path(tempfile.mkdtemp()) / "lab"
+    lab = launch.up(directory, owner=os.getpid(), sites=given.sites, loss=1, hosts=10)
+    samples = []
+    disturber = threading.Thread(target=disturb, args=(lab, directory, given, cores, samples))
+
+    def say(text):
+        print(text, file=sys.stderr)
+        if text == "Timing starts":
+            disturber.start()
+
+    try:
+        confine([process.pid for process in lab.processes()], cores)
+        os.sched_setaffinity(0, [load_core])
+        seconds = given.before_s + given.overload_s + given.after_s
+        plan = run.Plan(given.seed, seconds, given.warmup_s, given.load, 0.2, keep=True)
+        with patch.object(run, "Driver", CountingDriver):
+            result = run.run_bench(directory, plan, say)
+        disturber.join()
+        report(result, samples, given)
+        print(*result.lines(), sep="\n", file=sys.stderr)
+        return result.wrong
+    finally:
+        lab.down()
+        if not given.dir:
+            shutil.rmtree(directory.parent)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sites", type=int, default=70)
+    parser.add_argument("--load", type=float, default=0.3, help="times the peak's rates")
+    parser.add_argument("--squeeze-to", type=int, default=1, help="cores left in the overload")
+    parser.add_argument("--stop", action="store_true", help="stop every process instead")
+    for name, seconds in {"warmup": 10, "before": 6, "overload": 20, "after": 24}.items():
+        parser.add_argument(f"--{name}-s", type=int, default=seconds, help="an even number")
+    parser.add_argument("--dir", type=Path, help="keep the lab's files here")
+    parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
+    sys.exit(1 if main(parser.parse_args()) else 0)
