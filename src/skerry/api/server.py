@@ -2,9 +2,11 @@
 
 import asyncio
 import resource
+import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, cast
 
@@ -12,7 +14,7 @@ import httptools
 
 from skerry.api.errors import fault_response
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
-from skerry.net.tls import HANDSHAKE_TIMEOUT_S, LISTEN_BACKLOG, split_address
+from skerry.net.listener import Listener
 
 # It responds exactly once, either before it returns or later.
 Handle = Callable[[Request, Respond], None]
@@ -33,19 +35,21 @@ async def serve_http(
     handle: Handle, address: str, base_url: str, tls: ssl.SSLContext | None = None
 ) -> "HttpServer":
     connections = _Connections()
-    listener = await asyncio.get_running_loop().create_server(
-        lambda: _Connection(handle, base_url, connections),
-        *split_address(address),
-        ssl=tls,
-        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if tls else None,
-        backlog=LISTEN_BACKLOG,
-        reuse_address=True,
-    )
-    return HttpServer(listener, connections)
+
+    async def welcome(plain: socket.socket) -> None:
+        with suppress(OSError):
+            await connections.loop.connect_accepted_socket(
+                lambda: _Connection(handle, base_url, connections),
+                plain,
+                ssl=tls,
+                ssl_handshake_timeout=REQUEST_TIMEOUT_S if tls else None,
+            )
+
+    return HttpServer(Listener(address, welcome, MAX_CONNECTIONS), connections)
 
 
 class HttpServer:
-    def __init__(self, listener: asyncio.Server, connections: "_Connections") -> None:
+    def __init__(self, listener: Listener, connections: "_Connections") -> None:
         self._listener, self._connections = listener, connections
         self.sockets = listener.sockets
 

@@ -9,13 +9,15 @@ import logging
 import select
 import socket
 import ssl
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from cryptography import x509
 
 from skerry.net.certificates import identity_in
 from skerry.net.link import Link
+from skerry.net.listener import Listener, split_address
 from skerry.net.tls_link import DROP_UNSENT, TlsLink, shake_hands
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
@@ -24,15 +26,8 @@ WIRE_VERSION = "skerry/1"
 HELLO_TIMEOUT_S = 10.0
 HANDSHAKE_TIMEOUT_S = 30.0
 HANDSHAKES_A_TURN = 8
-LISTEN_BACKLOG = 1024
 MAX_HANDSHAKES = 1024
-ACCEPT_RETRY_S = 0.1
 log = logging.getLogger(__name__)
-
-
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    return host.strip("[]"), int(port)
 
 
 class TlsNetwork:
@@ -43,7 +38,7 @@ class TlsNetwork:
     ) -> None:
         self._files = (authorities, certificate, key)
         self._source = (source_host, 0) if source_host else None
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._listeners: list[Listener] = []
         self._turns = asyncio.Semaphore(HANDSHAKES_A_TURN)
         self.reload()
 
@@ -56,11 +51,8 @@ class TlsNetwork:
         self._client, self._server = client, server
 
     async def listen(self, address: str, accept: Callable[[Link], None]) -> None:
-        host, port = split_address(address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
-        listener.setblocking(False)
-        self._keep(self._accept_all(listener, accept))
+        welcome = partial(self._welcome, accept)
+        self._listeners.append(Listener(address, welcome, MAX_HANDSHAKES))
 
     async def connect(self, address: str) -> Link:
         loop, (host, port) = asyncio.get_running_loop(), split_address(address)
@@ -80,36 +72,12 @@ class TlsNetwork:
             return await self._secure(plain, self._client)
 
     def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
+        for listener in self._listeners:
+            listener.abort()
 
-    def _keep(self, work: Coroutine[None, None, None]) -> None:
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-
-    async def _accept_all(self, listener: socket.socket, accept: Callable[[Link], None]) -> None:
-        with listener:
-            while True:
-                try:
-                    plain, _ = listener.accept()
-                except BlockingIOError:
-                    await _readable(listener)
-                    continue
-                except OSError as error:
-                    log.error("cannot accept a connection: %s", error)
-                    await asyncio.sleep(ACCEPT_RETRY_S)
-                    continue
-                if len(self._tasks) > MAX_HANDSHAKES:
-                    plain.close()
-                    await asyncio.sleep(0)
-                else:
-                    self._keep(self._welcome(plain, accept))
-
-    async def _welcome(self, plain: socket.socket, accept: Callable[[Link], None]) -> None:
+    async def _welcome(self, accept: Callable[[Link], None], plain: socket.socket) -> None:
         try:
             with plain:
-                plain.setblocking(False)
                 async with asyncio.timeout(HELLO_TIMEOUT_S):
                     await _readable(plain)
                 async with self._turns:
