@@ -101,7 +101,9 @@ def report(result, samples, given):
         cores = "".join(f"{used[r]:8.2f}" for r in ("site nodes", "region nodes", "WAN relay"))
         print(f"{step * STEP_S:6}" + "".join(f"{cell:8.0f}" for cell in cells) + cores)
     first, last = given.before_s // STEP_S, (given.before_s + given.overload_s) // STEP_S
-    before, during = (fmean(row["good"] for row in part) for part in (rows[:first], rows[first:last]))
+    before, during = (
+        fmean(row["good"] for row in part) for part in (rows[:first], rows[first:last])
+    )
     troubled = [
         step
         for step, row in enumerate(rows[last:], start=1)

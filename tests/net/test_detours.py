@@ -5,7 +5,7 @@ from msgspec import Raw
 
 from skerry.net import detours
 from skerry.net.channel import encode
-from skerry.net.detours import BUSY_CALLS, DELIVER, Delivered
+from skerry.net.detours import BUSY_CALLS, DELIVER, RELAY, Delivered, Relayed
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Forbidden, Unavailable
@@ -14,14 +14,22 @@ from skerry.store.routing import HEDGE_AFTER_S
 WHO = Method("who", None, str)
 CALLER, HUB = Identity("site", "a", "a/1"), Identity("region", "h", "r/1")
 IDENTITIES = [CALLER, HUB, *(Identity("site", site, f"{site}/1") for site in "bch")]
+IDENTITIES += [Identity("site", "a", "a/2"), Identity("site", "a", "a/3")]
+
+
+def with_limits(**limits):
+    return pytest.mark.parametrize("nodes", [limits], indirect=True, ids=[""])
 
 
 @pytest.fixture
-def nodes(world, monkeypatch):
-    monkeypatch.setattr(detours, "SMALL_FLEET_SITES", 3)
+def nodes(world, monkeypatch, request):
+    """A test may give other values to some of the limits in `detours`."""
+    for name, value in {"SMALL_FLEET_SITES": 3, **getattr(request, "param", {})}.items():
+        monkeypatch.setattr(detours, name, value)
+    members = [Member(i.name, i.site, i.name, i.name) for i in IDENTITIES]
     groups = [
-        Group(i.name[0], i.role, number, "r", (Member(i.name, i.site, i.name, i.name),))
-        for number, i in enumerate(IDENTITIES)
+        Group(name, kind, number, "r", tuple(m for m in members if m.name[0] == name))
+        for number, (name, kind) in enumerate({i.name[0]: i.role for i in IDENTITIES}.items())
     ]
 
     async def who(peer, _):
@@ -39,11 +47,54 @@ def nodes(world, monkeypatch):
     return nodes
 
 
-def ask(nodes, target):
-    return nodes["a/1"].run(nodes["a/1"].program.call_group(target[0], WHO, None, 8))
+def ask(nodes, target, caller="a/1"):
+    call = nodes[caller].program.call_group(target[0], WHO, None, 8, HEDGE_AFTER_S)
+    return nodes[caller].run(call)
 
 
-def test_a_rare_call_opens_no_connection_and_a_busy_pair_gets_one(world, nodes):
+def share_a_link(world, nodes):
+    assert ask(nodes, "b/1") == "a/1"
+    world.run_until(lambda: nodes["a/1"].program.is_connected("b/1"))
+    world.run_for(1)
+
+
+def test_a_site_links_to_another_once_and_its_nodes_share_the_link(world, nodes):
+    share_a_link(world, nodes)
+    assert [ask(nodes, "b/1", caller) for caller in ("a/1", "a/2", "a/3")] == ["a/1"] * 3
+    assert ask(nodes, "a/1", caller="b/1") == "b/1"
+    world.run_for(1)
+    assert nodes["r/1"].runtime.counts["calls_relayed"] == 1
+    assert nodes["b/1"].runtime.counts["connections_opened"] == 2
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_site_does_without_the_node_that_holds_its_link(world, nodes, fault):
+    share_a_link(world, nodes)
+    getattr(nodes["a/1"], fault)()
+    assert ask(nodes, "b/1", caller="a/2") == "a/2"
+
+
+def test_a_node_passes_on_calls_only_for_its_own_site_and_over_its_own_links(world, nodes):
+    share_a_link(world, nodes)
+    for sender, target, refusal in (("h/1", "b/1", Forbidden), ("a/2", "c/1", Unavailable)):
+        relayed = Relayed(target, WHO.name, Raw(encode(None)), 8)
+        with pytest.raises(refusal):
+            nodes[sender].run(nodes[sender].program.call("a/1", RELAY, relayed, 8))
+
+
+@with_limits(MAX_DIAL_BURST=1, BACKGROUND_DIALS_PER_S=0.1)
+def test_links_to_other_sites_are_opened_slowly(world, nodes):
+    linked = []
+    for _ in range(2):
+        for target in ("b/1", "c/1", "h/1"):
+            assert ask(nodes, target) == "a/1"
+        world.run_for(11)
+        linked.append(sum(nodes["a/1"].program.is_connected(f"{site}/1") for site in "bch"))
+    assert linked == [1, 2]
+
+
+@with_limits(MAX_SITE_LINKS=0)
+def test_a_node_with_its_fill_of_links_opens_one_only_for_a_busy_pair(world, nodes):
     assert ask(nodes, "b/1") == "a/1"
     world.run_for(1)
     assert not nodes["a/1"].program.is_connected("b/1")
@@ -90,9 +141,8 @@ def test_a_hedge_does_not_follow_the_first_attempt_into_a_frozen_region(world, n
     assert caller.run(caller.program.call("c/1", WHO, None, 1)) == "a/1"
 
 
-def test_a_cut_node_does_not_dial_every_site_that_it_is_asked_about(world, nodes, monkeypatch):
-    monkeypatch.setattr(detours, "MAX_DIAL_BURST", 1)
-    monkeypatch.setattr(detours, "DIALS_PER_S", 0.01)
+@with_limits(MAX_DIAL_BURST=1, DIALS_PER_S=0.01)
+def test_a_cut_node_does_not_dial_every_site_that_it_is_asked_about(world, nodes):
     caller = nodes["a/1"]
     world.internet.partition(["a/1"], [name for name in nodes if name != "a/1"])
     caller.begin(caller.program.call("r/1", WHO, None, 8))

@@ -91,7 +91,7 @@ def shape_options(command: F) -> F:
                 "--relays",
                 type=click.IntRange(1, MAX_RELAYS),
                 metavar="N",
-                help="WAN relay processes.  [default: one to 60 sites]",
+                help="WAN relay processes.  [default: by the number of sites]",
             ),
         )
     ):
@@ -235,6 +235,8 @@ def status(directory: Path, as_json: bool, names: tuple[str, ...]) -> None:
             f"\nWAN: {wan['connections']} connections, {wan['messages']} messages, "
             f"{wan['lost_segments']} segments lost; relay late by {wan['late_p99_ms']} ms at p99."
         )
+        if wan["turned_away"]:
+            click.echo(f"{wan['turned_away']} connections found a relay full. Use more --relays.")
 
 
 @lab.command()

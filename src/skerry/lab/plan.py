@@ -12,7 +12,7 @@ from skerry.compute.orders import HostSpec
 from skerry.lab import geography
 from skerry.lab.folder import Folder
 from skerry.lab.reservations import PORTS_A_BLOCK, AddressBlock
-from skerry.lab.settings import SITES_A_REGION, Settings
+from skerry.lab.settings import MAX_RELAYS, SITES_A_REGION, Settings
 from skerry.lab.wan.routes import Place, Route, Wan
 from skerry.node.config import parse_address
 from skerry.node.install.inventory import Inventory, Machine, Site
@@ -21,6 +21,9 @@ from skerry.runtime.errors import Invalid
 
 SMALLEST_FIVE_NODE_REGION = 7
 SITES_A_RELAY = 60
+# A link takes two descriptors, and a process may be limited to 20,000.
+LINKS_A_RELAY = 7500
+LINKS_TO_OWN_REGION = 20
 # Over several machines. Firewalls between them need to pass only these.
 MACHINE_PORTS = range(7000, 16384)
 
@@ -55,8 +58,12 @@ class Plan(Struct):
     def relays(self) -> int:
         if self.settings.wan == "direct":
             return 0
-        share = self.settings.sites / max(len(self.settings.machines), 1)
-        return self.settings.relays or math.ceil(share / SITES_A_RELAY)
+        sites, regions = self.settings.sites, len(self.regions)
+        # A link to each other site, one from each node to each region, and those inside a region.
+        links_a_site = sites / 2 + self.settings.replicas * regions + LINKS_TO_OWN_REGION
+        share = sites / max(len(self.settings.machines), 1)
+        needed = max(share / SITES_A_RELAY, share * links_a_site / LINKS_A_RELAY)
+        return self.settings.relays or min(math.ceil(needed), MAX_RELAYS)
 
     def on_machine(self, machine: int) -> list[Machine]:
         return [process for process in self.processes if self.machine_of[process.name] == machine]

@@ -70,6 +70,7 @@ def _wan(lab: Lab) -> dict[str, float] | None:
         "messages": report.messages,
         "bytes": report.bytes,
         "lost_segments": report.lost_segments,
+        "turned_away": report.turned_away,
         "late_p99_ms": percentile_ms(report.late, 99),
         "late_max_ms": percentile_ms(report.late, 100),
     }

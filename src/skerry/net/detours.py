@@ -1,12 +1,12 @@
-"""Reaches a site that this node has no connection to through that site's region.
+"""Reaches a site that this node has no connection to: through a neighbour, or the site's region.
 
-Most pairs of sites talk too seldom to keep a connection, and a new one costs three round trips. A
-node instead keeps one connection to each region, whose members are connected to their own sites.
-A pair that proves busy gets a connection of its own, as does one whose region is unreachable. In
-a small fleet every pair that talks gets one, and the region carries only the calls that come first.
+A new connection costs three round trips and milliseconds of CPU, so no call waits for one. Each
+pair of sites that talks gets a link in the background, slowly, and its nodes share it. Until then
+calls go through the target's region, whose members are connected to their own sites. A pair of
+nodes that proves busy gets a link of its own, as does one whose region is unreachable. In a small
+fleet every node has its own link to each site.
 """
 
-import math
 from collections import Counter
 from typing import Annotated
 
@@ -14,8 +14,10 @@ import msgspec
 
 from skerry.net.channel import Method
 from skerry.net.dialer import Dialer
-from skerry.net.topology import Identity, Topology, group_of
+from skerry.net.site_links import SiteLinks
+from skerry.net.topology import Group, Identity, Topology, group_of
 from skerry.runtime import Clock
+from skerry.runtime.budget import Budget
 
 # Up to this size, links to every site cost a node about 2 MB (see journal/forwarding.md).
 SMALL_FLEET_SITES = 64
@@ -25,6 +27,10 @@ BUSY_WITHIN_S = 5.0
 # go around it. The handshakes then slow more hubs (see journal/full-peak.md).
 DIALS_PER_S = 0.5
 MAX_DIAL_BURST = 6
+# Links 300 sites in under three minutes, for half a percent of a core a site meanwhile.
+BACKGROUND_DIALS_PER_S = 0.3
+# About 10 MB. Three nodes then cover 1,200 sites.
+MAX_SITE_LINKS = 400
 MAX_TIMEOUT_S = 600.0
 # A hub is passed over just before it is probed, which is when a call stuck in it is hedged.
 EARLY_DOUBT_S = 0.2
@@ -48,47 +54,74 @@ DELIVER: Method[Delivered, msgspec.Raw] = Method("deliver", Delivered, msgspec.R
 
 
 class Detours:
-    def __init__(self, clock: Clock, site: str, topology: Topology, dialer: Dialer) -> None:
-        self._clock, self._site, self._topology, self._dialer = clock, site, topology, dialer
+    def __init__(self, clock: Clock, name: str, topology: Topology, dialer: Dialer) -> None:
+        self._clock, self._site, self._topology, self._dialer = (
+            clock,
+            group_of(name),
+            topology,
+            dialer,
+        )
+        self.links = SiteLinks(name, topology, dialer)
         self._recent_calls: Counter[str] = Counter()
         self._counting_until = 0.0
-        self._dials_spent_until = -math.inf
+        self._urgent_dials = Budget(clock, DIALS_PER_S, MAX_DIAL_BURST)
+        self._background_dials = Budget(clock, BACKGROUND_DIALS_PER_S, MAX_DIAL_BURST)
         self._hubs: dict[str, list[str]] = {}
         topology.watch(lambda _: self._hubs.clear())
 
     def hub_for(self, member: str) -> str | None:
-        """The region member to send this call through, or None to dial its target."""
+        """The neighbour or region member to send this call through, or None to dial its target."""
         site = self._topology.find(group_of(member))
         if site is None or site.kind != "site" or site.name == self._site:
             return None
-        if (now := self._clock.monotonic()) > self._counting_until:
-            self._recent_calls.clear()
-            self._counting_until = now + BUSY_WITHIN_S
-        self._recent_calls[member] += 1
         is_small_fleet = len(self._topology.sites()) <= SMALL_FLEET_SITES
-        is_busy = self._recent_calls[member] >= BUSY_CALLS
-        if is_small_fleet or (is_busy and self._may_dial(member, now)):
+        holder = self.links.holder_of(member)
+        if (self._is_busy(member) and self._may_dial(member)) or (
+            is_small_fleet and not self._has_link_to(site)
+        ):
             self._dialer.dial(member)
+        if holder:
+            return holder
         hubs = self._hubs_of(site.region)
         if hub := next((name for name in hubs if self._is_answering(name)), None):
+            if self._needs_link_to(site) and self._background_dials.take():
+                self._dialer.dial(member)
             return hub
         # With no connection to a hub, the first call is no quicker through one.
         for name in hubs:
             if name not in self._dialer.open and not self._dialer.is_down(name):
                 self._dialer.dial(name)
                 break
-        if is_small_fleet or not hubs or self._may_dial(member, now):
+        if is_small_fleet or not hubs or self._may_dial(member):
             return None
         return min(hubs, key=lambda hub: (hub not in self._dialer.open, self._dialer.is_down(hub)))
 
-    def _may_dial(self, member: str, now: float) -> bool:
-        if self._dialer.is_dialling(member):
-            return True
-        spent_until = max(self._dials_spent_until, now) + 1 / DIALS_PER_S
-        if spent_until > now + MAX_DIAL_BURST / DIALS_PER_S:
-            return False
-        self._dials_spent_until = spent_until
-        return True
+    def _is_busy(self, member: str) -> bool:
+        if (now := self._clock.monotonic()) > self._counting_until:
+            self._recent_calls.clear()
+            self._counting_until = now + BUSY_WITHIN_S
+        self._recent_calls[member] += 1
+        return self._recent_calls[member] >= BUSY_CALLS
+
+    def _may_dial(self, member: str) -> bool:
+        return self._dialer.is_dialling(member) or self._urgent_dials.take()
+
+    def _has_link_to(self, site: Group) -> bool:
+        """Or will have in a moment."""
+        dialer = self._dialer
+        return any(
+            m.name in dialer.open or (dialer.is_dialling(m.name) and not dialer.is_down(m.name))
+            for m in site.members
+        )
+
+    def _needs_link_to(self, site: Group) -> bool:
+        """A node that is short of time makes do with the hubs."""
+        return not (
+            self._dialer.is_running_late
+            or len(self.links) >= MAX_SITE_LINKS
+            or self._has_link_to(site)
+            or any(self.links.holder_of(member.name) for member in site.members)
+        )
 
     def _is_answering(self, hub: str) -> bool:
         dialer = self._dialer

@@ -56,6 +56,7 @@ class Dialer:
         on_request: Callable[[Channel, Envelope], None],
     ) -> None:
         self.open: dict[str, Channel] = {}
+        self.is_running_late = False
         self.on_opened: list[Callable[[str], None]] = []
         self.on_lost: list[Callable[[str], None]] = []
         self._runtime, self._network, self._topology = runtime, network, topology
@@ -223,7 +224,8 @@ class Dialer:
             due = self._runtime.clock.monotonic() + CHECK_EVERY_S
             await asyncio.sleep(CHECK_EVERY_S)
             now = self._runtime.clock.monotonic()
+            self.is_running_late = now - due > LATE_CHECK_S
             # What held this process up may have held up its peer for as long.
-            excused_s = 2 * (now - due) if now - due > LATE_CHECK_S else 0.0
+            excused_s = 2 * (now - due) if self.is_running_late else 0.0
             for channel in list(self._channels):
                 channel.check(now, excused_s)

@@ -27,6 +27,7 @@ from skerry.net.detours import DELIVER, RELAY, Delivered, Detours, Relayed
 from skerry.net.dialer import Dialer
 from skerry.net.group_call import call_any
 from skerry.net.link import Network
+from skerry.net.site_links import LINKS, unread
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.runtime import Runtime
 from skerry.runtime.errors import (
@@ -92,7 +93,9 @@ class Rpc:
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
         self._detours: Detours | None = None
         if self.identity.role == "site":
-            self._detours = Detours(runtime.clock, self.site, topology, self._dialer)
+            self._detours = Detours(runtime.clock, self.name, topology, self._dialer)
+            self.receive(LINKS, self._detours.links.hear, self.own_group)
+            self.serve_promptly(RELAY, self._pass_on)
             self.serve(DELIVER, self._deliver, self._own_region)
         elif self.identity.role == "region":
             self.serve(RELAY, self._relay, lambda peer: peer.role == "site")
@@ -209,8 +212,9 @@ class Rpc:
     def _reluctance(self, member: str, last_answered: str) -> int:
         is_ready = member == self.name or self._dialer.is_sound(member)
         if not is_ready and (member in self._dialer.open or self._dialer.is_down(member)):
-            return 4
-        return (0 if is_ready else 2) + (member != last_answered)
+            return 6
+        is_shared = not is_ready and self._detours and self._detours.links.holder_of(member)
+        return (0 if is_ready else 2 if is_shared else 4) + (member != last_answered)
 
     def _start(
         self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
@@ -231,6 +235,12 @@ class Rpc:
         self.runtime.counts["calls_relayed"] += 1
         delivery = Delivered(peer, call.method, call.body)
         return await self.call(call.target, DELIVER, delivery, call.timeout_s)
+
+    def _pass_on(self, neighbour: Identity, call: Relayed) -> asyncio.Future[Raw]:
+        assert self._detours is not None
+        self._detours.links.require(call.target, neighbour.name)
+        self.runtime.counts["calls_passed_on"] += 1
+        return self.start(call.target, unread(call.method), call.body, call.timeout_s).answer
 
     async def _deliver(self, _hub: Identity, call: Delivered) -> Any:
         origin = call.origin
