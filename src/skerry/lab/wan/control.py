@@ -1,6 +1,8 @@
 """Running a relay for a lab, and reaching its relays from outside."""
 
 import gc
+import os
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -20,6 +22,10 @@ def relay_name(shard: int) -> str:
 
 
 def open_relay(folder: Folder, shard: int) -> Relay:
+    # Linux can share the CPU between sessions first. In the nodes' session, a relay on a full
+    # machine would get one node's share of it, and the WAN would all but stop.
+    with suppress(PermissionError):
+        os.setsid()
     wan = load_wan(folder)
     relay = Relay(shard, wan.relays)
     relay.configure(wan)
