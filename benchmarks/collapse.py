@@ -64,12 +64,20 @@ def confine(pids, cores):
             os.sched_setaffinity(int(thread), cores)
 
 
-def logged(directory, words):
-    return sum(log.read_text().count(words) for log in (directory / "logs").glob("*.log"))
+def upheavals(directory):
+    """So far. A relay that has died counts nothing."""
+    logs = "".join(log.read_text() for log in (directory / "logs").glob("*.log"))
+    return Counter(
+        {
+            "WAN connections opened": usage.relayed_here(directory).opened,
+            "handshakes abandoned": logs.count("refused a connection"),
+            "leaders given up": logs.count("leader is None"),
+        }
+    )
 
 
-def disturb(lab, directory, given, cores, samples):
-    """Overload the lab on schedule, and note after each step what it has used so far."""
+def disturb(lab, given, cores, samples):
+    """Overload the lab on schedule, and note after each step the CPU that it has used so far."""
     by_role = usage.pids_by_role(lab.cluster)
     pids = [pid for role in by_role if role != "load" for pid in by_role[role]]
     began, ends_s = time.monotonic(), given.before_s + given.overload_s
@@ -81,23 +89,18 @@ def disturb(lab, directory, given, cores, samples):
                     os.kill(pid, signal.SIGCONT if second == ends_s else signal.SIGSTOP)
             else:
                 confine(pids, cores if second == ends_s else cores[: given.squeeze_to])
-        opened = samples[-1][1] if samples else 0
-        if not given.before_s <= second < ends_s:
-            opened = usage.relayed_here(directory).opened
-        samples.append((usage.cpu_seconds(by_role), opened, logged(directory, "leader is None")))
+        samples.append(usage.cpu_seconds(by_role))
 
 
 def report(result, samples, given):
     figures, rows = result.figures, []
-    heads = (*KINDS, "p50 ms", "p99 ms", "dials", "deposed", "sites", "regions", "relays")
+    heads = (*KINDS, "p50 ms", "p99 ms", "sites", "regions", "relays")
     print("second" + "".join(f"{head:>8}" for head in heads))
     for step in range(len(samples) - 1):
-        (cpu, opened, lost), (cpu_after, opened_after, lost_after) = samples[step : step + 2]
         row = {kind: figures.counts[f"second {step}: {kind}"] / STEP_S for kind in KINDS}
         rows.append(row)
         cells = [*row.values(), *(figures.percentile_ms(f"period {step}", p) for p in (50, 99))]
-        cells += [opened_after - opened, lost_after - lost]
-        used = Counter(usage.cores_between(cpu, cpu_after, STEP_S))
+        used = Counter(usage.cores_between(samples[step], samples[step + 1], STEP_S))
         cores = "".join(f"{used[r]:8.2f}" for r in ("site nodes", "region nodes", "WAN relay"))
         print(f"{step * STEP_S:6}" + "".join(f"{cell:8.0f}" for cell in cells) + cores)
     first, last = given.before_s // STEP_S, (given.before_s + given.overload_s) // STEP_S
@@ -113,8 +116,7 @@ def report(result, samples, given):
     recovery = "never" if recovery_s >= given.after_s else f"{recovery_s} s"
     print(
         f"seed {result.seed}: goodput {before:.0f}/s before and {during:.0f}/s during; "
-        f"normal after: {recovery}; {samples[-1][1] - samples[first - 1][1]} dials; "
-        f"{samples[-1][2] - samples[first][2]} leaders given up; "
+        f"normal after: {recovery}; "
         f"a 429's p50 {figures.percentile_ms('a 429', 50):.0f} ms; {result.wrong} wrong answers"
     )
 
@@ -123,13 +125,14 @@ def main(given):
     *cores, load_core = sorted(os.sched_getaffinity(0))
     directory = given.dir or Path(tempfile.mkdtemp()) / "lab"
     lab = launch.up(directory, owner=os.getpid(), sites=given.sites, loss=1, hosts=10)
-    samples = []
-    disturber = threading.Thread(target=disturb, args=(lab, directory, given, cores, samples))
+    samples, before = [], Counter()
+    disturber = threading.Thread(target=disturb, args=(lab, given, cores, samples))
 
     def say(text):
         print(text, file=sys.stderr)
         if text == "Timing starts":
             disturber.start()
+            before.update(upheavals(directory))
 
     try:
         confine([process.pid for process in lab.processes()], cores)
@@ -139,8 +142,9 @@ def main(given):
         with patch.object(run, "Driver", CountingDriver):
             result = run.run_bench(directory, plan, say)
         disturber.join()
-        report(result, samples, given)
         print(*result.lines(), sep="\n", file=sys.stderr)
+        report(result, samples, given)
+        print(", ".join(f"{n - before[what]} {what}" for what, n in upheavals(directory).items()))
         return result.wrong
     finally:
         lab.down()

@@ -8,7 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -22,9 +22,10 @@ from tests.lab.waiting import eventually
 ROUND_TRIP_S = 0.03
 SILENCE_S = 0.3
 RUN_RELAY = """
-import pathlib, sys
+import pathlib, resource, sys
 from skerry.lab.folder import Folder
 from skerry.lab.wan.control import open_relay
+resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))
 relay = open_relay(Folder(pathlib.Path(sys.argv[1])), 0)
 print(flush=True)
 relay.run()
@@ -189,3 +190,20 @@ def test_a_reset_follows_the_data_that_was_sent_before_it(sites):
     with pytest.raises(ConnectionResetError):
         caller.recv(100)
     sites.wait_until_all_closed()
+
+
+def test_a_relay_that_is_out_of_descriptors_refuses_new_connections_and_keeps_the_rest(sites):
+    caller, callee = sites.connect()
+    crowd = []
+    for _ in range(100):
+        with suppress(ConnectionResetError):
+            crowd.append(sites.dial())
+    eventually(lambda: (r := relay_report(sites.folder.path)).opened + r.turned_away == 101)
+    admitted = relay_report(sites.folder.path).opened - 1
+    assert 0 < admitted < 50
+    caller.sendall(b"still here")
+    assert callee.recv(10) == b"still here"
+    for sock in (caller, callee, *(sites.accept() for _ in range(admitted)), *crowd):
+        sock.close()
+    sites.wait_until_all_closed()
+    sites.connect()

@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from skerry.net.channel import SET_ASIDE_FOR_S
+from skerry.net.dialer import CONNECT_TIMEOUT_S
 from skerry.net.group_call import NEXT_ROUND_S
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
@@ -140,6 +142,54 @@ def test_a_silently_dead_connection_is_replaced_within_seconds(world, group):
         group.caller.run(rpc.call("b/3", WORK, 0, 9))
     world.run_for(1)
     assert group.caller.run(rpc.call("b/3", WORK, 0, 1)) == "b/3"
+
+
+def test_a_slow_member_is_refused_meanwhile_and_needs_no_new_connection_afterwards(world, group):
+    rpc, slow, counts = group.caller.program, group.nodes["b/3"], group.caller.runtime.counts
+    del world.internet.listeners["b/3"]
+    slow.pause()
+    with pytest.raises(OutcomeUnknown):
+        group.caller.run(rpc.call("b/3", WORK, 0, 9))
+    with pytest.raises(Unavailable):
+        group.caller.run(rpc.call("b/3", WORK, 0, 9), within_s=0.01)
+    world.run_for(15)
+    slow.resume()
+    world.run_for(0.1)
+    assert group.caller.run(rpc.call("b/3", WORK, 0, 1)) == "b/3"
+    assert counts["connections_revived"] == 1
+
+
+def test_a_link_that_stays_silent_is_closed_in_the_end(world, group):
+    connections = group.caller.runtime.gauges["connections"]
+    before = connections()
+    group.nodes["b/3"].pause()
+    group.caller.begin(group.caller.program.call("b/3", WORK, 0, 9))
+    world.run_for(SET_ASIDE_FOR_S + 6)
+    assert connections() == before - 1
+
+
+def test_a_caller_that_was_stalled_itself_gives_its_peer_more_time(world, group):
+    slow = group.nodes["b/3"]
+    slow.pause()
+    call = group.caller.begin(group.caller.program.call("b/3", WORK, 0, 10))
+    world.run_for(2.5)
+    group.caller.pause()
+    world.run_for(4)
+    group.caller.resume()
+    world.run_for(1.5)
+    slow.resume()
+    assert call.result() == "b/3"
+
+
+def test_a_handshake_that_outlasts_its_callers_is_still_finished(world, group):
+    rpc = group.caller.program
+    world.internet.reset_links("a/1")
+    world.internet.round_trip_s = lambda *_: 2 * CONNECT_TIMEOUT_S
+    world.run_for(0.1)
+    with pytest.raises(Unavailable):
+        group.caller.run(rpc.call("b/3", WORK, 0, 9), within_s=CONNECT_TIMEOUT_S + 0.1)
+    world.run_until(lambda: rpc.is_connected("b/3"))
+    assert not rpc.is_down("b/3")
 
 
 def test_an_unknown_method_or_a_malformed_request_gets_an_error_reply(group):

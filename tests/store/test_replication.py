@@ -137,6 +137,24 @@ def test_a_stall_of_the_whole_machine_causes_no_election(group):
     assert group.status(group.leader()).term == term
 
 
+def test_a_machine_that_runs_its_replicas_only_now_and_then_causes_no_election(group):
+    leader, *followers = group.roles()
+    term = group.status(leader).term
+    for node in group.nodes:
+        node.pause()
+    for _ in range(10):
+        for running in (followers, followers, [leader]):
+            group.world.run_for(0.9)
+            for node in running:
+                node.resume()
+            group.world.run_for(0.02)
+            for node in running:
+                node.pause()
+    for node in group.nodes:
+        node.resume()
+    assert group.status(group.leader()).term == term
+
+
 def test_a_region_keeps_its_leader_through_lost_packets(world):
     group = SimulatedGroup(world, 5, "region")
     world.internet.weather = Weather(retransmit=0.05)
