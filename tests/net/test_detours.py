@@ -5,7 +5,7 @@ from msgspec import Raw
 
 from skerry.net import detours
 from skerry.net.channel import encode
-from skerry.net.detours import BUSY_CALLS, DELIVER, RELAY, Delivered, Relayed
+from skerry.net.detours import BUSY_CALLS, DELIVER, PASS_ON, Delivered, Relayed
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Forbidden, Unavailable
@@ -79,7 +79,7 @@ def test_a_node_passes_on_calls_only_for_its_own_site_and_over_its_own_links(wor
     for sender, target, refusal in (("h/1", "b/1", Forbidden), ("a/2", "c/1", Unavailable)):
         relayed = Relayed(target, WHO.name, Raw(encode(None)), 8)
         with pytest.raises(refusal):
-            nodes[sender].run(nodes[sender].program.call("a/1", RELAY, relayed, 8))
+            nodes[sender].run(nodes[sender].program.call("a/1", PASS_ON, relayed, 8))
 
 
 @with_limits(MAX_DIAL_BURST=1, BACKGROUND_DIALS_PER_S=0.1)

@@ -28,6 +28,7 @@ RIGHTS = {
     "store.snapshot_piece": OPERATOR | PEER,
     # Inside one group.
     "raft": PEER,
+    "links": PEER,
     "store.forward": PEER,
     "directory.apply": PEER,
     "compute.advance_route": PEER,
@@ -46,6 +47,7 @@ RIGHTS = {
     "store.read": EVERYONE,
     "store.write": EVERYONE,
     "relay": SITES,
+    "pass_on": PEER,
     "deliver": OWN_REGION,
     # For an admin.
     "hosts.list": NODES | OPERATOR | ADMIN,

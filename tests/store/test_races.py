@@ -57,9 +57,8 @@ class Script:
         return delayed
 
     def time_out(self, name):
-        self.now += 100
-        for _ in range(2):  # The first tick is late, so it is forgiven.
-            self.now += 1
+        for wait_s in (101, REGION.heartbeat_s):  # The first tick is late, so it is forgiven.
+            self.now += wait_s
             self[name].tick(self.now)
         self.step(name)
 

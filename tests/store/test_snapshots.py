@@ -58,6 +58,7 @@ def test_a_snapshot_that_ends_inside_a_conflicting_tail_replaces_that_tail(group
     group.fill(100, via=follower)
     group.world.run_for(5)
     assert group.replica(group.leader()).raft.log.base.index < group.replica(old).raft.log.last
+    group.world.internet.reset_links(old.name)  # Or the entries held in the cut would be enough.
     group.world.internet.heal()
     group.settle()
     assert installs(old) == 1

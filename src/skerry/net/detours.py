@@ -50,6 +50,7 @@ class Delivered(msgspec.Struct, array_like=True, gc=False):
 
 
 RELAY: Method[Relayed, msgspec.Raw] = Method("relay", Relayed, msgspec.Raw)
+PASS_ON: Method[Relayed, msgspec.Raw] = Method("pass_on", Relayed, msgspec.Raw)
 DELIVER: Method[Delivered, msgspec.Raw] = Method("deliver", Delivered, msgspec.Raw)
 
 

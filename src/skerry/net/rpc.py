@@ -23,7 +23,7 @@ from skerry.net.channel import (
     Method,
     encode,
 )
-from skerry.net.detours import DELIVER, RELAY, Delivered, Detours, Relayed
+from skerry.net.detours import DELIVER, PASS_ON, RELAY, Delivered, Detours, Relayed
 from skerry.net.dialer import Dialer
 from skerry.net.group_call import call_any
 from skerry.net.link import Network
@@ -95,7 +95,7 @@ class Rpc:
         if self.identity.role == "site":
             self._detours = Detours(runtime.clock, self.name, topology, self._dialer)
             self.receive(LINKS, self._detours.links.hear, self.own_group)
-            self.serve_promptly(RELAY, self._pass_on)
+            self.serve_promptly(PASS_ON, self._pass_on)
             self.serve(DELIVER, self._deliver, self._own_region)
         elif self.identity.role == "region":
             self.serve(RELAY, self._relay, lambda peer: peer.role == "site")
@@ -226,7 +226,8 @@ class Rpc:
             return call
         is_cold = member not in self._dialer.open
         if is_cold and self._detours and (hub := self._detours.hub_for(member)):
-            call.name, call.next_hop = RELAY.name, hub
+            carrier = PASS_ON if hub.startswith(self._group_prefix) else RELAY
+            call.name, call.next_hop = carrier.name, hub
             call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s)
         self._dialer.call(call)
         return call
