@@ -7,6 +7,7 @@ here, so the load stays open loop: its caller is not held back, and the wait is 
 import asyncio
 import ssl
 import time
+from contextlib import suppress
 from typing import Any, NamedTuple, cast
 from urllib.parse import urlsplit
 
@@ -66,6 +67,13 @@ class Endpoint:
         finally:
             if has_turn:
                 self._turns.release()
+
+    async def open_ahead(self, count: int) -> None:
+        """Have that many idle connections, opening them one at a time."""
+        with suppress(OSError):
+            async with asyncio.timeout(TIMEOUT_S):
+                for _ in range(count - len(self._idle)):
+                    self._idle.insert(0, await self._connect())
 
     def _take_idle(self) -> "_Connection | None":
         while self._idle:

@@ -2,9 +2,10 @@
 
 import asyncio
 import gc
+from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import closing
-from itertools import accumulate
+from itertools import accumulate, groupby
 from random import Random
 from typing import Any
 
@@ -22,6 +23,9 @@ from skerry.runtime.errors import Unavailable
 STATUS_CALLS, LISTINGS, RESIZES = 7.0, 1.0, 0.025
 LARGE_PAGE_SHARE = 0.01
 FILL_ATTEMPTS = 5
+# A burst's connections are opened this long before it. One process's handshakes would otherwise
+# queue behind each other for 30 ms, and be timed as the fleet's.
+CONNECT_AHEAD_S = 1.0
 
 
 class Driver:
@@ -73,7 +77,8 @@ class Driver:
         """Send each call when it is due, whether or not earlier ones were answered."""
         calls = self.calls
         calls.timed_from, calls.timed_until = start + warmup_s, start + warmup_s + seconds
-        launch = next(self._launches)
+        launches = self._connecting_ahead(self._launches)
+        launch = next(launches)
         others = self._other_calls(start) if reads else iter([(NEVER, self._status)])
         other_due, other = next(others)
         with closing(Alarm()) as alarm:
@@ -89,7 +94,7 @@ class Driver:
                     self._running.start(
                         self._live(launch, due, self._random.random() < followed_share)
                     )
-                    launch = next(self._launches)
+                    launch = next(launches)
         if self._running.tasks:
             await asyncio.wait(self._running.tasks, timeout=3 * FOLLOW_FOR_S)
 
@@ -123,6 +128,16 @@ class Driver:
 
         everything = [(books, vm_id) for books in self._books.values() for vm_id in books.listed]
         await for_each(everything, delete, self._lanes)
+
+    def _connecting_ahead(self, launches: Iterator[Launch]) -> Iterator[Launch]:
+        coming: deque[Launch] = deque()
+        for at_s, together in groupby(launches, lambda launch: launch.at_s):
+            burst = list(together)
+            if len(burst) > 1:
+                self._running.start(self._fleet.open_ahead(burst[0].site, len(burst)))
+            coming += burst
+            while coming[0].at_s < at_s - CONNECT_AHEAD_S:
+                yield coming.popleft()
 
     def _other_calls(
         self, due: float

@@ -1,6 +1,7 @@
 """A lab as its clients see it: sites, their endpoints, and the distances between them."""
 
 import asyncio
+import math
 import ssl
 from collections.abc import Awaitable, Callable, Container, Iterable
 from pathlib import Path
@@ -67,6 +68,11 @@ class Fleet:
             if answer.status != NOT_SENT:
                 break
         return answer
+
+    async def open_ahead(self, site: int, calls: int) -> None:
+        """Connect for that many calls at once, which fall on the site's nodes unevenly."""
+        for endpoint in (endpoints := self.endpoints[site]):
+            await endpoint.open_ahead(min(calls, math.ceil(1.3 * calls / len(endpoints))))
 
     async def insist(
         self, site: int, method: str, path: str, token: str, body: Any, wanted: Container[int]
