@@ -12,7 +12,7 @@ import msgspec
 
 from skerry.listing import RegionListing, rows
 from skerry.listing.clocks import PeerClock
-from skerry.listing.collection import PUBLISH_EVERY_S, Collection
+from skerry.listing.collection import Collection
 from skerry.listing.index import EVERY_PROJECT, SiteCopy
 from skerry.listing.protocol import PAGE
 from skerry.net.rpc import Method, any_node
@@ -21,6 +21,7 @@ Changes = list[tuple[int, float, tuple[bytes, ...], list[bytes]]]
 FOLLOW = Method("demand.follow", list[bytes], tuple[float, bytes, bool])
 CHANGES = Method("demand.changes", bytes, None)
 decode = msgspec.msgpack.Decoder(Changes).decode
+PUBLISH_EVERY_S = 0.2
 TIMEOUT_S = 30.0
 PART_ROWS = 500
 

@@ -1,6 +1,7 @@
 """What surrounds the listing code in the comparison: a store, tokens, and TCP under loss."""
 
 import asyncio
+import math
 import random
 from collections import Counter, deque
 from collections.abc import Iterator
@@ -29,7 +30,7 @@ class OneReplicaStore:
 
     def __init__(self) -> None:
         self.replica = self.view = self
-        self.revision = 0
+        self.revision, self.synced_from = 0, -math.inf
         self._rows = SortedDict()
         self._feed: deque[Change] = deque(maxlen=FEED_CHANGES)
 

@@ -13,15 +13,13 @@ from skerry.listing.archive import UNKNOWN_AGE_S, Archive
 from skerry.listing.index import Index
 from skerry.listing.protocol import CONFIRM, PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
+from skerry.listing.rounds import RESEND_S, ROUND_S, until_next
 from skerry.listing.routes import index_line, index_members
 from skerry.listing.upstream import RENEW_S, Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.disk import Disk
 
-PUBLISH_EVERY_S = 0.2
-# Watermarks alone go every second time. They are one packet, so they are seldom held up by a loss.
-QUIET_FOR_S = 1.5 * PUBLISH_EVERY_S
 # The age at which the second node in line follows a site itself; each later one waits a step more.
 TAKE_OVER_AGE_S = 2.0
 TAKE_OVER_STEP_S = 0.7
@@ -50,7 +48,7 @@ class Collection:
         self._publisher = Publisher(rpc, index, codec)
         self.intake = Intake(rpc, index, codec, self._publisher.run)
         self.is_ready = False
-        self._started_at = self._published_at = self._clock.monotonic()
+        self._started_at = self._clock.monotonic()
         self._peers: dict[str, Upstream] = {}
         self._duties: dict[str, _Duty] = {}
         self._map_changed = False
@@ -110,16 +108,20 @@ class Collection:
             now = self._clock.monotonic()
             if self._is_cut_off():
                 self._cut_off_at = now
-            self._publish(now)
+            is_any_late = self._is_any_late(now)
+            self._publish()
             for upstream in self._peers.values():
                 upstream.tend(now)
             for duty in self._duties.values():
                 self._tend(duty, now)
-            await asyncio.sleep(PUBLISH_EVERY_S)
+            if is_any_late:
+                await asyncio.sleep(RESEND_S)
+                self._publish()
+            await asyncio.sleep(until_next(self.intake.beat_at, self._clock.monotonic()))
 
     async def _rebuild(self, disk: Disk | None) -> None:
         while not self._is_rebuilt(self._clock.monotonic()):
-            await asyncio.sleep(PUBLISH_EVERY_S)
+            await asyncio.sleep(ROUND_S)
         if disk is None:
             self.is_ready = True
             return
@@ -128,13 +130,19 @@ class Collection:
         self.is_ready = True
         await archive.keep()
 
-    def _publish(self, now: float) -> None:
-        copies, last = self._index.copies, self._published_at
-        collected = [copies[number] for number in self.intake.collected if number in copies]
-        if now - last > QUIET_FOR_S or any(copy.changed_at >= last for copy in collected):
-            self._published_at = now
-            self.intake.collected.clear()
-            self._publisher.publish(collected)
+    def _is_any_late(self, now: float) -> bool:
+        """Whether a site that this node collects has missed the round."""
+        return any(
+            duty.upstream
+            and duty.site.number not in self.intake.collected
+            and now - duty.upstream.pushed_at.get(duty.site.number, -math.inf) < SILENT_S
+            for duty in self._duties.values()
+        )
+
+    def _publish(self) -> None:
+        copies, collected = self._index.copies, self.intake.collected
+        self._publisher.publish([copies[number] for number in collected if number in copies])
+        collected.clear()
 
     def _tend(self, duty: _Duty, now: float) -> None:
         number, upstream = duty.site.number, duty.upstream

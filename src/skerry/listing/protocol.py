@@ -19,6 +19,8 @@ class Subscribe(msgspec.Struct, array_like=True):
     run: int
     # Sites of which the subscriber has no fresh copy.
     lacking: list[int]
+    # To a site: how long after this arrives it should push, to be in step with its collector.
+    push_in_s: float | None = None
 
 
 class Subscribed(msgspec.Struct, array_like=True):

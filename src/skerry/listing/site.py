@@ -1,6 +1,7 @@
 """Listings at a site's node: it feeds the index, and answers its own clients with one request."""
 
 import asyncio
+import math
 from contextlib import suppress
 from functools import partial
 from typing import cast
@@ -8,7 +9,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from skerry.directory import Caller, Tokens
-from skerry.listing import merge, order, rows
+from skerry.listing import merge, order, rounds, rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Asked, Indexes
 from skerry.listing.clocks import at_most_ms
@@ -39,7 +40,6 @@ from skerry.net.rpc import any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import Elsewhere, Invalid, Overloaded, Unavailable
 
-PUSH_EVERY_S = 0.3
 # Long enough to ride out an election.
 SYNC_TIMEOUT_S = 2.0
 SITE_TIMEOUT_S = 3.0
@@ -60,6 +60,7 @@ class SiteListing:
         self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
         self._indexes = Indexes(homes.rpc)
         self._forwarded = Forwarded(self._clock)
+        self._beat_at = self._clock.monotonic()
         # Bit n is set for each live site n.
         self._sites = sum(1 << site.number for site in homes.topology.sites())
         homes.topology.watch(self._note_site)
@@ -230,6 +231,7 @@ class SiteListing:
         request = PageRequest(caller.token, query, after, count, exact_site, about, *showing)
         is_quick = filters.is_quick and query.project_id and order.is_by_id(query.sort)
         patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
+        began_at = self._clock.monotonic()
         asked = await self._indexes.ask(PAGE, request, patience) if sites else None
         if asked and asked.answer.is_outdated:
             raise Unavailable(
@@ -247,7 +249,7 @@ class SiteListing:
         servers = merge.overlay(indexed.servers, notes, dating.revisions, query, filters, after)
         sources = [indexed]
         if exact_site != NO_SITE:
-            found = await self._search_here(query, filters, after)
+            found = await self._search_here(query, filters, after, began_at)
             if found is None:
                 return None
             sources.append(merge.unpack_within(found, indexed, query))
@@ -285,18 +287,18 @@ class SiteListing:
         unpack = codec.unpack_rendered if answer.is_rendered else codec.unpack_servers
         return Batch(unpack(answer.servers), answer.is_all), dating, standing
 
-    async def _refresh(self) -> bool:
+    async def _refresh(self, since: float = math.inf) -> bool:
         try:
-            await self._mirror.refresh(SYNC_TIMEOUT_S)
+            await self._mirror.refresh(SYNC_TIMEOUT_S, since)
         except Unavailable:
             return False
         return True
 
     async def _search_here(
-        self, query: ListQuery, filters: Filters, after: bytes | None
+        self, query: ListQuery, filters: Filters, after: bytes | None, since: float = math.inf
     ) -> Found | None:
         """This site's linearizable rows, or None if it has no quorum."""
-        if not await self._refresh():
+        if not await self._refresh(since):
             return None
         search = await self._searcher.prepare(query, filters)
         return await search.run(after, query.limit)
@@ -310,6 +312,8 @@ class SiteListing:
         return SitePage(self._codec.pack_servers(found.rows), found.is_all)
 
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
+        if request.push_in_s is not None and math.isfinite(request.push_in_s):
+            self._beat_at = self._clock.monotonic() + request.push_in_s
         return self._publisher.subscribe(peer, request)
 
     async def _feed(self) -> None:
@@ -318,6 +322,6 @@ class SiteListing:
             await self._publisher.has_subscribers.wait()
             is_fresh = False
             with suppress(Overloaded):
-                is_fresh = await self._refresh()
+                is_fresh = await self._refresh(since=-math.inf)
             self._publisher.publish([self._mirror.copy] if is_fresh else [])
-            await asyncio.sleep(PUSH_EVERY_S)
+            await asyncio.sleep(rounds.until_next(self._beat_at, self._clock.monotonic()))

@@ -7,7 +7,7 @@ them is checked once, here, so that the other index nodes need never decode it.
 import logging
 import math
 
-from skerry.listing import rows
+from skerry.listing import rounds, rows
 from skerry.listing.arrears import Arrears
 from skerry.listing.clocks import PeerClock
 from skerry.listing.index import Fit, Index, Update
@@ -18,7 +18,9 @@ from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 LONG_OUTDATED_S = 86_400.0
 RENEW_S = 5.0
-RETRY_S = 0.5
+RETRY_S = 0.3
+# Between two sites of a region.
+LONGEST_NEAR_TRIP_S = 0.06
 # A site has other replicas to try. A peer's late reply still says what this node lacks.
 SITE_TIMEOUT_S = 2.0
 PEER_TIMEOUT_S = 8.0
@@ -39,6 +41,8 @@ class Intake:
 
     def __init__(self, rpc: Rpc, index: Index, codec: Codec, run: int) -> None:
         self.rpc, self.index, self.codec, self.run = rpc, index, codec, run
+        # This node publishes a whole number of rounds from this time.
+        self.beat_at = rpc.runtime.clock.monotonic()
         self.live_sites: dict[int, str] = {}
         self.arrears = Arrears(index)
         # For each site that is being pulled: from whom, and when each was last asked for a part.
@@ -63,6 +67,7 @@ class Upstream:
         # When each site last came in a push that was within the bound.
         self.pushed_at: dict[int, float] = {}
         self._intake, self._runtime, self._only_site = intake, intake.rpc.runtime, only_site
+        self._shortest_trip_s = LONGEST_NEAR_TRIP_S
         self._clock: PeerClock | None = None
         self._renew_at = -math.inf
         self._gaps: dict[int, Update] = {}
@@ -107,9 +112,13 @@ class Upstream:
         request = Subscribe(intake.run, intake.lacking() if is_peer else [])
         timeout_s = PEER_TIMEOUT_S if is_peer else SITE_TIMEOUT_S
         asked_at = clock.monotonic()
+        if not is_peer:
+            due_at = intake.beat_at - rounds.MARGIN_S - self._shortest_trip_s
+            request.push_in_s = (due_at - asked_at) % rounds.ROUND_S
         try:
             reply = await intake.rpc.call(self.publisher, SUBSCRIBE, request, timeout_s)
             self.round_trip_s = clock.monotonic() - asked_at
+            self._shortest_trip_s = min(self._shortest_trip_s, self.round_trip_s)
             if not math.isfinite(reply.clock):
                 raise Invalid("Its clock reading is not a number.")
             if self._clock and self._clock.run == reply.run:

@@ -115,6 +115,9 @@ Allow = Callable[[Identity], bool]
 class LocalReplica(Protocol):
     """This process's replica of its own group."""
 
+    # `view` has all that was acknowledged before this time, as anybody's latest read has shown.
+    synced_from: float
+
     @property
     def view(self) -> View:
         """Applied state: committed, but possibly stale."""

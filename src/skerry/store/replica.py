@@ -59,6 +59,7 @@ class Replica:
         self._duties: list[Callable[[], Coroutine[Any, Any, None]]] = []
         self._duty_tasks: list[asyncio.Task[None]] = []
         self._readers: deque[Reader] = deque()
+        self._latest_read, self.synced_from = (0, -math.inf), -math.inf
         self._readers_alarm = Alarm(self._expire_readers)
         self._known: tuple[str | None, bool, bool] = (None, False, False)
         self._leaderless_since = now
@@ -156,7 +157,8 @@ class Replica:
         if len(readers) >= MAX_WAITING_READS:
             raise Overloaded("Too many reads are waiting. Try again shortly.")
         deadline = now + timeout_s
-        readers.append((self.raft.ask_read(), deadline, then))
+        self._latest_read = (ticket := self.raft.ask_read()), now
+        readers.append((ticket, deadline, then))
         self._runtime.counts["store_reads"] += 1
         if deadline < self._readers_alarm.due:
             self._readers_alarm.set(deadline, now)
@@ -337,6 +339,8 @@ class Replica:
         readers, indexes = self._readers, self.raft.read_indexes
         while indexes and indexes[0][1] <= self.machine.tables.revision:
             ticket, _ = indexes.popleft()
+            if ticket >= self._latest_read[0]:
+                self.synced_from = self._latest_read[1]
             while readers and readers[0][0] <= ticket:
                 readers.popleft()[2](None)
 
