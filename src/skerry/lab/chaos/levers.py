@@ -14,7 +14,7 @@ from typing import Literal
 from skerry.lab.chaos.history import Outage
 from skerry.lab.control import Lab
 from skerry.lab.status import lab_status, leader_of
-from skerry.runtime.errors import Unavailable
+from skerry.runtime.errors import SkerryError, Unavailable
 
 MEND_WITHIN_S = 60.0
 LOOK_EVERY_S = 0.5
@@ -119,11 +119,17 @@ class Levers:
         self._lab.require_alive([p for p in processes if p.exit_code != -signal.SIGKILL])
 
     def undo_all(self) -> None:
-        """For a run that ends in the middle of a fault."""
+        """For a run that ends in the middle of a fault. Raises only once it has tried them all."""
         undo = {"kill": self._lab.start, "pause": self._lab.resume, "cut": self._lab.heal}
+        failures = []
         for outage in list(self._open.values()):
             self._end([outage.name])
-            undo[outage.how](outage.name)
+            try:
+                undo[outage.how](outage.name)
+            except SkerryError as error:
+                failures.append(error)
+        if failures:
+            raise failures[0]
 
     def _begin(self, names: Sequence[str], how: Literal["kill", "pause", "cut"]) -> None:
         for name in names:

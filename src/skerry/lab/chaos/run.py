@@ -182,7 +182,7 @@ class _Recording:
                     self._run, self._levers, self._witness, plan.faults, plan.seconds, self._say
                 )
             )
-            self._levers.undo_all()
+            await self._unless_stuck(asyncio.to_thread(self._levers.undo_all))
         await least
         self._must_stop.value = self._habits.is_ending = True
         relayed = combine([relayed_here(self._lab.folder.path)], since=relayed_before)
