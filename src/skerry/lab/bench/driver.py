@@ -26,6 +26,7 @@ FILL_ATTEMPTS = 5
 # A burst's connections are opened this long before it. One process's handshakes would otherwise
 # queue behind each other for 30 ms, and be timed as the fleet's.
 CONNECT_AHEAD_S = 1.0
+LATENESS = "lateness of the load itself"
 
 
 class Driver:
@@ -86,7 +87,7 @@ class Driver:
                 if due > now():
                     await alarm.at(due)
                 if due >= calls.timed_from:
-                    calls.figures.add("lateness of the load itself", (now() - due) * 1000)
+                    calls.figures.add(LATENESS, (now() - due) * 1000)
                 if due == other_due:
                     self._running.start(other(due))
                     other_due, other = next(others)

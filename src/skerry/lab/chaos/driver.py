@@ -9,7 +9,8 @@ from itertools import accumulate
 from random import Random
 
 from skerry.lab.bench.accounts import Access
-from skerry.lab.bench.driver import LARGE_PAGE_SHARE, LISTINGS, RESIZES, STATUS_CALLS
+from skerry.lab.bench.driver import LARGE_PAGE_SHARE, LATENESS, LISTINGS, RESIZES, STATUS_CALLS
+from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import Fleet, for_each
 from skerry.lab.bench.running import Running
 from skerry.lab.bench.workload import Tenant, Workload, draw_cores, pick
@@ -26,6 +27,7 @@ from skerry.lab.chaos.recorder import (
     Vm,
 )
 
+SKIPPED = "skipped"
 MAX_TASKS = 50_000
 RECENT_VMS = 50
 # The share of launches that has a key, that names no site, that makes several VMs, and whose VM
@@ -113,9 +115,9 @@ class Driver:
         gc.collect()
         gc.freeze()
 
-    async def run(self) -> int:
-        """Open loop, until told to stop. Returns how many calls it was too far behind to send."""
-        now, skipped = self._recorder.now, 0
+    async def run(self) -> Figures:
+        """Open loop, until told to stop. Returns its lateness, and how many calls it skipped."""
+        now, figures = self._recorder.now, Figures()
         for work in (self._rival(self._steady), self._rival(self._squeezed)):
             self._running.start(work)
         self._running.start(self._squeeze(self._squeezed))
@@ -130,6 +132,7 @@ class Driver:
             if due > now():
                 await asyncio.sleep(min(0.1, max(0.001, due - now())))
                 continue
+            figures.add(LATENESS, (now() - due) * 1000)
             if due == other_due:
                 other_due += self._random.expovariate(rate)
                 work = pick(kinds, steps, self._random)(self._any_tenant())
@@ -140,7 +143,7 @@ class Driver:
             if len(self._running.tasks) < MAX_TASKS:
                 self._running.start(work)
             else:
-                skipped += 1
+                figures.counts[SKIPPED] += 1
                 work.close()
                 await asyncio.sleep(0)
         self._habits.is_ending = True
@@ -148,7 +151,7 @@ class Driver:
             await asyncio.wait(self._running.tasks)
         what = f"answers that could not be read {self._errors[:1]}"
         self._recorder.events.add(Tally("answers", what, 0, len(self._errors)))
-        return skipped
+        return figures
 
     async def audit(self) -> None:
         await self._ending.audit(list(self._accounts.values()))

@@ -174,8 +174,9 @@ class Run(Struct, kw_only=True):
     admin_moves: bool = False
     outages: list[Outage] = []
     episodes: list[Episode] = []
-    # A machine with no idle core makes its relays late, which is a fault that nobody recorded.
+    # A machine with no idle core makes its processes late, which is a fault that nobody recorded.
     relays_late_p99_ms: float = 0.0
+    load_late_p99_ms: float = 0.0
 
     def parts_by_tenants(self) -> list[list[int]]:
         """Every part, in groups that have no tenant in common."""

@@ -16,12 +16,14 @@ import msgspec
 import uvloop
 
 from skerry.lab.bench.accounts import prepare
+from skerry.lab.bench.driver import LATENESS
+from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import Fleet
 from skerry.lab.bench.shares import Shares, divide, spread
 from skerry.lab.bench.usage import relayed_here
 from skerry.lab.bench.workload import FULLNESS, Tenant, Workload, plan_workload
 from skerry.lab.chaos.checks.verdict import Verdict, check_history
-from skerry.lab.chaos.driver import Driver
+from skerry.lab.chaos.driver import SKIPPED, Driver
 from skerry.lab.chaos.faults import KINDS, inflict
 from skerry.lab.chaos.guests import GuestsCopy, copying
 from skerry.lab.chaos.habits import Habits
@@ -188,7 +190,12 @@ class _Recording:
         relayed = combine([relayed_here(self._lab.folder.path)], since=relayed_before)
         self._run.relays_late_p99_ms = percentile_ms(relayed.late, 99)
         await censuses
-        if skipped := sum(await load):
+        figures = Figures()
+        for part in await load:
+            figures.merge(part)
+        if figures.size(LATENESS):
+            self._run.load_late_p99_ms = round(figures.percentile_ms(LATENESS, 99), 1)
+        if skipped := figures.counts[SKIPPED]:
             self._say(
                 f"The load fell behind, and left out {skipped:,} calls. Give more --processes."
             )

@@ -70,8 +70,12 @@ class Verdict:
             yield from (f"  - {textwrap.indent(text, '      ').lstrip()}" for text in examples)
         yield from findings.table()
         yield from resumption_lines(self.run.episodes)
-        if late_ms := self.run.relays_late_p99_ms:
-            yield f"The WAN relays were late by {late_ms:g} ms at p99; over 20 means too few cores."
+        run = self.run
+        if run.relays_late_p99_ms or run.load_late_p99_ms:
+            yield (
+                f"At p99 the WAN relays were late by {run.relays_late_p99_ms:g} ms and the load by "
+                f"{run.load_late_p99_ms:g} ms; over 20 means too few cores."
+            )
         if not self.run.knows_faults:
             yield "Faults came from outside, so failed and slow calls are counted but not judged."
         result = "no violation" if self.is_clean else f"{findings.broken.total():,} VIOLATIONS"
