@@ -1,5 +1,7 @@
 """Glance's filters, sorting and paging, over the images that a caller can see."""
 
+import csv
+from itertools import cycle
 from urllib.parse import urlencode
 
 from skerry.api.image.document import Json
@@ -47,8 +49,16 @@ def _matches(row: Json, name: str, value: str) -> bool:
     if isinstance(held, bool):
         return str(held).lower() == value.lower()
     if name in _TAKES_IN and value.startswith("in:"):
-        return held in [choice.strip('"') for choice in value[3:].split(",")]
+        return held in _choices(value[3:])
     return held is not None and str(held) == value
+
+
+def _choices(text: str) -> list[str]:
+    """A choice that holds a comma is in quotes."""
+    try:
+        return next(csv.reader([text], escapechar="\\", strict=True))
+    except csv.Error:
+        raise Invalid("After in:, separate values by commas, and quote any that has one.") from None
 
 
 def _sorted(images: list[Json], query: Pairs) -> list[Json]:
@@ -57,7 +67,10 @@ def _sorted(images: list[Json], query: Pairs) -> list[Json]:
         terms = [term.strip().partition(":")[::2] for term in args["sort"].split(",")]
     else:
         keys = [value for name, value in query if name == "sort_key"] or ["created_at"]
-        terms = [(key, args.get("sort_dir", "desc")) for key in keys]
+        directions = [value for name, value in query if name == "sort_dir"] or ["desc"]
+        if len(directions) not in (1, len(keys)):
+            raise Invalid("Give one sort_dir, or one for each sort_key.")
+        terms = list(zip(keys, cycle(directions)))
     if len(terms) > len(_SORT_KEYS) or any(
         key not in _SORT_KEYS or direction not in ("", "asc", "desc") for key, direction in terms
     ):
