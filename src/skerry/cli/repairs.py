@@ -24,6 +24,7 @@ wait_option = click.option(
     metavar="SECONDS",
     help="How long to wait for each step.",
 )
+group_argument = click.argument("name", metavar="GROUP")
 groups_argument = click.argument("names", metavar="[GROUP]...", nargs=-1)
 
 

@@ -1,0 +1,116 @@
+"""`skerry group backup` and `skerry group restore`."""
+
+import datetime
+from pathlib import Path
+
+import click
+
+from skerry.cli.fleet import fleet_option
+from skerry.cli.output import json_option
+from skerry.cli.repairs import (
+    confirm,
+    finish,
+    group_argument,
+    groups_argument,
+    wait_option,
+    with_crew,
+    yes_option,
+)
+from skerry.node.private_files import make_private_directory, write_private
+from skerry.node.repair import backup_files, backups, replicas
+from skerry.node.repair.crew import Crew, Failures, explain
+from skerry.runtime.errors import SkerryError
+from skerry.store.operations import download_backup, salvage_backup
+
+
+@click.command()
+@fleet_option
+@json_option
+@groups_argument
+@click.option(
+    "--to",
+    "directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="The directory for the files.",
+)
+@click.option(
+    "--from",
+    "survivor",
+    metavar="GROUP/NODE",
+    help="Take what this one replica holds, when its group has lost its majority.",
+)
+def backup(
+    fleet_dir: Path, as_json: bool, names: tuple[str, ...], directory: Path, survivor: str | None
+) -> None:
+    """Back up each GROUP, or all of them, while they serve.
+
+    A backup is encrypted. Only the operator's directory, or a copy of it, can restore it.
+
+    \b
+    Example:
+      skerry group backup oslo north --to backups
+    """
+    if survivor and names:
+        raise click.UsageError("--from names its own group, so give no other.")
+    files: dict[str, str] = {}
+    failures: Failures = {}
+
+    async def work(crew: Crew) -> None:
+        rpc = crew.rpc
+        for found in crew.groups(
+            [replicas.node_named(crew, survivor).group] if survivor else names
+        ):
+            stamp = datetime.datetime.now(datetime.UTC).strftime("%Y%m%dT%H%M%SZ")
+            path = make_private_directory(directory) / f"{found.name}.{stamp}.backup"
+            try:
+                if survivor:
+                    data = await salvage_backup(rpc.runtime, rpc, survivor)
+                else:
+                    data = await download_backup(rpc.runtime, rpc, found.name)
+            except SkerryError as error:
+                failures[found.name] = explain(error)
+            else:
+                write_private(path, backup_files.encrypt(crew.register, data))
+                files[found.name] = str(path)
+                crew.tell(f"{found.name}: {len(data):,} bytes")
+
+    with_crew(fleet_dir, work)
+    finish(as_json, "\n".join(files.values()) or "No backup was taken.", failures, files=files)
+
+
+@click.command()
+@fleet_option
+@json_option
+@yes_option
+@wait_option
+@group_argument
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--discard-current", is_flag=True, help="Even if the group is serving.")
+def restore(
+    fleet_dir: Path,
+    as_json: bool,
+    yes: bool,
+    patience_s: int,
+    name: str,
+    file: Path,
+    discard_current: bool,
+) -> None:
+    """Put every replica of GROUP back to the backup in FILE.
+
+    All its nodes must be running, with or without data. Each keeps its present files in its data
+    directory, under before-restore-*.
+
+    \b
+    Example:
+      skerry group restore oslo backups/oslo.20270105T020000Z.backup
+    """
+    confirm(yes, f"Have {name} forget all that it did after {file.name} was taken?")
+    data = file.read_bytes()
+    with_crew(
+        fleet_dir,
+        lambda crew: backups.restore(crew, name, data, even_if_serving=discard_current),
+        patience_s,
+    )
+    next_steps = "`skerry doctor` names whatever the backup did not know."
+    finish(as_json, f"{name} is restored. {next_steps}", restored=name)
