@@ -1,5 +1,7 @@
 """Who may ask for a listing, and for what. The endpoint checks, and so does whoever it asks."""
 
+from operator import attrgetter
+
 from skerry.directory import Caller
 from skerry.listing.filters import Filters
 from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
@@ -7,6 +9,11 @@ from skerry.net.channel import encode
 from skerry.runtime.errors import Invalid
 
 MAX_QUERY_BYTES = 32 << 10
+
+_NOT_FILTERS = ("project_id", "sort", "descending", "limit", "marker", "complete")
+_filters_in = attrgetter(*(f for f in ListQuery.__struct_fields__ if f not in _NOT_FILTERS))
+_EVERYTHING = ListQuery(project_id=None)
+_NONE_SET, _NO_FILTERS = _filters_in(_EVERYTHING), Filters(_EVERYTHING)
 
 
 def require_reader(caller: Caller, project_id: str | None) -> None:
@@ -27,4 +34,4 @@ def check_query(query: ListQuery) -> Filters:
         raise Invalid("A listing needs a project. Use a token that is scoped to one.")
     if not 1 <= query.limit <= MAX_PAGE_ROWS:
         raise Invalid(f"A page holds from 1 to {MAX_PAGE_ROWS} servers, not {query.limit}.")
-    return Filters(query)
+    return _NO_FILTERS if _filters_in(query) == _NONE_SET else Filters(query)

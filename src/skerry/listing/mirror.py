@@ -9,12 +9,12 @@ import math
 
 from skerry.listing import rows
 from skerry.listing.index import Index, SiteCopy, Update
+from skerry.listing.own_changes import sync
 from skerry.mapper import Homes
 from skerry.models.servers import Server
 from skerry.runtime.errors import Unavailable
 
 LOAD_ROWS_PER_TURN = 200
-SHARE_READ_FOR_S = 0.06
 
 
 class Mirror:
@@ -26,14 +26,8 @@ class Mirror:
         self._loading = asyncio.Lock()
 
     async def refresh(self, timeout_s: float, since: float = math.inf) -> None:
-        """Make it hold all that was acknowledged before `since` or this call, or raise Unavailable.
-
-        A read that somebody else began after `since` serves as well as a new one, if it is recent.
-        """
-        now, began_at = self._clock.monotonic(), self._homes.replica.synced_from
-        if began_at <= max(since, now - SHARE_READ_FOR_S):
-            began_at = now
-            await self._homes.sync(timeout_s)
+        """Make it hold all that was acknowledged before `since` or now, or raise Unavailable."""
+        began_at = await sync(self._homes, timeout_s, since)
         await self.catch_up()
         self.index.hold(self.copy, max(self.copy.as_of, began_at))
 

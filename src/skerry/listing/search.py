@@ -75,7 +75,9 @@ class Search:
         unwanted = site_bytes(without_site)
         for block in self._shelf.blocks_from(self._reached, descending):
             rows = block.rows_past(self._reached, descending)
-            found += islice((row for row in rows if row[SITE] != unwanted), count - len(found))
+            if without_site != NO_SITE:
+                rows = (row for row in rows if row[SITE] != unwanted)
+            found += islice(rows, count - len(found))
             if len(found) >= count:
                 return
 

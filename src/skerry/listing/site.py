@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Awaitable
 from contextlib import suppress
 from functools import partial
 from typing import cast
@@ -17,6 +18,7 @@ from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
 from skerry.listing.merge import Batch, Dating
 from skerry.listing.mirror import Mirror
+from skerry.listing.own_changes import OwnChanges, sync
 from skerry.listing.protocol import (
     LOOK_UP,
     NO_AGES,
@@ -45,6 +47,8 @@ SYNC_TIMEOUT_S = 2.0
 SITE_TIMEOUT_S = 3.0
 MAX_PAGE_S = 9.0
 MAX_SITES_IN_AN_ERROR = 10
+# For rows of this site that turn out to have been deleted since the index heard from it.
+SPARE_ROWS = 3
 
 MixedPage = Page[Server | Rendered]
 
@@ -56,6 +60,7 @@ class SiteListing:
         self._number = homes.topology.group(homes.site).number
         self._codec = Codec()
         self._mirror = Mirror(homes, self._number)
+        self._homes, self._own_changes = homes, OwnChanges(homes, self._number)
         self._searcher = Searcher(homes.runtime, self._mirror.index)
         self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
         self._indexes = Indexes(homes.rpc)
@@ -151,7 +156,8 @@ class SiteListing:
             showing = showing._replace(style="")  # Merging these takes more than a row's id.
         from_index = partial(self._from_index, caller, query, filters, after, showing)
         if query.site is None:
-            page = await from_index(self._sites, self._number)
+            is_patched = query.project_id is not None and self._own_changes.is_worth_trying()
+            page = await from_index(self._sites, self._number, is_patched)
             sites = self._sites
         else:
             site = self._topology.find(query.site)
@@ -219,16 +225,27 @@ class SiteListing:
         showing: Showing,
         sites: int,
         exact_site: int,
+        is_patched: bool = False,
     ) -> MixedPage | None:
-        """A page of `sites`. None if `exact_site`, which is this one, or all of them are silent."""
+        """A page of `sites`. None if `exact_site`, which is this one, or all of them are silent.
+
+        The exact site's rows are the index's with the latest changes patched in, or the mirror's.
+        """
+
+        def ask_again() -> Awaitable[MixedPage | None]:
+            self._counts["listing_pages_asked_twice"] += 1
+            return self._from_index(caller, query, filters, after, showing, sites, exact_site)
+
         notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
         about = sorted({self._number, *(note.site for note in notes)})
-        if sites.bit_count() == 1:
+        if sites.bit_count() == 1 and exact_site == NO_SITE:
             about = [sites.bit_length() - 1]
         sites &= ~(1 << exact_site)
         # A note can take a row out of the page, so the index is asked for one more for each.
-        count = query.limit + len(notes)
-        request = PageRequest(caller.token, query, after, count, exact_site, about, *showing)
+        count, without_site = query.limit + len(notes), exact_site
+        if is_patched:
+            count, without_site = count + SPARE_ROWS, NO_SITE
+        request = PageRequest(caller.token, query, after, count, without_site, about, *showing)
         is_quick = filters.is_quick and query.project_id and order.is_by_id(query.sort)
         patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
         began_at = self._clock.monotonic()
@@ -248,13 +265,24 @@ class SiteListing:
             notes += await self._applied_after(dating.revisions.get(self._number), query)
         servers = merge.overlay(indexed.servers, notes, dating.revisions, query, filters, after)
         sources = [indexed]
-        if exact_site != NO_SITE:
+        if is_patched and asked:
+            try:
+                await sync(self._homes, SYNC_TIMEOUT_S, began_at)
+            except Unavailable:
+                return None
+            own = self._own_changes.since(dating, query.project_id or "")
+            servers = merge.overlay(servers, own or [], dating.revisions, query, filters, after)
+            if own is None:
+                return await ask_again()
+        elif exact_site != NO_SITE:
             found = await self._search_here(query, filters, after, began_at)
             if found is None:
                 return None
             sources.append(merge.unpack_within(found, indexed, query))
             servers += sources[-1].servers
         servers, next_marker = merge.cut_page(servers, sources, query)
+        if is_patched and asked and next_marker and len(servers) < query.limit:
+            return await ask_again()
         dating.move_to(self._clock.monotonic())
         age_of = partial(dating.age_of, notes, exact_site)
         return Page(servers, dating.freshness(sites, self._topology), next_marker, age_of)

@@ -3,6 +3,7 @@
 from typing import Literal, get_args
 
 from msgspec import UNSET, UnsetType, field
+from msgspec.structs import replace
 
 from skerry.api.compute import server_rows
 from skerry.api.compute.calls import Call, ComputeRoutes
@@ -32,6 +33,11 @@ from skerry.listing.query import (
 from skerry.models.servers import Server, Status
 from skerry.runtime.errors import Forbidden, Invalid
 
+MAX_UNDERSTOOD = 128
+# Too short to hold a marker, which is seldom sent twice.
+MAX_UNDERSTOOD_CHARS = 40
+
+_understood: dict[tuple[str, int], tuple[ListQuery, bool]] = {}
 _SORT_KEYS: dict[str, SortKey] = {
     "created_at": "created_at",
     "updated_at": "updated_at",
@@ -96,9 +102,7 @@ async def list_detail(call: Call) -> Response:
 
 async def _list(call: Call, is_detailed: bool) -> Response:
     request = call.request
-    filters = query(request, _Filters)
-    wants_ages = switch(filters.freshness, "freshness")
-    wanted = _list_query(call, filters)
+    wanted, wants_ages = _understand(call)
     style = server_rows.style_name(is_detailed, call.version, request.caller.is_admin)
     page: Page[Server | Rendered] = _NOTHING
     if wanted.limit:
@@ -112,6 +116,23 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     rows = server_rows.rows_of(page, style, wants_ages)
     body = server_rows.body_of(rows, members, request.base_url)
     return Response(200, body, age_headers(page.freshness))
+
+
+def _understand(call: Call) -> tuple[ListQuery, bool]:
+    """The query, and whether it asks for ages. Most tenants send the same few query strings."""
+    request, caller = call.request, call.request.caller
+    if known := _understood.get((request.query, call.version)):
+        return replace(known[0], project_id=caller.project_id), known[1]
+    sent = query(request, _Filters)
+    wants_ages = switch(sent.freshness, "freshness")
+    wanted = _list_query(call, sent)
+    # Anybody may ask what a plain tenant may, and gets the same for its own project.
+    is_anybodys = not (caller.is_admin or sent.project_id or sent.tenant_id)
+    if is_anybodys and len(request.query) <= MAX_UNDERSTOOD_CHARS:
+        if len(_understood) >= MAX_UNDERSTOOD:
+            _understood.clear()
+        _understood[request.query, call.version] = wanted, wants_ages
+    return wanted, wants_ages
 
 
 def _list_query(call: Call, sent: _Filters) -> ListQuery:

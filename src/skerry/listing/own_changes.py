@@ -1,0 +1,64 @@
+"""What makes an index's rows of this site linearizable: the few changes that the index lacks.
+
+An index's copy of a site is the site's state at one revision. That state and this replica's feed
+from there on are the site's state now, so most pages need no search of the site's own rows.
+"""
+
+from skerry.listing.forwarded import Note
+from skerry.listing.merge import Dating
+from skerry.mapper import Homes
+from skerry.models.servers import Server
+
+# Further behind than this, a search of the mirror is cheaper than reading the feed for each page.
+MAX_REVISIONS = 500
+REST_S = 10.0
+# By then an index has usually heard from the site since this process began.
+FIRST_REST_S = 2.0
+SHARE_READ_FOR_S = 0.06
+
+
+async def sync(homes: Homes, timeout_s: float, since: float) -> float:
+    """Returns a time before which all that was acknowledged is now applied here.
+
+    A recent read that somebody else began after `since` serves as well as a new one.
+    """
+    now, shared = homes.runtime.clock.monotonic(), homes.replica.synced_from
+    if shared > max(since, now - SHARE_READ_FOR_S):
+        return shared
+    await homes.sync(timeout_s)
+    return now
+
+
+class OwnChanges:
+    def __init__(self, homes: Homes, site_number: int) -> None:
+        self._homes, self._clock, self._site = homes, homes.runtime.clock, site_number
+        self._started_at = self._clock.monotonic()
+        self._resting_until = self._started_at + FIRST_REST_S
+
+    def is_worth_trying(self) -> bool:
+        """A failure costs the index a second request, which one that lags can least afford."""
+        return self._clock.monotonic() > self._resting_until
+
+    def since(self, dating: Dating, project_id: str) -> list[Note] | None:
+        """The project's changes that are applied here and not at that index. None if unknown."""
+        now, applied = self._clock.monotonic(), self._homes.local.revision
+        revision, changes = dating.revisions.get(self._site, 0), None
+        # A copy from before this process began may be of another history, with the same revisions.
+        is_this_history = dating.site_age_ms(self._site) < (now - self._started_at) * 1000
+        if is_this_history and applied - revision <= MAX_REVISIONS:
+            changes = self._homes.changes(Server, min(revision, applied))
+        if changes is None:
+            self._resting_until = now + REST_S
+            return None
+        needle = project_id.encode()
+        latest = {
+            change.stored.key: change
+            for change in changes
+            if needle in (change.stored.after or change.stored.before or b"")
+        }
+        notes = []
+        for change in latest.values():
+            after = change.after
+            if (server := after or change.before) and server.project_id == project_id:
+                notes.append(Note(server.id, self._site, project_id, after, now))
+        return notes

@@ -1,0 +1,87 @@
+"""A site's own rows are current in its listings, although most of them come from an index."""
+
+import pytest
+
+from skerry.listing import own_changes
+from skerry.listing.site import SPARE_ROWS
+
+NODE = "site-001/node-2"
+
+
+@pytest.fixture
+def settled(fleet):
+    fleet.world.run_for(own_changes.REST_S + 1)
+    fleet.tenant.at(NODE).list().expect(200)
+    fleet.world.run_for(own_changes.REST_S + 1)
+    return fleet
+
+
+def names(tenant, query=""):
+    return [server["name"] for server in tenant.list(query).expect(200).json["servers"]]
+
+
+def stop_feeding(fleet):
+    fleet.world.run_for(2)
+    for node in fleet.nodes("site-001"):
+        node.program.listing._publisher.publish = lambda copies: None
+
+
+def asked_twice(fleet):
+    return fleet[NODE].runtime.counts["listing_pages_asked_twice"]
+
+
+@pytest.mark.parametrize("sort", ["", "sort_key=display_name"])
+def test_changes_through_another_node_are_listed_before_the_index_has_them(settled, sort):
+    writer, reader = settled.tenant.at("site-001/node-3"), settled.tenant.at(NODE)
+    doomed, renamed = writer.boot(name="a"), writer.boot(name="b")
+    settled.tenant.at("site-002").boot(name="d")
+    stranger = settled.new_tenant("stranger").at("site-001")
+    stop_feeding(settled)
+    before = asked_twice(settled)
+    writer.destroy(doomed).expect(204)
+    writer.wait_for(doomed, "DELETED")
+    writer.put(f"/compute/v2.1/servers/{renamed}", {"server": {"name": "c"}}).expect(200)
+    stranger.launch(name=settled.tenant.project_id).expect(202)
+    writer.launch(name="e").expect(202)
+    assert names(reader, sort) == ["e", "d", "c"]
+    assert names(reader, f"name=b&{sort}") == []
+    assert asked_twice(settled) == before
+
+
+def test_page_stays_full_when_many_of_its_rows_were_just_deleted(settled):
+    tenant = settled.tenant.at(NODE)
+    made = [tenant.boot(name=str(number)) for number in range(SPARE_ROWS + 4)]
+    stop_feeding(settled)
+    for server_id in made[3:]:
+        tenant.destroy(server_id).expect(204)
+        tenant.wait_for(server_id, "DELETED")
+    assert names(tenant, "limit=2") == ["2", "1"]
+
+
+def test_index_that_lags_far_is_asked_twice_only_once(settled, monkeypatch):
+    monkeypatch.setattr(own_changes, "MAX_REVISIONS", 1)
+    tenant = settled.tenant.at(NODE)
+    stop_feeding(settled)
+    before = asked_twice(settled)
+    for number in range(3):
+        tenant.boot(name=str(number))
+        assert len(names(tenant)) == number + 1
+    assert asked_twice(settled) == before + 1
+
+
+def test_site_on_an_old_disk_does_not_list_its_lost_history(make_fleet):
+    fleet = make_fleet(sites=3, replicas=1)
+    node, tenant = fleet["site-003/node-1"], fleet.tenant.at("site-003")
+    tenant.boot(name="kept")
+    old_disk = node.drive.image()
+    tenant.boot(name="lost")
+    fleet.world.run_for(2)
+    fleet.agent("site-003").kill()
+    node.power_off()
+    node.drive.restore(old_disk)
+    node.start()
+    while node.program is None:
+        fleet.world.run_for(0.01)
+    node.program.listing._publisher.publish = lambda copies: None
+    fleet.world.run_for(own_changes.REST_S + 1)
+    assert names(tenant) == ["kept"]
