@@ -11,7 +11,7 @@ from skerry.lab.bench.workload import Workload, plan_workload
 
 SITE_CORES = 40 * 144
 COLUMNS = (
-    *("policy", "wait", "wait on a ledger", "over 48 ms", "p99", "p99.9"),
+    *("policy", "wait", "wait on a ledger", "over 42 ms", "p99", "p99.9"),
     *("tight: wait", "tight: on a ledger", "notes a launch", "in the fill", "cut site has room"),
 )
 

@@ -37,17 +37,18 @@ SITES_PER_REGION = 20
 SITE_COMMIT_S = 0.001
 LOSS = 0.01
 RTO_FLOOR_S = 0.2
-FILL_S = 240.0
+# As in a run of `skerry bench`.
+FILL_S, WARMUP_S = 30.0, 40.0
 # The launches of a burst are separate requests, which a site takes in turn.
 BURST_GAP_S = 0.0005
-# Leaves the launch itself 2 ms of the 50 that it may take.
-SLOW_S = 0.048
+# Leaves the launch itself 8 ms of the 50 that it may take.
+SLOW_S = 0.042
 
 
 class Geography:
-    def __init__(self, site_count: int, seed: int) -> None:
+    def __init__(self, site_count: int, seed: int, region_count: int = 0) -> None:
         self.sites = [f"site-{n + 1:03}" for n in range(site_count)]
-        centres = region_centres(seed, max(1, round(site_count / SITES_PER_REGION)))
+        centres = region_centres(seed, region_count or max(1, round(site_count / SITES_PER_REGION)))
         self.regions = [f"region-{n + 1:02}" for n in range(len(centres))]
         groups, self.commit_s = [], {}
         for number, (region, centre) in enumerate(zip(self.regions, centres, strict=True)):
@@ -112,18 +113,19 @@ class Tally:
 class _Launch:
     """Plays the store's part for one launch: runs it, parks it and runs it again."""
 
-    __slots__ = ("at", "done", "life_s", "run", "site", "size")
+    __slots__ = ("at", "done", "has_waited", "life_s", "run", "site", "size")
     patience_s = 7.2
 
-    def __init__(self, run: "Run", site: str, cores: int, life_s: float | None) -> None:
-        self.run, self.site, self.life_s = run, site, life_s
-        self.size, self.at, self.done = Size(1, cores, cores * RAM_MB_PER_CORE), run.now, False
+    def __init__(self, run: "Run", site: str, cores: int, life_s: float | None, due: float) -> None:
+        self.run, self.site, self.life_s, self.has_waited = run, site, life_s, False
+        self.size, self.at, self.done = Size(1, cores, cores * RAM_MB_PER_CORE), due, False
 
     def retry(self) -> None:
         run, holder = self.run, self.run.party(self.site)
         try:
             holder.spend(run.books(self.site), PROJECT, self.size, 1, 1)
         except Postponed as postponed:
+            self.has_waited = True
             return postponed.hold(self)
         except Refused as refusal:
             run.counts["refused" if isinstance(refusal, OverQuota) else "unavailable"] += 1
@@ -133,7 +135,7 @@ class _Launch:
             if self.life_s is not None:
                 run.later(self.life_s, partial(run.delete, self.site, self.size))
         self.done = True
-        if run.now > self.at and self.life_s is not None:
+        if self.has_waited and self.life_s is not None:
             run.waits_s.append(run.now - self.at)
 
 
@@ -161,20 +163,27 @@ class Run:
         base = [(random.uniform(5, FILL_S), site, cores) for site, cores in self._tenant.base]
         for at, site, cores in sorted(base):
             self._run_until(at)
-            _Launch(self, sites[site], cores, None).retry()
-        start = FILL_S + 15
-        self._run_until(start)
+            _Launch(self, sites[site], cores, None, at).retry()
+        self._run_until(FILL_S + 2)
         filling = {f"fill_{name}": count for name, count in self.counts.items()}
+        self._hold(workload, random, WARMUP_S)
         self.counts.clear()
+        self.waits_s.clear()
+        self._hold(workload, random, duration_s)
+        self._run_until(self.now + 8)
+        self.counts["slow"] = sum(wait_s > SLOW_S for wait_s in self.waits_s)
+        return Tally(self.counts + Counter(filling), self.waits_s)
+
+    def _hold(self, workload: Workload, random: Random, duration_s: float) -> None:
+        start, sites = self.now, self._geography.sites
         for launch in workload.launches([self._tenant], random):
             if launch.at_s > duration_s:
                 break
             self._run_until(max(start + launch.at_s, self.now + BURST_GAP_S))
             self._note_what_a_cut_would_refuse(sites[launch.site], launch.cores)
-            _Launch(self, sites[launch.site], launch.cores, launch.life_s).retry()
-        self._run_until(max(start + duration_s, self.now + 8))
-        self.counts["slow"] = sum(wait_s > SLOW_S for wait_s in self.waits_s)
-        return Tally(self.counts + Counter(filling), self.waits_s)
+            due = start + launch.at_s
+            _Launch(self, sites[launch.site], launch.cores, launch.life_s, due).retry()
+        self._run_until(max(start + duration_s, self.now))
 
     def _note_what_a_cut_would_refuse(self, site: str, cores: int) -> None:
         """Whether the site, cut off right now, could take four such launches in a row."""

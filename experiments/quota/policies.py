@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from skerry.models.quota import NOTHING, Band
 from skerry.models.size import Size
-from skerry.quota.policy import Plan, Policy
+from skerry.quota.policy import EAGER, Plan, Policy
 
 
 @dataclass(frozen=True)
@@ -47,5 +47,5 @@ POLICIES = {
     "auction": Policy(uses_pools=False),
     "auction+pools": Policy(shares_of_limit=0),
     "skerry": Policy(),
-    "skerry-pooled": Policy(near_cost=0.04),
+    "skerry-pooled": Policy(with_many_pools=EAGER._replace(near_cost=0.04)),
 }

@@ -154,3 +154,12 @@ def test_a_cut_node_does_not_dial_every_site_that_it_is_asked_about(world, nodes
     world.run_for(6)
     assert [caller.program.is_connected(f"{site}/1") for site in "bch"] == [True, False, False]
     assert ask(nodes, "h/1") == "a/1"
+
+
+def test_a_method_that_is_kept_direct_opens_a_link_although_a_neighbour_has_one(world, nodes):
+    share_a_link(world, nodes)
+    nodes["a/2"].program.keep_direct(WHO)
+    for caller in ("a/2", "a/3"):
+        ask(nodes, "b/1", caller)
+    world.run_for(1)
+    assert [nodes[name].program.is_connected("b/1") for name in ("a/2", "a/3")] == [True, False]

@@ -1,6 +1,7 @@
 """Races between notes, played one note at a time on the protocol alone."""
 
 from collections import Counter
+from functools import partial
 from random import Random
 from types import SimpleNamespace
 
@@ -16,6 +17,7 @@ from skerry.quota.holder import Holder
 from skerry.quota.ledger import Ledgers
 from skerry.quota.notes import Notice, Report, Want, is_well_formed
 from skerry.quota.policy import Policy
+from skerry.quota.pool import Pools
 from skerry.quota.step import Step
 from skerry.quota.tree import Tree
 
@@ -28,7 +30,7 @@ def cores(count):
 
 
 class Books:
-    revision, restored_at, now_ms = 1, 0, 0
+    revision, restored_at, now_ms = 1, 0, 1000
 
     def __init__(self):
         self.rows = {}
@@ -48,6 +50,7 @@ class Site:
     def __init__(self):
         clock = SimpleNamespace(monotonic=lambda: 0.0)
         runtime = SimpleNamespace(counts=Counter(), random=Random(1), clock=clock)
+        self.served = []
         self.books, self.holder = Books(), Holder(SITE, TREE, Policy(), runtime, lambda *_: None)
 
     def hear(self, lender, stamp, granted, **fields):
@@ -58,6 +61,21 @@ class Site:
 
     def spend(self, count):
         self.holder.spend(self.books, "p", cores(count), 1, 1)
+
+    def launch(self, *sizes):
+        """Park launches that arrive together, and return the ask that follows."""
+        for size in sizes:
+            with pytest.raises(Postponed) as postponed:
+                self.spend(size)
+            retry = partial(self._run, size)
+            postponed.value.hold(SimpleNamespace(done=False, patience_s=7.0, retry=retry))
+        step = Step(self.books, 0.0)
+        self.holder.wake(step, "p")
+        return step.notes
+
+    def _run(self, size):
+        self.spend(size)
+        self.served.append(size)
 
     @property
     def idle(self):
@@ -111,6 +129,37 @@ def test_idle_rights_cannot_dodge_both_recalls_by_changing_edge():
     [to_pool] = site.hear(POOL, stamp=3, granted=1, is_trim=True)
     [to_ledger] = site.hear(LEDGER, stamp=2, granted=1, is_recall=True)
     assert (to_pool.edge.returned, to_ledger.edge.returned) == (cores(0), cores(1))
+
+
+def ask_pool(reserve, report):
+    pools, step = Pools(POOL, TREE, Policy()), Step(Books(), 0.0)
+    pools.receive(step, Notice("p", LEDGER, POOL, Edge(cores(reserve), stamp=1)))
+    pools.receive(step, report)
+    return step.notes[-1]
+
+
+def test_site_asks_its_pool_only_for_what_it_lacks():
+    site = Site()
+    site.hear(LEDGER, stamp=1, granted=14)
+    [ask] = site.launch(16)
+    notice = ask_pool(2, ask)
+    assert (notice.edge.granted, notice.is_short) == (cores(2), False)
+
+
+def test_rest_of_a_burst_needs_no_ask_of_its_own():
+    site = Site()
+    [ask] = site.launch(2, 1)
+    assert site.launch(4, 8, 2) == []
+    assert ask_pool(40, ask).edge.granted.covers(cores(17))
+
+
+def test_pool_with_too_little_for_a_burst_serves_its_smallest_launches():
+    site = Site()
+    [ask] = site.launch(8, 2, 4, 1)
+    granted = ask_pool(8, ask).edge.granted
+    site.hear(POOL, stamp=1, granted=granted.cores, is_short=True)
+    site.holder.resume("p", granted)
+    assert site.served == [1, 2, 4]
 
 
 def test_repeated_ask_is_granted_once():

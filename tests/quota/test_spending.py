@@ -1,5 +1,6 @@
 import pytest
 
+from skerry.quota.ledger import Ledgers
 from tests.quota.probes import (
     FAR,
     HUB,
@@ -116,6 +117,17 @@ def test_cut_site_spends_only_the_rights_it_holds(fleet):
     assert fleet.world.now - started < 10
     assert ledger_of(tenant).encode() in refusal.body
     assert len(fill(tenant, NEAR, until=503)) == held
+
+
+def test_refusal_names_a_silent_ledger_at_every_node_of_the_site(make_fleet, monkeypatch):
+    fleet = make_fleet(sites=4, hosts=2, host_vcpus=32)
+    tenant = fleet.new_tenant("unanswered", cores=16)
+    fleet.world.run_for(SETTLE_S)
+    # Its calls are taken and never answered, as by a ledger that is far behind.
+    monkeypatch.setattr(Ledgers, "receive", lambda *_: None)
+    for node in fleet.nodes("site-004"):
+        refusal = tenant.at(node).launch(16, "site-004").expect(503)
+        assert ledger_of(tenant).encode() in refusal.body
 
 
 def test_rights_at_a_cut_site_are_never_reclaimed_and_refusals_name_it(fleet):

@@ -64,6 +64,7 @@ class Rights(Record, kw_only=True, frozen=True):
     launches: float = 0.0
     """A fading count of launches, as of `launched_at_ms`. It only steers the policy."""
     launched_at_ms: int = 0
+    released_at_ms: int = 0
 
 
 @model("quota_pool", home="site", key=("project_id",))

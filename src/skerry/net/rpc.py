@@ -88,6 +88,7 @@ class Rpc:
         self._dialer = Dialer(runtime, network, topology, self._dispatch)
         self._last_answered: dict[tuple[str, str], str] = {}
         self._last_call_id = 0
+        self._direct_methods: set[str] = set()
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
@@ -133,6 +134,10 @@ class Rpc:
         allow: Allow,
     ) -> None:
         self._messages[method.name] = _Handler(method, handler, allow)
+
+    def keep_direct(self, method: Method[Any, Any]) -> None:
+        """Its calls go to few members and cannot afford a detour, so each opens a link at once."""
+        self._direct_methods.add(method.name)
 
     def on_disconnect(self, listener: Callable[[str], None]) -> None:
         """Tell `listener` the name of each member whose connection closes."""
@@ -225,6 +230,8 @@ class Rpc:
             self._workers.run(self._serve_self(call))
             return call
         is_cold = member not in self._dialer.open
+        if is_cold and method.name in self._direct_methods:
+            self._dialer.dial(member)
         if is_cold and self._detours and (hub := self._detours.hub_for(member)):
             carrier = PASS_ON if hub.startswith(self._group_prefix) else RELAY
             call.name, call.next_hop = carrier.name, hub

@@ -90,6 +90,7 @@ class Courier:
         self._outboxes: dict[str, _Outbox] = {}
         self._down_until: dict[str, float] = {}
         homes.rpc.serve(DELIVER, self._serve, any_node)
+        homes.rpc.keep_direct(DELIVER)
 
     def post(self, notes: list[Note]) -> None:
         self._runtime.counts["quota_notes"] += len(notes)

@@ -76,7 +76,7 @@ class Holder:
 
     def release(self, books: Books, project_id: str, size: Size) -> None:
         rights, restored_at = held.read_rights(books, project_id), books.restored_at
-        rights = replace(rights, used=edges.beyond(rights.used, size))
+        rights = replace(rights, used=edges.beyond(rights.used, size), released_at_ms=books.now_ms)
         draining = [lender for lender, source in rights.sources.items() if source.is_draining]
         for lender in draining:
             # In this very transaction, or the next launch could spend past a lowered limit.

@@ -29,12 +29,26 @@ STRAY_SHARE = 0.02
 """Of launches, those that are expected at sites that the project does not use."""
 BUSY_SERVERS = 100
 """A smaller project seldom launches twice at a site before a delete has refilled it."""
-KEPT_CORES = ((100, 16), (14, 2), (0, 0))
-"""With this many spare cores a site, those that share a pool keep so many and pool the rest."""
-SCANT = Size(instances=3, cores=12, ram_mb=MOST_SPARE.ram_mb)
+FEW_POOLS = 7
+SCANT = Size(instances=3, cores=10, ram_mb=MOST_SPARE.ram_mb)
 """A site with no more than this is short after one launch, so it soon asks for a refill."""
 MAX_VICTIMS = 8
 _MORE_THAN_ONE = 1.2
+
+
+class Pooling(NamedTuple):
+    """How far waits on a pool are accepted, to save waits on the ledger."""
+
+    near_cost: float
+    """Of a wait on the pool, where a wait on the ledger costs 1."""
+    kept_cores: tuple[tuple[int, int], ...]
+    """With this many spare cores a site, those that share a pool keep so many and pool the rest."""
+    top_cores: tuple[tuple[int, int], ...] = ()
+    """Of this many cores in a region with one site, so many lie in the pool."""
+
+
+EAGER = Pooling(0.15, kept_cores=((100, 16), (14, 2)), top_cores=((36, 16), (20, 8), (12, 4)))
+SPARING = Pooling(0.5, kept_cores=((30, 16), (7, 4), (0, 2)))
 
 
 class Plan(NamedTuple):
@@ -46,14 +60,17 @@ class Plan(NamedTuple):
 @dataclass(frozen=True)
 class Policy:
     uses_pools: bool = True
-    near_cost: float = 0.15
-    """Of a wait on the pool, where a wait on the ledger costs 1."""
+    with_many_pools: Pooling = EAGER
+    with_few_pools: Pooling = SPARING
+    """Spare rights then cover every region, and few launches go to the ledger either way."""
     shares_of_limit: float = 0.15
     """The most that all the sites' standing shares may add up to."""
     deficit_patience_s: float = 20.0
+    churn_patience_s: float = 120.0
+    """For a deficit at a site where the project also deletes, which usually undoes it."""
     scant_patience_s: float = 2.0
     surplus_patience_s: float = 0.5
-    repay_patience_s: float = 1.0
+    repay_patience_s: float = 3.0
 
     def launches(self, rights: Rights, now_ms: int) -> float:
         age_ms = max(0, now_ms - rights.launched_at_ms)
@@ -80,7 +97,10 @@ class Policy:
         if patience_s and SCANT.covers(band.target):
             return min(patience_s, self.scant_patience_s)
         if patience_s is None and rights.launches > 2 * rights.told_demand and rights.used:
-            return self.deficit_patience_s
+            patience_s = self.deficit_patience_s
+        is_churning = rights.released_at_ms > max(0, rights.launched_at_ms - DEMAND_HALF_LIFE_MS)
+        if is_churning and patience_s == self.deficit_patience_s:
+            return self.churn_patience_s
         return patience_s
 
     def victims(self, loans: Collection[Loan], lacking: Size) -> list[str]:
@@ -109,8 +129,10 @@ class Policy:
         def size(instances: int, part: int) -> Size:
             return Size(instances, spare.cores * part // cores, spare.ram_mb * part // cores)
 
-        bids = self._bids(loans, held, limit, servers, cores, tree)
-        won = self._deal(bids, held, servers, spare.instances, cores)
+        pooling = self.with_many_pools if len(tree.pools()) > FEW_POOLS else self.with_few_pools
+        bids = _bids(loans, held, limit, servers, cores, tree, pooling)
+        won = _deal(bids, held, servers, spare.instances, cores, pooling.near_cost)
+        _pool_tops(won, bids, tree, pooling)
         # The sites share most of what is left, so that a busy one can take several bursts.
         pulls = {h: math.sqrt(bids[h].weight) for h in won if bids[h].most == math.inf}
         left_instances = spare.instances - sum(instances for instances, _ in won.values())
@@ -137,60 +159,84 @@ class Policy:
         cores = 1 << (most.cores.bit_length() - 1)
         return Size(most.instances, cores, most.ram_mb * cores // most.cores)
 
-    def _bids(
-        self,
-        loans: dict[str, Loan],
-        held: dict[str, Size],
-        limit: Size,
-        servers: int,
-        cores: int,
-        tree: Tree,
-    ) -> dict[str, Bid]:
-        """For cores."""
-        total = sum(loan.demand for loan in loans.values())
-        weights = {site: loan.demand / total for site, loan in loans.items() if loan.demand}
-        served: dict[str | None, list[float]] = {}
-        for site, weight in weights.items():
-            served.setdefault(tree.pool_near(site), []).append(weight)
-        bids, pools = {}, [pool for pool in tree.pools() if pool in loans]
-        kept = next(kept for least, kept in KEPT_CORES if cores >= least * len(weights))
-        # A project that has deleted nothing is growing: full pools would only be trimmed again.
-        is_growing = total - RESIDENT_DEMAND * len(weights) <= servers
-        for_strays = limit.cores // (4 if is_growing else 1)
-        for pool in pools:
-            # The fewer launches it has seen, the likelier the next is somewhere new.
-            strays = (STRAY_SHARE + 0.3 / (total + 1)) / len(pools)
-            near = served.get(pool, [])
-            if len(near) > 1:
-                bids[pool] = Bid(sum(near), held[pool].cores, strays, start=kept)
-            else:
-                most = (1 << (for_strays // len(pools)).bit_length()) >> 1
-                bids[pool] = Bid(0.0, held[pool].cores, strays, most=most if most > 1 else 0)
-        for site, weight in weights.items():
-            pool_bid = bids.get(tree.pool_near(site) or "")
-            backed_from = pool_bid.start if pool_bid and pool_bid.weight else math.inf
-            bids[site] = Bid(weight, held[site].cores, backed_from=backed_from)
-        return bids
 
-    def _deal(
-        self, bids: dict[str, Bid], held: dict[str, Size], servers: int, instances: int, cores: int
-    ) -> dict[str, tuple[int, int]]:
-        """The instances and cores of each holder that gets some of both."""
-        instance_ladder, core_ladder = ladders_for(servers)
-        won_cores = auction(bids, core_ladder, cores, self.near_cost)
-        instance_bids = {
-            holder: bids[holder]._replace(
-                held=held[holder].instances,
-                start=math.ceil(bids[holder].start / MEAN_CORES),
-                most=part // 2 + 1,
-                backed_from=bids[holder].backed_from / MEAN_CORES + 0.7,
-            )
-            for holder, part in won_cores.items()
-        }
-        won = auction(instance_bids, instance_ladder, instances, self.near_cost)
-        if len(won) < len(won_cores):
-            won_cores = auction({h: bids[h] for h in won}, core_ladder, cores, self.near_cost)
-        return {holder: (won[holder], part) for holder, part in won_cores.items()}
+def _bids(
+    loans: dict[str, Loan],
+    held: dict[str, Size],
+    limit: Size,
+    servers: int,
+    cores: int,
+    tree: Tree,
+    pooling: Pooling,
+) -> dict[str, Bid]:
+    """For cores."""
+    total = sum(loan.demand for loan in loans.values())
+    weights = {site: loan.demand / total for site, loan in loans.items() if loan.demand}
+    served: dict[str | None, list[float]] = {}
+    for site, weight in weights.items():
+        served.setdefault(tree.pool_near(site), []).append(weight)
+    bids, pools = {}, [pool for pool in tree.pools() if pool in loans]
+    kept = _step_at(pooling.kept_cores, cores / max(1, len(weights)))
+    # A project that has deleted nothing is growing: full pools would only be trimmed again.
+    is_growing = total - RESIDENT_DEMAND * len(weights) <= servers
+    for_strays = limit.cores // (2 if is_growing else 1)
+    for pool in pools:
+        # The fewer launches it has seen, the likelier the next is somewhere new.
+        strays = (STRAY_SHARE + 0.3 / (total + 1)) / len(pools)
+        near = served.get(pool, [])
+        if len(near) > 1:
+            bids[pool] = Bid(sum(near), held[pool].cores, strays, start=kept)
+        else:
+            most = (1 << (for_strays // len(pools)).bit_length()) >> 1
+            bids[pool] = Bid(0.0, held[pool].cores, strays, most=most if most > 1 else 0)
+    for site, weight in weights.items():
+        pool_bid = bids.get(tree.pool_near(site) or "")
+        backed_from = pool_bid.start if pool_bid and pool_bid.weight else math.inf
+        bids[site] = Bid(weight, held[site].cores, backed_from=backed_from)
+    return bids
+
+
+def _deal(
+    bids: dict[str, Bid],
+    held: dict[str, Size],
+    servers: int,
+    instances: int,
+    cores: int,
+    near_cost: float,
+) -> dict[str, tuple[int, int]]:
+    """The instances and cores of each holder that gets some of both."""
+    instance_ladder, core_ladder = ladders_for(servers)
+    won_cores = auction(bids, core_ladder, cores, near_cost)
+    instance_bids = {
+        holder: bids[holder]._replace(
+            held=held[holder].instances,
+            start=math.ceil(bids[holder].start / MEAN_CORES),
+            most=part // 2 + 1,
+            backed_from=bids[holder].backed_from / MEAN_CORES + 0.7,
+        )
+        for holder, part in won_cores.items()
+    }
+    won = auction(instance_bids, instance_ladder, instances, near_cost)
+    if len(won) < len(won_cores):
+        won_cores = auction({h: bids[h] for h in won}, core_ladder, cores, near_cost)
+    return {holder: (won[holder], part) for holder, part in won_cores.items()}
+
+
+def _pool_tops(
+    won: dict[str, tuple[int, int]], bids: dict[str, Bid], tree: Tree, pooling: Pooling
+) -> None:
+    """A lone site seldom needs its last cores. In the pool they serve it still, and strays too."""
+    for site in [holder for holder in won if not is_pool(holder)]:
+        pool = tree.pool_near(site) or ""
+        (instances, cores), (pooled_instances, pooled) = won[site], won.get(pool, (0, 0))
+        moved = _step_at(pooling.top_cores, cores + pooled) - pooled
+        if pool in bids and not bids[pool].weight and moved > 0 and instances > 2:
+            won[site] = instances - (not pooled_instances), cores - moved
+            won[pool] = pooled_instances or 1, pooled + moved
+
+
+def _step_at(steps: tuple[tuple[int, int], ...], cores: float) -> int:
+    return next((value for least, value in steps if cores >= least), 0)
 
 
 def _band(needed: Size, target: Size, is_busy: bool) -> Band:

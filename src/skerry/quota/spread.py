@@ -45,7 +45,9 @@ def spread(
                 loans.grant(holder, beyond(band.target, idle).at_most(available))
                 aim(holder)
             lacking += beyond(band.low, loans.of(holder).idle)
-        elif holder in askers or (plan.share != ledger.share and is_pool(holder) and idle):
+        elif (holder in askers and band != known[holder].band) or (
+            plan.share != ledger.share and is_pool(holder) and idle
+        ):
             aim(holder)
     lacking = beyond(lacking, ledger.limit - loans.out)
     has_trimmed = False

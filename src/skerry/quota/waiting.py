@@ -106,7 +106,7 @@ class Line:
         return _in_runs(wants)
 
     def rest_of_burst(self) -> Size:
-        """A generous guess, as what a pool lends in vain is back in a second."""
+        """A generous guess, as what a pool lends in vain is back in seconds."""
         size, cores = self.size, 4 * LARGEST_BURST
         return Size(LARGEST_BURST, cores, cores * size.ram_mb // max(1, size.cores))
 
