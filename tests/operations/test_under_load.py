@@ -8,6 +8,8 @@ import pytest
 
 import skerry
 from skerry.lab.client import SERVERS
+from skerry.node.install.register import Register
+from skerry.node.repair.backup_files import decrypt
 from skerry.store.snapshot import read_snapshot
 from tests.lab.waiting import eventually
 from tests.operations.desk import free_address
@@ -187,7 +189,8 @@ def test_a_later_version_leads_and_hands_back_and_its_new_field_survives(desk, t
         renaming = {"server": {"name": "renamed by the old version"}}
         tenant.at(old).send("PUT", f"{SERVERS}/{server}", renaming).expect(200)
         file = desk.run("group", "backup", SITE, "--to", tmp_path / "backups")["files"][SITE]
-        rows = read_snapshot(Path(file).read_bytes()).values.values()
+        with Register(desk.folder.fleet) as register:
+            rows = read_snapshot(decrypt(register, Path(file).read_bytes())).values.values()
         assert [b"from a later version" in row for row in rows if b"renamed by" in row] == [True]
         tenant.delete(old, server)
         assert process.poll() is None
