@@ -37,11 +37,11 @@ class Event(msgspec.Struct, frozen=True, gc=False):
     def of(
         cls, event: Literal["applied", "overcommit"], at_ms: int, host: str, guest: Guest
     ) -> "Event":
-        return cls(event, at_ms, host, *msgspec.structs.astuple(guest))
+        return cls(event, at_ms, host, **msgspec.structs.asdict(guest))
 
     @property
     def guest(self) -> Guest:
-        return Guest(*msgspec.structs.astuple(self)[3:])
+        return Guest(**{name: getattr(self, name) for name in Guest.__struct_fields__})
 
 
 _encode = msgspec.json.Encoder().encode
