@@ -111,3 +111,12 @@ def test_a_change_of_leader_is_a_pause_and_refuses_nothing(world):
     site = Site(world)
     site.leaderless_until = world.now + 1.5
     assert all(fate.is_served for fate in site.serve(steady(300, 3, "launch")))
+
+
+def test_a_node_that_is_short_of_cpu_refuses_its_share_at_once_but_no_delete_or_health_check(world):
+    site = Site(world)
+    site.process.runtime.strain.shed_share = 0.75
+    kinds = {"launch": "web", "delete": "web", "health": "/healthz"}
+    fates = site.serve([(n / 100, kinds[kind], kind) for n in range(100) for kind in kinds])
+    refused = [fate for fate in fates if not fate.is_served]
+    assert [(fate.kind, fate.took_s) for fate in refused] == [("launch", 0)] * 75

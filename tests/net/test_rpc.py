@@ -6,12 +6,12 @@ import pytest
 
 from skerry.net.channel import SET_ASIDE_FOR_S
 from skerry.net.dialer import CONNECT_TIMEOUT_S
-from skerry.net.group_call import NEXT_ROUND_S
+from skerry.net.group_call import EARLY_HEDGE_S, NEXT_ROUND_S
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
-from skerry.runtime.errors import Elsewhere, Invalid, OutcomeUnknown, Unavailable
+from skerry.runtime.errors import Elsewhere, Invalid, OutcomeUnknown, Overloaded, Unavailable
 
-WORK = Method("work", int, str)
+WORK = Method("work", float, str, may_shed=True)
 SERVERS = ("b/1", "b/2", "b/3")
 
 
@@ -192,9 +192,65 @@ def test_a_handshake_that_outlasts_its_callers_is_still_finished(world, group):
     assert not rpc.is_down("b/3")
 
 
+def starve(world, node, turns):
+    """It runs for an instant, twice a second."""
+    for _ in range(turns):
+        node.pause()
+        world.run_for(0.5)
+        node.resume()
+        world.run_for(0.001)
+
+
+def test_one_stall_or_a_short_strain_sheds_nothing(world, group):
+    node = group.nodes["b/3"]
+    node.pause()
+    world.run_for(20)
+    node.resume()
+    for _ in range(100):
+        world.run_for(0.02)
+        assert not node.runtime.strain.shed_share
+    for _ in range(4):
+        starve(world, node, 1)
+        assert not node.runtime.strain.shed_share
+
+
+def test_a_starved_member_refuses_most_calls_for_clients_until_it_has_time_again(world, group):
+    node = group.nodes["b/3"]
+    starve(world, node, 12)
+    calls = [group.begin() for _ in range(20)]
+    from_its_group = group.nodes["b/1"].begin(group.nodes["b/1"].program.call("b/3", WORK, 0, 5))
+    world.run_for(0.05)
+    refused = 0
+    for call in calls:
+        try:
+            call.result()
+        except Overloaded:
+            refused += 1
+    assert from_its_group.result() == "b/3"
+    assert 10 < refused < 20
+    assert len(group.served) == 21 - refused
+    world.run_for(0.5)
+    assert [group.begin().result() for _ in range(20)] == ["b/3"] * 20
+
+
+def test_when_every_answer_is_slow_few_calls_are_hedged_early(world, group):
+    turned_away = group.turned_away
+    calls = [group.begin(seconds=0.5, hedge_after_s=0.1) for _ in range(100)]
+    assert [call.result() for call in calls] == ["b/3"] * 100
+    assert 0 < group.turned_away - turned_away < len(calls) / 3
+
+
+def test_calls_that_got_no_early_hedge_still_pass_a_paused_member(group):
+    group.nodes["b/3"].pause()
+    group.leader = "b/2"
+    calls = [group.begin(hedge_after_s=0.1) for _ in range(100)]
+    assert [call.result() for call in calls] == ["b/2"] * 100
+    assert max(call.ended_at - call.began_at for call in calls) < EARLY_HEDGE_S + 0.3
+
+
 def test_an_unknown_method_or_a_malformed_request_gets_an_error_reply(group):
     rpc = group.caller.program
     with pytest.raises(Unavailable, match="does not serve 'newer'"):
         group.caller.run(rpc.call("b/3", Method("newer", int, str), 0, 1))
-    with pytest.raises(Invalid, match="Expected `int`"):
+    with pytest.raises(Invalid, match="Expected `float`"):
         group.caller.run(rpc.call("b/3", WORK, "text", 1))

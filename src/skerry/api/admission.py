@@ -7,6 +7,8 @@ so a marker is sent through them: once that is back, whatever began before it ha
 
 A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
 longer than SHORT_WAIT_S is then refused, until nothing has been for as long again.
+
+A node that is short of CPU also refuses a share of requests at once, before they queue.
 """
 
 import asyncio
@@ -65,6 +67,7 @@ class Admission:
     def __init__(self, runtime: Runtime, mark: Callable[[float], Awaitable[object]]) -> None:
         """`mark(timeout_s)` makes one round trip through the site's leader."""
         self._runtime, self._now, self._mark = runtime, runtime.clock.monotonic, mark
+        self._strain = runtime.strain
         self._running: dict[Turn, None] = {}
         self._running_of: dict[str, int] = {}
         self._waiting: dict[str, _Queue] = {}
@@ -74,6 +77,10 @@ class Admission:
         self._is_marking = False
 
     def enter(self, project_id: str, is_delete: bool = False) -> Turn:
+        # Public routes queue under their paths. Refusing a health check would only move the load.
+        is_spared = is_delete or not self._strain.shed_share or project_id.startswith("/")
+        if not is_spared and self._strain.should_shed():
+            raise self._overloaded()
         now = self._now()
         turn = Turn(project_id, now)
         self._arrivals += 1

@@ -109,7 +109,7 @@ PUSH: Method[Push, None] = Method("listing.push", Push, None)
 # Its reply shows that the subscriber has worked through every earlier push.
 CONFIRM: Method[None, None] = Method("listing.confirm", None, None)
 PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part)
-PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer)
+PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer, may_shed=True)
 SITE_PAGE: Method[PageRequest, SitePage] = Method("listing.site_page", PageRequest, SitePage)
 LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer)
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])

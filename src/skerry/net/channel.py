@@ -34,10 +34,19 @@ IDLE_CLOSE_S = 300.0
 
 
 class Method(Generic[Request, Reply]):
-    """A typed name for a call. A one-way message has None as its reply type."""
+    """A typed name for a call. A one-way message has None as its reply type.
 
-    def __init__(self, name: str, request: type[Request] | Any, reply: type[Reply] | Any) -> None:
-        self.name = name
+    `may_shed` marks a site's call on behalf of a client, which a strained node may refuse.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        request: type[Request] | Any,
+        reply: type[Reply] | Any,
+        may_shed: bool = False,
+    ) -> None:
+        self.name, self.may_shed = name, may_shed
         self.decode_request: Callable[[Any], Request] = msgspec.msgpack.Decoder(request).decode
         self.decode_reply: Callable[[Any], Reply] = msgspec.msgpack.Decoder(reply).decode
 

@@ -16,7 +16,7 @@ from skerry.net.channel import Method
 from skerry.net.dialer import Dialer
 from skerry.net.site_links import SiteLinks
 from skerry.net.topology import Group, Identity, Topology, group_of
-from skerry.runtime import Clock
+from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 
 # Up to this size, links to every site cost a node about 2 MB (see journal/forwarding.md).
@@ -49,24 +49,20 @@ class Delivered(msgspec.Struct, array_like=True, gc=False):
     body: msgspec.Raw
 
 
-RELAY: Method[Relayed, msgspec.Raw] = Method("relay", Relayed, msgspec.Raw)
+RELAY: Method[Relayed, msgspec.Raw] = Method("relay", Relayed, msgspec.Raw, may_shed=True)
 PASS_ON: Method[Relayed, msgspec.Raw] = Method("pass_on", Relayed, msgspec.Raw)
 DELIVER: Method[Delivered, msgspec.Raw] = Method("deliver", Delivered, msgspec.Raw)
 
 
 class Detours:
-    def __init__(self, clock: Clock, name: str, topology: Topology, dialer: Dialer) -> None:
-        self._clock, self._site, self._topology, self._dialer = (
-            clock,
-            group_of(name),
-            topology,
-            dialer,
-        )
+    def __init__(self, runtime: Runtime, name: str, topology: Topology, dialer: Dialer) -> None:
+        self._clock, self._strain = runtime.clock, runtime.strain
+        self._site, self._topology, self._dialer = group_of(name), topology, dialer
         self.links = SiteLinks(name, topology, dialer)
         self._recent_calls: Counter[str] = Counter()
         self._counting_until = 0.0
-        self._urgent_dials = Budget(clock, DIALS_PER_S, MAX_DIAL_BURST)
-        self._background_dials = Budget(clock, BACKGROUND_DIALS_PER_S, MAX_DIAL_BURST)
+        self._urgent_dials = Budget(self._clock, DIALS_PER_S, MAX_DIAL_BURST)
+        self._background_dials = Budget(self._clock, BACKGROUND_DIALS_PER_S, MAX_DIAL_BURST)
         self._hubs: dict[str, list[str]] = {}
         topology.watch(lambda _: self._hubs.clear())
 
@@ -118,7 +114,7 @@ class Detours:
     def _needs_link_to(self, site: Group) -> bool:
         """A node that is short of time makes do with the hubs."""
         return not (
-            self._dialer.is_running_late
+            self._strain.was_late_lately
             or len(self.links) >= MAX_SITE_LINKS
             or self._has_link_to(site)
             or any(self.links.holder_of(member.name) for member in site.members)

@@ -25,8 +25,6 @@ MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 REDIAL_FOR_S = 20.0
 CHECK_EVERY_S = 1.0
-# A check that is later than this shows that the process was not running.
-LATE_CHECK_S = 0.05
 MAX_WAITING_CALLS = 4096
 MAX_WAITING_MESSAGES = 8
 log = logging.getLogger(__name__)
@@ -56,7 +54,6 @@ class Dialer:
         on_request: Callable[[Channel, Envelope], None],
     ) -> None:
         self.open: dict[str, Channel] = {}
-        self.is_running_late = False
         self.on_opened: list[Callable[[str], None]] = []
         self.on_lost: list[Callable[[str], None]] = []
         self._runtime, self._network, self._topology = runtime, network, topology
@@ -65,6 +62,7 @@ class Dialer:
         self._set_aside: dict[str, Channel] = {}
         self._dials: dict[str, _Dial] = {}
         runtime.gauges["connections"] = lambda: len(self._channels)
+        runtime.gauges["lateness_seconds"] = lambda: runtime.strain.late_s
         runtime.spawn(self._check_channels(), "check connections")
         topology.watch(self._expel)
 
@@ -220,12 +218,10 @@ class Dialer:
                 channel.close()
 
     async def _check_channels(self) -> None:
+        now = self._runtime.clock.monotonic
         while True:
-            due = self._runtime.clock.monotonic() + CHECK_EVERY_S
-            await asyncio.sleep(CHECK_EVERY_S)
-            now = self._runtime.clock.monotonic()
-            self.is_running_late = now - due > LATE_CHECK_S
-            # What held this process up may have held up its peer for as long.
-            excused_s = 2 * (now - due) if self.is_running_late else 0.0
+            lost_s = await self._runtime.strain.sleep(now, CHECK_EVERY_S)
+            checked_at = now()
             for channel in list(self._channels):
-                channel.check(now, excused_s)
+                # What held this process up may have held up its peer for as long.
+                channel.check(checked_at, excused_s=2 * lost_s)

@@ -5,6 +5,7 @@ unanswered it may still land, so giving up is then OutcomeUnknown, and never Una
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -27,6 +28,30 @@ ELECTION_S = 1.0
 LONGEST_ROUND_S = 1.0
 # Three round trips on the slowest link: a connection that takes longer is in trouble.
 SLOW_CONNECT_S = 1.0
+# A hedge that comes sooner only saves time, so it is rationed. A later one passes a frozen member.
+EARLY_HEDGE_S = 1.0
+EARLY_HEDGES_A_CALL = 0.1
+EARLY_HEDGES_PER_S = 0.2
+MAX_EARLY_HEDGES_SAVED = 4.0
+# A process that runs late sees every answer late, by several times its own lateness.
+HEDGE_STRETCH = 4
+
+
+class HedgeBudget:
+    """When every answer is slow, asking twice would only double the load that made it so."""
+
+    def __init__(self) -> None:
+        self._saved, self._earned_at = 0.0, -math.inf
+
+    def earn(self, now: float) -> None:
+        earned = EARLY_HEDGES_A_CALL + EARLY_HEDGES_PER_S * (now - self._earned_at)
+        self._saved, self._earned_at = min(self._saved + earned, MAX_EARLY_HEDGES_SAVED), now
+
+    def spend(self) -> bool:
+        if self._saved < 1:
+            return False
+        self._saved -= 1
+        return True
 
 
 async def call_any(
@@ -37,23 +62,34 @@ async def call_any(
     timeout_s: float,
     hedge_after_s: float | None,
     has_effects: bool,
+    hedges: HedgeBudget,
 ) -> tuple[str, Reply]:
     """Try the members in order, following hints. Returns who answered, and the answer."""
     clock = runtime.clock
     deadline = clock.monotonic() + timeout_s
     untried = list(members)
+    if hedge_after_s is not None:
+        if hedge_after_s < EARLY_HEDGE_S:
+            hedges.earn(clock.monotonic())
+        hedge_after_s += HEDGE_STRETCH * runtime.strain.late_s
+    is_hedge_early = False
     running: list[Call[Reply]] = []
     may_land = worth_another_round = has_answer = False
     failure: SkerryError = Unavailable("It has no members.")
     try:
         while (left_s := deadline - clock.monotonic()) > 0 or running:
+            wait_s = hedge_after_s or SLOW_CONNECT_S
             if untried and left_s > 0 and (not running or _may_start(running, hedge_after_s)):
-                running.append(attempt(untried.pop(0), left_s))
+                if running and is_hedge_early and not hedges.spend():
+                    wait_s, hedge_after_s = EARLY_HEDGE_S - wait_s, EARLY_HEDGE_S
+                else:
+                    running.append(attempt(untried.pop(0), left_s))
             if left_s <= 0:
                 for call in running:
                     call.give_up()
             elif running:
-                await _first_done(running, min(hedge_after_s or SLOW_CONNECT_S, left_s + 0.001))
+                has_news = await _first_done(running, min(wait_s, left_s + 0.001))
+                is_hedge_early = not has_news and (hedge_after_s or EARLY_HEDGE_S) < EARLY_HEDGE_S
             for call in [call for call in running if call.answer.done()]:
                 running.remove(call)
                 try:

@@ -25,7 +25,7 @@ from skerry.net.channel import (
 )
 from skerry.net.detours import DELIVER, PASS_ON, RELAY, Delivered, Detours, Relayed
 from skerry.net.dialer import Dialer
-from skerry.net.group_call import call_any
+from skerry.net.group_call import HedgeBudget, call_any
 from skerry.net.link import Network
 from skerry.net.site_links import LINKS, unread
 from skerry.net.topology import Identity, Topology, group_of
@@ -89,12 +89,13 @@ class Rpc:
         self._last_answered: dict[tuple[str, str], str] = {}
         self._last_call_id = 0
         self._direct_methods: set[str] = set()
+        self._hedges = HedgeBudget()
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
         self._detours: Detours | None = None
         if self.identity.role == "site":
-            self._detours = Detours(runtime.clock, self.name, topology, self._dialer)
+            self._detours = Detours(runtime, self.name, topology, self._dialer)
             self.receive(LINKS, self._detours.links.hear, self.own_group)
             self.serve_promptly(PASS_ON, self._pass_on)
             self.serve(DELIVER, self._deliver, self._own_region)
@@ -197,6 +198,7 @@ class Rpc:
             timeout_s,
             hedge_after_s,
             has_effects,
+            self._hedges,
         )
         self._last_answered[group, method.name] = answerer
         return reply
@@ -328,7 +330,14 @@ class Rpc:
             raise Elsewhere(f"{self.name} does not serve {name[:100]!r}.")
         if not handler.allow(peer):
             raise Forbidden(f"The certificate of {peer.name} does not allow {name}.")
+        if self.runtime.strain.shed_share and handler.method.may_shed:
+            self._shed_some(peer)
         return handler
+
+    def _shed_some(self, peer: Identity) -> None:
+        if peer.role == "site" and not self.own_group(peer) and self.runtime.strain.should_shed():
+            self.runtime.counts["calls_shed"] += 1
+            raise Overloaded(f"{self.name} is overloaded. Nothing was done. Try again shortly.")
 
     async def _run(self, handler: _Handler, peer: Identity, request: Any) -> Any:
         try:

@@ -12,6 +12,8 @@ from functools import partial
 from random import Random
 from typing import Any, Protocol, TypeVar
 
+from skerry.runtime.strain import Strain
+
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
@@ -37,6 +39,7 @@ class Runtime:
     crash: Callable[[BaseException], None]
     counts: Counter[str] = field(default_factory=Counter)
     gauges: dict[str, Callable[[], float]] = field(default_factory=dict)
+    strain: Strain = field(default_factory=Strain)
     # The id of the API request that a task is serving, which its writes take to other groups.
     request_ids: dict[asyncio.Task[Any] | None, str] = field(default_factory=dict)
     _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)

@@ -57,8 +57,8 @@ class WriteRequest(ReadRequest, gc=False):
     origin: Annotated[str, msgspec.Meta(max_length=64)] = ""
 
 
-READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome)
-WRITE: Method[WriteRequest, Outcome] = Method("store.write", WriteRequest, Outcome)
+READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome, may_shed=True)
+WRITE: Method[WriteRequest, Outcome] = Method("store.write", WriteRequest, Outcome, may_shed=True)
 FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
     "store.forward", tuple[Identity, WriteRequest], Outcome
 )
