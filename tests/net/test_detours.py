@@ -93,6 +93,18 @@ def test_links_to_other_sites_are_opened_slowly(world, nodes):
     assert linked == [1, 2]
 
 
+def test_a_node_that_is_short_of_cpu_opens_no_link_that_it_can_do_without(world, nodes):
+    caller = nodes["a/1"]
+    for turn in range(20):
+        caller.pause()
+        world.run_for(0.5)
+        caller.resume()
+        if turn >= 6:
+            assert ask(nodes, "b/1") == "a/1"
+        world.run_for(0.001)
+    assert caller.runtime.counts["connections_opened"] == 1
+
+
 @with_limits(MAX_SITE_LINKS=0)
 def test_a_node_with_its_fill_of_links_opens_one_only_for_a_busy_pair(world, nodes):
     assert ask(nodes, "b/1") == "a/1"

@@ -73,13 +73,16 @@ class Detours:
             return None
         is_small_fleet = len(self._topology.sites()) <= SMALL_FLEET_SITES
         holder = self.links.holder_of(member)
+        hubs = self._hubs_of(site.region)
+        # Everything looks slow to a node that is short of CPU, and handshakes would not help it.
+        if self._strain.late_s and (hop := holder or self._first_open(hubs)):
+            return hop
         if (self._is_busy(member) and self._may_dial(member)) or (
             is_small_fleet and not self._has_link_to(site)
         ):
             self._dialer.dial(member)
         if holder:
             return holder
-        hubs = self._hubs_of(site.region)
         if hub := next((name for name in hubs if self._is_answering(name)), None):
             if self._needs_link_to(site) and self._background_dials.take():
                 self._dialer.dial(member)
@@ -92,6 +95,10 @@ class Detours:
         if is_small_fleet or not hubs or self._may_dial(member):
             return None
         return min(hubs, key=lambda hub: (hub not in self._dialer.open, self._dialer.is_down(hub)))
+
+    def _first_open(self, hubs: list[str]) -> str | None:
+        found = [name for name in hubs if name in self._dialer.open]
+        return next(filter(self._is_answering, found), found[0]) if found else None
 
     def _is_busy(self, member: str) -> bool:
         if (now := self._clock.monotonic()) > self._counting_until:
