@@ -11,6 +11,7 @@ import math
 from collections import Counter
 from random import Random
 from statistics import fmean
+from types import SimpleNamespace
 
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.workload import ENTER_ELSEWHERE_SHARE, plan_workload
@@ -18,14 +19,21 @@ from skerry.lab.geography import region_centres, round_trip_ms, site_position
 from skerry.lab.settings import SITES_A_REGION
 from skerry.lab.wan.tcp import RTO_FLOOR_S, handshake_s
 from skerry.net.channel import IDLE_CLOSE_S
-from skerry.net.detours import BUSY_CALLS, BUSY_WITHIN_S, SMALL_FLEET_SITES
+from skerry.net.detours import (
+    BACKGROUND_DIALS_PER_S,
+    BUSY_CALLS,
+    BUSY_WITHIN_S,
+    MAX_DIAL_BURST,
+    SMALL_FLEET_SITES,
+)
+from skerry.runtime.budget import Budget
 
 REPLICAS, REGION_NODES, HUBS = 3, 5, 3
 # For each launch: itself, its delete, and nine status calls.
 CALLS_A_LAUNCH = 11
 COLD_S, WARM_FROM_S, END_S = 30, 330, 420
 BUDGET = 64
-POLICIES = ("direct", "region", "busy", "budget", "hub at the site", "shipped")
+POLICIES = ("direct", "region", "busy", "budget", "hub at the site", "slow mesh", "shared")
 
 
 class Model:
@@ -45,7 +53,9 @@ class Model:
         self.links = [{} for _ in range(sites * REPLICAS)]
         self.first_choice = [int(self.chance() * REPLICAS) for _ in self.links]
         self.recent, self.counting_until = Counter(), 0.0
-        self.handshakes = 0
+        self.handshakes, self.now = 0, 0.0
+        clock = SimpleNamespace(monotonic=lambda: self.now)
+        self.budgets = [Budget(clock, BACKGROUND_DIALS_PER_S, MAX_DIAL_BURST) for _ in self.links]
 
     def trip_s(self, one, other):
         return 0.0 if one == other else round_trip_ms(self.at[one], self.at[other]) / 1000
@@ -57,9 +67,14 @@ class Model:
 
     def call(self, now, node, target):
         """Seconds beyond the pair's round trip, and whether the call went direct."""
-        site = node // REPLICAS
+        site, self.now = node // REPLICAS, now
         link = self._link(now, node, target)
         if not link and self._should_dial(now, node, target):
+            link = self._dial(now, node, target)
+        if not link and self.policy == "shared":
+            neighbours = range(site * REPLICAS, (site + 1) * REPLICAS)
+            link = next(filter(None, (self._link(now, n, target) for n in neighbours)), None)
+        if not link and self.policy in ("slow mesh", "shared") and self.budgets[node].take():
             link = self._dial(now, node, target)
         if link and (link[0] <= now or self.policy == "direct"):
             link[1] = now
@@ -86,7 +101,7 @@ class Model:
     def _should_dial(self, now, node, target):
         if self.policy in ("direct", "region"):
             return self.policy == "direct"
-        if self.policy == "shipped" and len(self.at) <= SMALL_FLEET_SITES:
+        if self.policy == "shared" and len(self.at) <= SMALL_FLEET_SITES:
             return True
         if self.policy == "budget" and len(self.links[node]) < BUDGET:
             return True

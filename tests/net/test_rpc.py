@@ -12,6 +12,7 @@ from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Elsewhere, Invalid, OutcomeUnknown, Overloaded, Unavailable
 
 WORK = Method("work", float, str, may_shed=True)
+UPKEEP = Method("upkeep", None, None)
 SERVERS = ("b/1", "b/2", "b/3")
 
 
@@ -36,6 +37,7 @@ class Group3:
 
             rpc = Rpc(process.runtime, process.network, Topology(groups))
             rpc.serve(WORK, work, any_node)
+            rpc.serve(UPKEEP, lambda *_: asyncio.sleep(0), any_node)
             await rpc.listen(process.name)
             return rpc
 
@@ -218,7 +220,9 @@ def test_a_starved_member_refuses_most_calls_for_clients_until_it_has_time_again
     node = group.nodes["b/3"]
     starve(world, node, 12)
     calls = [group.begin() for _ in range(20)]
-    from_its_group = group.nodes["b/1"].begin(group.nodes["b/1"].program.call("b/3", WORK, 0, 5))
+    upkeep = [
+        group.caller.begin(group.caller.program.call("b/3", UPKEEP, None, 5)) for _ in range(5)
+    ]
     world.run_for(0.05)
     refused = 0
     for call in calls:
@@ -226,9 +230,9 @@ def test_a_starved_member_refuses_most_calls_for_clients_until_it_has_time_again
             call.result()
         except Overloaded:
             refused += 1
-    assert from_its_group.result() == "b/3"
+    assert [call.result() for call in upkeep] == [None] * 5
     assert 10 < refused < 20
-    assert len(group.served) == 21 - refused
+    assert len(group.served) == 20 - refused
     world.run_for(0.5)
     assert [group.begin().result() for _ in range(20)] == ["b/3"] * 20
 

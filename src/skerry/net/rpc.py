@@ -335,7 +335,7 @@ class Rpc:
         return handler
 
     def _shed_some(self, peer: Identity) -> None:
-        if peer.role == "site" and not self.own_group(peer) and self.runtime.strain.should_shed():
+        if peer.role == "site" and self.runtime.strain.should_shed():
             self.runtime.counts["calls_shed"] += 1
             raise Overloaded(f"{self.name} is overloaded. Nothing was done. Try again shortly.")
 

@@ -60,7 +60,7 @@ class WriteRequest(ReadRequest, gc=False):
 READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome, may_shed=True)
 WRITE: Method[WriteRequest, Outcome] = Method("store.write", WriteRequest, Outcome, may_shed=True)
 FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
-    "store.forward", tuple[Identity, WriteRequest], Outcome
+    "store.forward", tuple[Identity, WriteRequest], Outcome, may_shed=True
 )
 
 
