@@ -110,7 +110,7 @@ def report(result, samples, given):
     troubled = [
         step
         for step, row in enumerate(rows[last:], start=1)
-        if sum(row[kind] for kind in KINDS[1:]) > 0.01 * row["good"] or row["good"] < 0.8 * before
+        if sum(row[kind] for kind in KINDS[1:]) > 0.01 * row["good"] or row["good"] < before / 2
     ]
     recovery_s = max(troubled, default=0) * STEP_S
     recovery = "never" if recovery_s >= given.after_s else f"{recovery_s} s"
