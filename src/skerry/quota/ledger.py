@@ -54,8 +54,6 @@ class _Case:
     queue: dict[int, _Ask] = field(default_factory=dict)
     expected: dict[str, Size] = field(default_factory=dict)
     poll: Poll | None = None
-    is_raid: bool = False
-    """The poll asks only a few rich holders, so it can find rights but prove nothing."""
     epoch: int = -1
     missing: list[str] = field(default_factory=list)
     """Those that the last poll of this epoch did not hear from."""
@@ -202,7 +200,7 @@ class _Sitting:
                 break
             loans.remind()
             poll = loans.poll or self._start_poll()
-            if poll.is_over and not (case.is_raid or poll.silent):
+            if poll.is_over and not (poll.is_raid or poll.silent):
                 loans.recall(poll, loans.outdated(poll))
             if not poll.is_over:
                 return
@@ -275,9 +273,8 @@ class _Sitting:
         tree, case = self._tree, self.case
         loans = [loan for loan in self._loans.every().values() if loan.edge.balance]
         victims = [] if case.missing else self._worth_raiding(loans)
-        case.is_raid = bool(victims)
         if victims:
-            return self._loans.start_poll(victims, RAID_PATIENCE_S)
+            return self._loans.start_poll(victims, RAID_PATIENCE_S, is_raid=True)
         holders = [loan.holder for loan in loans]
         holders += [ask.site for ask in case.queue.values()]
         if not self._is_counted:
@@ -312,7 +309,7 @@ class _Sitting:
     def _conclude(self, poll: Poll) -> None:
         """Everybody has answered or been given up on."""
         case, loans, silent = self.case, self._loans, poll.silent
-        if case.is_raid:
+        if poll.is_raid:
             loans.poll = None
             return
         case.missing = poll.missing

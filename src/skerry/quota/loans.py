@@ -78,7 +78,7 @@ class Loans:
             loan = self.of(holder)
             edge = edges.granting(loan.edge, amount)
             self._keep(loan, replace(loan, edge=edge, idle=loan.idle + amount))
-            if self.poll:
+            if self.poll and not self.poll.is_raid:
                 self.poll.expect(holder, self._step.now)
 
     def at_hand(self, holder: str, size: Size) -> Size:
@@ -114,8 +114,8 @@ class Loans:
         if loan.edge.balance:
             self._keep(loan, replace(loan, edge=edges.closed(loan.edge), idle=NOTHING))
 
-    def start_poll(self, holders: list[str], patience_s: float) -> Poll:
-        self.poll = Poll(self._step.now, patience_s)
+    def start_poll(self, holders: list[str], patience_s: float, is_raid: bool = False) -> Poll:
+        self.poll = Poll(self._step.now, patience_s, is_raid)
         self.recall(self.poll, holders)
         return self.poll
 

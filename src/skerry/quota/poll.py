@@ -15,7 +15,9 @@ MAX_NAMED = 20
 
 
 class Poll:
-    def __init__(self, now: float, patience_s: float) -> None:
+    def __init__(self, now: float, patience_s: float, is_raid: bool = False) -> None:
+        self.is_raid = is_raid
+        """It asks only a few rich holders, so it can find rights but prove nothing."""
         self._patience_s = patience_s
         # For each holder, since when it is awaited, and the first stamp that counts as an answer.
         self._pending: dict[str, tuple[float, int | None]] = {}
