@@ -5,6 +5,7 @@ from functools import cache, partial
 
 import click
 from model import Geography, Run, Tally
+from neighbourhoods import Neighbourhoods
 from policies import POLICIES
 
 from skerry.lab.bench.workload import Workload, plan_workload
@@ -17,12 +18,15 @@ COLUMNS = (
 
 
 @cache
-def fleet(sites: int, seed: int) -> tuple[Workload, Geography]:
-    return plan_workload([SITE_CORES] * sites, seed), Geography(sites, seed)
+def fleet(sites: int, seed: int, regions: int, radius_ms: float) -> tuple[Workload, Geography]:
+    places = (
+        Neighbourhoods(sites, seed, radius_ms) if radius_ms else Geography(sites, seed, regions)
+    )
+    return plan_workload([SITE_CORES] * sites, seed), places
 
 
-def run_tenant(name: str, sites: int, seed: int, seconds: float, number: int) -> Tally:
-    workload, geography = fleet(sites, seed)
+def run_tenant(name: str, shape: tuple, seconds: float, number: int) -> Tally:
+    (workload, geography), seed = fleet(*shape), shape[1]
     return Run(geography, POLICIES[name], workload.tenants[number], seed).measure(workload, seconds)
 
 
@@ -49,16 +53,27 @@ def row(name: str, everyone: Tally, tight: Tally) -> list[str]:
 @click.command(help=__doc__)
 @click.argument("names", nargs=-1, type=click.Choice(list(POLICIES)))
 @click.option("--sites", default=300)
+@click.option("--regions", default=0, help="By default, one to 20 sites.")
+@click.option("--radius", default=0.0, help="Pools serve the sites this many ms away, not regions.")
 @click.option("--seconds", default=600.0)
 @click.option("--seed", default=1)
 @click.option("--processes", default=4)
-def main(names: tuple[str, ...], sites: int, seconds: float, seed: int, processes: int) -> None:
-    tenants = fleet(sites, seed)[0].tenants
+def main(
+    names: tuple[str, ...],
+    sites: int,
+    regions: int,
+    radius: float,
+    seconds: float,
+    seed: int,
+    processes: int,
+) -> None:
+    shape = sites, seed, regions, radius
+    tenants = fleet(*shape)[0].tenants
     click.echo(f"| {' | '.join(COLUMNS)} |\n|{'---|' * len(COLUMNS)}")
     with multiprocessing.Pool(processes) as pool:
         for name in names or POLICIES:
             everyone, tight = Tally(), Tally()
-            runs = pool.imap(partial(run_tenant, name, sites, seed, seconds), range(len(tenants)))
+            runs = pool.imap(partial(run_tenant, name, shape, seconds), range(len(tenants)))
             for tenant, tally in zip(tenants, runs, strict=True):
                 everyone.counts.update(tally.counts)
                 everyone.waits_s += tally.waits_s

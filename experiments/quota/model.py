@@ -69,13 +69,19 @@ class Geography:
         self.groups = groups
         self._by_name = {group.name: group for group in groups}
 
+    def tree(self, ledger: str) -> Tree:
+        return Tree(Topology(self.groups), lambda _: ledger)
+
+    def is_direct(self, a: Group, b: Group) -> bool:
+        return a.region == b.region
+
     def hops_s(self, origin: str, destination: str) -> list[float]:
         """The round trip of each link on the courier's path."""
         a, b = self._by_name[origin], self._by_name[destination]
         if a is b:
             return []
         relay = self._by_name[a.region if a.kind == "site" else b.region]
-        path = [a, b] if a.region == b.region else [a, relay, b]
+        path = [a, b] if self.is_direct(a, b) else [a, relay, b]
         return [round_trip_ms(x.position, y.position) / 1000 for x, y in itertools.pairwise(path)]
 
 
@@ -144,7 +150,7 @@ class Run:
         self._geography, self._policy, self._tenant = geography, policy, tenant
         self._random = Random(f"{seed} {tenant.number}")
         self._ledger = self._random.choice(geography.regions)
-        self._tree = Tree(Topology(geography.groups), lambda _: self._ledger)
+        self._tree = geography.tree(self._ledger)
         self._events, self._order = [], itertools.count()
         self._parties, self._books, self._timers = {}, {}, {}
         self.now, self.used, self.counts, self.waits_s = 0.0, Size(), Counter(), []
