@@ -8,7 +8,7 @@ from experiments.listing.compare import LAUNCHES_PER_S, Trial
 from skerry.listing import ListQuery
 
 PAGES_PER_S = 40
-AFTER_S = 30
+AFTER_S = 60
 
 
 def watch(trial: Trial, for_s: int) -> int:

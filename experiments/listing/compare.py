@@ -13,8 +13,9 @@ from experiments.listing.stand_ins import ADMIN, TOKENS, OneReplicaStore, Wan
 from simulation.fleet.layout import Layout
 from simulation.world import World
 from simulation.world.loop import Loop
+from skerry.api.compute.server_rows import STYLES, style_name
 from skerry.lab.geography import round_trip_ms
-from skerry.listing import ListQuery, RegionListing, SiteListing, collection, order
+from skerry.listing import ListQuery, RegionListing, Showing, SiteListing, collection, order
 from skerry.listing.routes import index_line
 from skerry.mapper import Homes, replace
 from skerry.net.rpc import Rpc
@@ -26,6 +27,7 @@ SERVERS, TENANTS, LAUNCHES_PER_S, PAGES_PER_S = 400_000, 5000, 2000, 2000
 MEAN_LIFE_S = 3.0
 # What the index on demand has been asked for before the measurement begins.
 DEMAND_HISTORY_S = 600
+DETAILED = Showing(style_name(is_detailed=True, version=79, is_admin=False))
 
 
 class Trial:
@@ -71,7 +73,7 @@ class Trial:
             listing = SiteListing(Homes(rpc, self.stores[group.number]), TOKENS)
         else:
             kind = DemandListing if self.design == "on-demand" else RegionListing
-            listing = kind(Homes(rpc, None), TOKENS)
+            listing = kind(Homes(rpc, None), TOKENS, styles=STYLES)
         await rpc.listen(self.topology.member(rpc.name).lan)
         return SimpleNamespace(rpc=rpc, listing=listing)
 
@@ -130,7 +132,7 @@ class Trial:
             sites = list(self.sites_of[query.project_id])
             work = fan_out.page(process.program.rpc, sites, ADMIN, query)
         else:
-            work = process.program.listing.page(ADMIN, query)
+            work = process.program.listing.page_to_show(ADMIN, query, DETAILED)
 
         def record(done):
             ms = (done.ended_at - done.began_at) * 1000

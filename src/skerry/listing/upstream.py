@@ -55,8 +55,10 @@ class Intake:
 
     def lacking(self) -> list[int]:
         """The sites that this node has no copy of, or only one that is past the bound."""
-        copies, oldest = self.index.copies, self.rpc.runtime.clock.monotonic() - BOUND_MS / 1000
-        return [n for n in self.live_sites if n not in copies or copies[n].as_of < oldest]
+        held, oldest = self.index.watermarks, self.rpc.runtime.clock.monotonic() - BOUND_MS / 1000
+        if len(held) == len(self.live_sites) and min(held.values(), default=oldest) >= oldest:
+            return []
+        return [n for n in self.live_sites if held.get(n, -math.inf) < oldest]
 
 
 class Upstream:
