@@ -123,3 +123,12 @@ def test_any_mix_of_lost_repeated_and_late_updates_leaves_a_state_that_the_site_
         if copy := index.copies.get(1):
             assert shelved(index) == sorted(copy.rows.values()) == state_at[copy.as_of]
     assert index.copies[1].as_of > 100
+
+
+def test_node_that_has_just_loaded_a_site_can_serve_one_that_is_a_little_behind(clock, make_server):
+    site, behind, restarted, doomed = Site(clock), Index(clock), Index(clock), make_server()
+    behind.apply(site.write([doomed, make_server()]))
+    site.write(remove=[doomed])
+    restarted.apply(site.copy.whole())
+    assert behind.apply(restarted.copies[1].since(behind.copies[1].revision)) is Fit.APPLIED
+    assert shelved(behind) == shelved(site.index)

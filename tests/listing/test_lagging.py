@@ -106,3 +106,24 @@ def test_slow_subscriber_is_skipped_and_then_needs_only_one_push(fleet, monkeypa
     fleet.world.run_for(1.5)
     assert len(slow.program.listing.index) == 9
     assert slow.runtime.counts["listing_pulls"] == 0
+
+
+def whole_pulls(nodes):
+    return sum(node.runtime.counts["listing_whole_pulls"] for node in nodes)
+
+
+def test_collector_that_moves_to_another_replica_fetches_only_what_changed(make_fleet):
+    fleet = make_fleet()
+    feeder, tenant = fleet["site-003/node-1"], fleet.tenant.at("site-003/node-3")
+    doomed = tenant.boot()
+    tenant.list().expect(200)
+    for _ in range(5):
+        tenant.boot(name="kept")
+    fleet.world.run_for(2)
+    indexes = fleet.nodes("region-01")[:2]
+    before = whole_pulls(indexes)
+    feeder.program.listing._publisher.publish = lambda copies: None
+    tenant.destroy(doomed).expect(204)
+    fleet.world.run_for(4)
+    assert names(fleet, "site-001") == {"kept"}
+    assert whole_pulls(indexes) == before

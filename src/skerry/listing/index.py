@@ -19,6 +19,8 @@ from skerry.runtime import Clock
 # A site keeps this many, or one for each of its rows: past that, all its rows cost little more.
 MAX_TOMBSTONES_PER_SITE = 2048
 TOMBSTONE_BYTES = 8 + ID_BYTES
+# These go with a whole copy, so that its new holder can serve peers that are a little behind it.
+TOMBSTONES_WITH_WHOLE = 512
 # Two routes from one site can give watermarks this far out of step with their revisions.
 ROUTE_SKEW_S = 2.0
 EVERY_PROJECT = b""
@@ -68,24 +70,28 @@ class SiteCopy:
 
     def whole(self) -> Update:
         rows = tuple(self.rows.values())
-        return Update(self.number, self.revision, self.digest, self.as_of, rows, b"", True)
+        gone = self._gone_since(b"", TOMBSTONES_WITH_WHOLE)
+        return Update(self.number, self.revision, self.digest, self.as_of, rows, gone, True)
 
     def since(self, revision: int) -> Update:
         """What changed after a revision, as far as the tombstones reach."""
         floor, rows = revision.to_bytes(8), []
-        gone: dict[bytes, None] = {}
         for row in reversed(self.rows.values()):
             if row[REVISION] <= floor:
                 break
             rows.append(row)
-        for at in range(len(self.tombstones) - TOMBSTONE_BYTES, -1, -TOMBSTONE_BYTES):
+        changed, gone = tuple(reversed(rows)), self._gone_since(floor)
+        return Update(self.number, self.revision, self.digest, self.as_of, changed, gone)
+
+    def _gone_since(self, floor: bytes, most: int | None = None) -> bytes:
+        gone: dict[bytes, None] = {}
+        for at in range(len(self.tombstones) - TOMBSTONE_BYTES, -1, -TOMBSTONE_BYTES)[:most]:
             tombstone = bytes(self.tombstones[at : at + TOMBSTONE_BYTES])
             if tombstone[:8] <= floor:
                 break
             if tombstone[8:] not in self.rows:
                 gone[tombstone[8:]] = None
-        changed = tuple(reversed(rows))
-        return Update(self.number, self.revision, self.digest, self.as_of, changed, b"".join(gone))
+        return b"".join(reversed(gone))
 
     def is_behind(self, update: Update) -> bool:
         # A state read after this copy last changed is the later one whatever its revision, which
@@ -218,4 +224,5 @@ class Index:
             return update.rows, update.gone_ids()
         kept = {row[:ID_BYTES] for row in update.rows}
         changed = tuple(row for row in update.rows if copy.rows.get(row[:ID_BYTES]) != row)
-        return changed, [server_id for server_id in copy.rows if server_id not in kept]
+        known = dict.fromkeys([*copy.rows, *update.gone_ids()])
+        return changed, [server_id for server_id in known if server_id not in kept]

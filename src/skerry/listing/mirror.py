@@ -15,6 +15,8 @@ from skerry.models.servers import Server
 from skerry.runtime.errors import Unavailable
 
 LOAD_ROWS_PER_TURN = 200
+# The first of these that the store's feed reaches back to.
+RECALLED_REVISIONS = (1000, 250, 60, 15)
 
 
 class Mirror:
@@ -24,6 +26,8 @@ class Mirror:
         self._homes, self._clock = homes, homes.runtime.clock
         self._is_loaded = False
         self._loading = asyncio.Lock()
+        # The store keeps a table's feed once it has been asked.
+        homes.changes(Server, homes.local.revision)
 
     async def refresh(self, timeout_s: float, since: float = math.inf) -> None:
         """Make it hold all that was acknowledged before `since` or now, or raise Unavailable."""
@@ -73,7 +77,6 @@ class Mirror:
         homes = self._homes
         homes.runtime.counts["listing_mirror_loads"] += 1
         revision, cursor = homes.local.revision, None
-        homes.changes(Server, revision)  # The store keeps a table's feed once it has been asked.
         table: dict[bytes, rows.Row | None] = {}
         while True:
             servers, cursor = homes.local.query(Server).page(LOAD_ROWS_PER_TURN, cursor)
@@ -86,6 +89,15 @@ class Mirror:
             raise Unavailable(f"{homes.rpc.name} is reloading its servers. Try again.")
         packed = sorted(filter(None, (table | changed).values()), key=lambda r: r[rows.REVISION])
         digest = SiteCopy(self.copy.number).digest_after(tuple(packed), [])
-        whole = Update(self.copy.number, homes.local.revision, digest, 0, tuple(packed), b"", True)
+        gone = self._lately_gone()
+        whole = Update(self.copy.number, homes.local.revision, digest, 0, tuple(packed), gone, True)
         self.index.install(self.copy, whole)
         self._is_loaded = True
+
+    def _lately_gone(self) -> bytes:
+        """So that a collector that comes from another replica need not fetch every row."""
+        for span in RECALLED_REVISIONS:
+            changed = self._changed_since(max(self._homes.local.revision - span, 0))
+            if changed is not None:
+                return b"".join(server_id for server_id, row in changed.items() if row is None)
+        return b""

@@ -230,6 +230,8 @@ class Upstream:
                 return self._apply(update)
             if not update.rows:
                 break
+            if (copy := self._intake.index.copies.get(site)) and not copy.is_behind(update):
+                return Fit.OUTDATED
             request = Pull(site, since, part.transfer, len(arrived))
         raise Invalid(f"{self.publisher} sent a transfer that is malformed or too large.")
 
