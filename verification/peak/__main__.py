@@ -7,13 +7,17 @@ from pathlib import Path
 
 import click
 import msgspec
+import zstandard
 
 from skerry.lab.chaos.guests import GuestsCopy, copying
 from skerry.lab.chaos.history import History
 from skerry.lab.control import Lab
+from verification.peak.digest import Digest, digest_history
 from verification.peak.inflict import inflict, load_logs
+from verification.peak.judge import judge, timeline_lines
 
 _lab_option = click.option("--dir", "directory", type=Path, required=True, help="The running lab.")
+_logs_option = click.option("--logs", type=Path, required=True, help="Holds every faults-K.json.")
 _out_option = click.option("--out", type=Path, required=True)
 
 
@@ -58,6 +62,30 @@ def guests(directory: Path, out: Path) -> None:
             await stop.wait()
 
     asyncio.run(copy())
+    for record in out.glob("guests/*.jsonl"):
+        (out / f"{record.name}.zst").write_bytes(zstandard.compress(record.read_bytes()))
+        record.unlink()
+
+
+@peak.command()
+@click.option("--history", type=Path, required=True)
+@_logs_option
+@_out_option
+def digest(history: Path, logs: Path, out: Path) -> None:
+    """Judge one machine's history against all the faults."""
+    digest_history(history, load_logs(logs)).save(out)
+
+
+@peak.command("judge")
+@click.option("--digests", type=Path, required=True, help="Holds every digest-K.zst.")
+@click.option("--guests", "records", type=Path, required=True, help="Holds every SITE.jsonl.zst.")
+@_logs_option
+def judge_all(digests: Path, records: Path, logs: Path) -> None:
+    """Judge the whole run. The exit status is 1 if a promise was broken."""
+    all_digests, all_logs = list(map(Digest.load, digests.glob("digest-*.zst"))), load_logs(logs)
+    verdict = judge(all_digests, all_logs, records)
+    click.echo("\n".join([*timeline_lines(all_digests, all_logs[0].seconds), str(verdict)]))
+    sys.exit(0 if verdict.is_clean else 1)
 
 
 if __name__ == "__main__":

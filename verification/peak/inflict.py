@@ -48,7 +48,8 @@ async def inflict(directory: Path, machine: int, seed: int, start_at: float, sec
     return log
 
 
-def load_logs(paths: list[Path]) -> list[Log]:
+def load_logs(folder: Path) -> list[Log]:
+    paths = sorted(folder.glob("faults-*.json"))
     return [msgspec.json.decode(path.read_bytes(), type=Log) for path in paths]
 
 
