@@ -50,7 +50,9 @@ def guests(directory: Path, out: Path) -> None:
     lab, history = Lab(directory), History(out)
     out.mkdir(parents=True, exist_ok=True)
     copies = [
-        GuestsCopy(lab.folder.data_dir(agent.name) / "guests.jsonl", history.guests_path(agent.site))
+        GuestsCopy(
+            lab.folder.data_dir(agent.name) / "guests.jsonl", history.guests_path(agent.site)
+        )
         for agent in lab.processes()
         if agent.role == "agent"
     ]

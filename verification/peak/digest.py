@@ -1,4 +1,4 @@
-"""Judges one machine's history against every machine's faults, and keeps what the fleet's judge needs.
+"""Judges one machine's history against all the faults, and keeps what the fleet's judge needs.
 
 A digest is far smaller than its history. Its times are Unix times; those in its examples are
 seconds since the schedule's start.
@@ -78,7 +78,9 @@ def digest_part(run: Run, part: Part, logs: list[Log]) -> Digest:
     for event in part.events:
         if isinstance(event, Call):
             watch.take(event)
-    result = check_part(knowing_faults(run, logs), Part(part.events, part.rows, watch.tap(part.reads)))
+    result = check_part(
+        knowing_faults(run, logs), Part(part.events, part.rows, watch.tap(part.reads))
+    )
     result.findings.merge(watch.findings)
     return Digest(run, [result], watch.writes, dict(watch.timeline))
 
@@ -143,7 +145,9 @@ class _Watch:
                 is_plain = isinstance(call, Change) and not call.cores
                 is_refusal = call.status in (400, 403, 404, 409)
                 if not is_refusal:
-                    self.writes.append(Write(call.home, *times, call.is_done, is_local and is_plain))
+                    self.writes.append(
+                        Write(call.home, *times, call.is_done, is_local and is_plain)
+                    )
 
 
 def _kind(call: Call) -> str:

@@ -40,7 +40,7 @@ def judge(digests: list[Digest], logs: list[Log], records: Path) -> Verdict:
     _check_schedule(run, logs, len(digests), findings)
     # Each part has tenants of its own under the same numbers, so they are numbered by project.
     numbers = {id: number for number, id in enumerate(run.projects)}
-    limits = {}
+    limits: dict[int, tuple[int, int]] = {}
     for digest in digests:
         own = {tenant: most for r in digest.results for tenant, most in r.highest_limits.items()}
         limits |= {numbers[id]: own[tenant] for id, tenant in digest.run.projects.items()}
@@ -67,7 +67,9 @@ def timeline_lines(digests: list[Digest], seconds: float) -> Iterator[str]:
         yield f"{step:>6}" + "".join(f"{steps[step][c] / STEP_S:>11,.1f}" for c in COLUMNS)
 
 
-def _episodes(run: Run, logs: list[Log], writes: list[Write], findings: Findings) -> Iterator[Episode]:
+def _episodes(
+    run: Run, logs: list[Log], writes: list[Write], findings: Findings
+) -> Iterator[Episode]:
     """The time to a site's next write includes the wait for a client to send one.
 
     So a long time counts only if a write that needed nobody else was sent in the first half of
@@ -87,7 +89,9 @@ def _episodes(run: Run, logs: list[Log], writes: list[Write], findings: Findings
                 episode = replace(episode, resumed_s=took_s)
             else:
                 findings.counts[f"{episode.kind}: no write was sent in time to tell"] += 1
-        yield replace(episode, began=episode.began - run.began_wall_s, ended=episode.ended - run.began_wall_s)
+        yield replace(
+            episode, began=episode.began - run.began_wall_s, ended=episode.ended - run.began_wall_s
+        )
 
 
 def _check_schedule(run: Run, logs: list[Log], digests: int, findings: Findings) -> None:

@@ -44,7 +44,9 @@ def plan_faults(
     # A short run rests less, so that it still has faults.
     pace = min(1.0, seconds / 300)
 
-    def deal(nodes: list[Any], kinds: tuple[str, ...], rest_s: tuple[float, float]) -> Iterator[Fault]:
+    def deal(
+        nodes: list[Any], kinds: tuple[str, ...], rest_s: tuple[float, float]
+    ) -> Iterator[Fault]:
         group = [node["name"] for node in nodes]
         random = Random(f"{seed} {group[0]}")
         at_s = FIRST_AT_S + pace * random.uniform(0, rest_s[1] / 2)

@@ -1,0 +1,94 @@
+"""A made-up run passes, and each doctored copy of it fails the check that it should."""
+
+import msgspec
+import pytest
+import zstandard
+
+from skerry.lab.chaos.checks.hosts import Guest
+from skerry.lab.chaos.history import (
+    Change,
+    Episode,
+    Host,
+    Launch,
+    Limit,
+    Outage,
+    Part,
+    Read,
+    Run,
+    Site,
+)
+from verification.peak.digest import Digest, digest_part
+from verification.peak.inflict import Log
+from verification.peak.judge import judge
+
+# The machine's history begins this long before the schedule does.
+START, EARLY_S = 1000.0, 40.0
+STRUCK_S, HEALED_S = 20.0, 100.0
+
+
+def call(kind, sent_s, status, took_s=0.01, **fields):
+    times = {"sent": EARLY_S + sent_s, "answered": EARLY_S + sent_s + took_s}
+    return kind(**{"tenant": 0, "site": 0, "node": 1, "status": status, **times, **fields})
+
+
+def guest(power, id="vm", cores=1):
+    return Guest("applied", 1_001_000, "host", id, "project", power, (cores, 1, 1))
+
+
+class Story:
+    def __init__(self):
+        leader = ("site-1/node-0", START + STRUCK_S, START + STRUCK_S + 5)
+        outages = [
+            Outage(leader[0], "kill", *leader[1:]),
+            Outage("site-2", "cut", START + 40, START + HEALED_S),
+        ]
+        self.log = Log(0, START, 300, 2, outages, [Episode("kill_leader", *leader)])
+        self.write = call(Change, STRUCK_S + 0.1, 200, 0.3, server="vm", home=0, action="mark")
+        self.reads = [call(Read, HEALED_S + 11, 200, label="none")]
+        self.guests = [guest("running"), guest("absent")]
+
+    def judge(self, folder):
+        sites = [
+            Site(name, [f"{name}/node-{n}" for n in range(3)], [Host("host", 4, 4, 4)])
+            for name in ("site-1", "site-2")
+        ]
+        run = Run(seed=0, began_wall_s=START - EARLY_S, sites=sites, regions={}, parts=1)
+        run.knows_faults, run.projects = False, {"project": 0}
+        limit = call(Limit, 0, 200, instances=9, cores=2)
+        launch = call(Launch, 1, 202, server="vm", home=0, label="vm-0", cores=1)
+        part = Part([limit, launch, self.write], [], self.reads)
+        digest_part(run, part, [self.log]).save(folder / "digest")
+        record = zstandard.compress(msgspec.json.Encoder().encode_lines(self.guests))
+        (folder / "site-1.jsonl.zst").write_bytes(record)
+        (folder / "site-2.jsonl.zst").write_bytes(zstandard.compress(b""))
+        return judge([Digest.load(folder / "digest")], [self.log], folder).findings
+
+
+def test_the_true_story_passes(tmp_path):
+    findings = Story().judge(tmp_path)
+    assert not findings.broken
+    assert findings.checked["resumption"] == 1
+
+
+DOCTORED = {
+    "a 503 with a majority": ("service", lambda s: s.reads.insert(0, call(Read, 21, 503, home=0))),
+    "a late answer": ("answers", lambda s: s.reads.append(call(Read, 200, 200, 10.1, label="a"))),
+    "slow to resume": ("resumption", lambda s: setattr(s.write, "answered", EARLY_S + 21.1)),
+    "stale after the heal": ("service", lambda s: s.reads[0].unavailable.append(1)),
+    "an overfull host": ("hosts", lambda s: s.guests.insert(0, guest("running", cores=5))),
+    "guests past the quota": ("quota", lambda s: s.guests.insert(0, guest("running", cores=3))),
+    "a guest with no launch": ("refusals", lambda s: s.guests.append(guest("running", "other"))),
+    "a guest left behind": ("leaks", lambda s: s.guests.pop()),
+    "a node that did not mend": ("progress", lambda s: s.log.failures.append("recovering")),
+    "no listing after the heal": ("progress", lambda s: s.reads.clear()),
+    "a majority struck": (
+        "progress",
+        lambda s: s.log.outages.append(Outage("site-1/node-2", "kill", START + 21, START + 22)),
+    ),
+}
+
+
+@pytest.mark.parametrize(("promise", "doctor"), DOCTORED.values(), ids=DOCTORED)
+def test_a_doctored_story_fails(tmp_path, promise, doctor):
+    doctor(story := Story())
+    assert story.judge(tmp_path).broken[promise]
