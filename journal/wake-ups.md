@@ -59,10 +59,11 @@ listings, agents and regions. We first saw only the first column, and took it fo
 is not proof. It shows that the target leaves between nothing and 15 cores for all of Skerry's logic, in Python, on cold
 caches, and Skerry needs more.
 
-## What would reach the target, and why we did not
+## What we did not do
 
 - **Read leases** remove two of a read's three wake-ups. Safety would then rest on clocks.
 - **Many sites in one process** would keep caches warm, but a node is its own process and its own failure.
 - **A native core** for the network and Raft. It would be most of the store, not a small module.
 
-In a real fleet each node has a machine of its own, and uses about a twentieth of one core.
+In a real fleet each node has a machine of its own, and uses a few hundredths of one core. [Later work](cold-paths.md), on a
+faster machine, shortened the paths, and found that counting wake-ups predicts less than we thought here.

@@ -39,7 +39,7 @@ from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 ROUND_S = 5.0
 SILENT_ROUNDS = 3
 # Reports wait for a client's write to share its commit, which is most of what either one costs.
-REPORTS_WAIT_S = 0.015
+REPORTS_WAIT_S = 0.01
 REMOVALS_WAIT_S = 0.06
 RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
