@@ -51,6 +51,20 @@ region has no margin, and a stream that falls behind makes whole regions `UNKNOW
 pay for it, bare watermarks now go every 0.4 s. At full size that took the idle rate from 5,755 to
 4,680 frames/s, and an idle fleet's age p99 is 1,359 ms.
 
+## Two hops in step
+
+Sites pushed every 0.3 s and collectors every 0.2 s, each on its own timer, so a change could wait for
+both. A collector now tells each site when to push, in the subscription that it renews anyway, and
+publishes 30 ms later. One round of 0.4 s then serves both hops. A site whose packet was lost is
+published by itself 0.25 s on. Simulated at 300 sites, one run each, with 30% of the long-lived servers:
+
+| | age p50 / p99 | frames/s at the peak, without pages | WAN | an idle site |
+|---|---|---|---|---|
+| two timers | 769 / 1,308 ms | 5,803 | 118 Mbit/s | 7.0 kbit/s |
+| in step | 809 / 1,269 ms | 4,226 | 102 Mbit/s | 5.8 kbit/s |
+
+The figures in the sections above are from before this change.
+
 ## Bugs found
 
 - Fuzzing the row check: a row under 34 bytes raised `IndexError`, so a broken site could have

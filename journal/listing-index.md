@@ -58,12 +58,7 @@ does not repeat them. At full size p99 went from 297 and 653 ms to 143 and 148 m
   coalesced changes a second and serves 67 pages, so writes had to be the cheap side.
 - Other orders, and the listing of every project, are built on first use and kept for five minutes.
   Keeping the latter always would shelve each change twice at 30 nodes, for a rare reader.
-- A site shelves its own servers in the same structure, so one search serves both, and a launch
-  writes no index entry.
+- A site shelves its own servers in the same structure when it has to search them, so one search
+  serves both, and a launch writes no index entry.
 
-## What is missed
-
-The whole costs 5.7 to 6.9 cores in the simulator, against the 3 that a 24-core fleet can spare.
-A page's steps take about 0.4 ms when timed in a loop, but 1.7 to 2.2 ms in the fleet. The profile
-is flat, with decoding the rows at the endpoint on top at 11%, so the likely cause is cold caches.
-The next step would be to have the index hold rows already rendered, which the endpoint only joins.
+What a page costs on real processes, and what was done about it, is in [listing-cost.md](listing-cost.md).

@@ -36,5 +36,9 @@ One struct serves every microversion: a member that a version lacks stays `UNSET
 The encoder does all escaping, so a name cannot break the JSON.
 
 The experiment flatters the `hostId` cache, which always hits there; a node that serves many large
-tenants will hash more often. A cache of whole rendered rows was not built: a node sees about two
-listings a second, spread over thousands of tenants, and each row would hold 1.3 kB.
+tenants will hash more often. A node sees about two listings a second, spread over thousands of
+tenants, so it keeps no rendered rows. An index node does ([listing-cost.md](listing-cost.md)).
+
+A status call renders one server with cold caches: 33 µs in a lab, where a loop takes 2. With the
+caches flushed on purpose, the cost is spread evenly. The hash of `hostId` and the times take about 7 µs
+each, and neither Python's own SHA-224 nor times made by hand took less.

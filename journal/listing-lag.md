@@ -1,0 +1,63 @@
+# Index nodes that stayed behind their peers
+
+## The problem
+
+Under faults at the full peak, some index nodes were over 30 s behind others for a site, and stayed so.
+A VM was then in one listing and missing from a later one ([final-check.md](final-check.md)). The ages were
+true, but clients read absence as deletion.
+
+`experiments/listing/catching_up.py` reproduces it in two ways, in the simulator with the lab's model of TCP.
+That run's logs were not kept, so which cause weighed most in it is not known.
+
+## The causes
+
+1. **Pushes queued without bound.** Nothing was acknowledged, so a link or a processor slower than the stream
+   fell behind by a second each second. The late pushes still counted as a sign of life, so no other node took
+   the site over.
+2. **One pull kept every other peer from a site,** for up to 8 s a part. The congested collector showed the gap
+   most often, so it usually got the pull. A pull also ran to its end after something newer had overtaken it.
+3. **A whole copy came without tombstones.** A node that had just restarted could not serve a peer that was one
+   push behind it, so healthy nodes reloaded whole sites, over the longest links.
+4. **A node that knew better answered anyway,** unless over half of all sites were stale.
+
+## What changed
+
+A publisher asks for a confirmation after each 64 kB. A subscriber that owes one for 1.5 s, or for another 64 kB,
+is skipped, and later gets one push with the net changes. A faster peer may join a pull, any peer may join a
+stalled one, and an overtaken pull stops. A whole copy carries 512 tombstones. A node that a peer has shown to be
+behind is passed over after 3 s, and lists nothing after 10 s.
+
+| simulated, one run each | before | after |
+|---|---|---|
+| Six times the peak's launches at 4% loss, 60 sites, seed 11: the oldest copy | 58 s after 60 s, and growing | at most 19 s |
+| One index node restarts, 100 sites, seed 12: pages not whole for | 26 s | 0 s |
+
+Both seeds were used while fixing. The first load is more than the longest links carry, so its pages still name sites.
+
+Also tried on that first load: confirming every 24 kB (the oldest copy was 20 s at most), pushes of up to 1 MiB
+(26 s), and leaving a silent site's collector alone for 3 s instead of 1.2 (29 s). I expected take-overs to feed the
+congestion. They relieve it, as each new collector brings its own links.
+
+## When every node in reach is far behind
+
+| option | why not |
+|---|---|
+| Answer, and name the site | The wrong answer that this is about. |
+| Name every site, as a cut-off endpoint does | It leaves out more rows, not fewer. |
+| Send the endpoint to the peer that is ahead | After a heal that can be one node, for 900 endpoints. |
+| **503** | Chosen. It costs time, and a client retries. |
+
+A node forgets what a peer offered once that peer has been silent for 15 s. Otherwise a cut site with an index node
+could never list again.
+
+## The 22 s after a heal
+
+With 15 of 300 sites healing at the peak, listings once took 22 s to be whole. The old code does not do that
+when it has processors to spare: it took 2 s at 300 simulated sites with TCP's backoff, 6 s on 20 real sites, and
+4 s on 100 at a quarter of the load. I expected connections left mute by backoff, but the probes close those
+during the cut.
+
+That run's own figures (`benchmarks/results/failures.csv`) show over 1% of launches held until about 17 s after the
+heal, whenever they were sent. So more than listings was blocked, probably by the handshakes
+([collapse.md](collapse.md)). Causes 1 to 3 would have added to it. That is an inference: the run was not repeated here.
+On those 100 sites the new code took 5 s, and 8 s in a run whose cores were saturated.
