@@ -14,9 +14,13 @@ from urllib.parse import urlsplit
 import httptools
 import msgspec
 
+from skerry.api.server import IDLE_TIMEOUT_S
+
 # To get a connection, and then again to be answered.
 TIMEOUT_S = 12.0
 MAX_CONNECTIONS = 128
+# A node closes an idle connection, and a request sent at that moment would be lost with it.
+REUSE_WITHIN_S = IDLE_TIMEOUT_S - 2 * TIMEOUT_S
 # Statuses for calls that got no answer.
 NOT_SENT, BROKEN = 0, 1
 
@@ -77,7 +81,10 @@ class Endpoint:
 
     def _take_idle(self) -> "_Connection | None":
         while self._idle:
-            if not (connection := self._idle.pop()).transport.is_closing():
+            connection = self._idle.pop()
+            if time.monotonic() - connection.sent_at > REUSE_WITHIN_S:
+                connection.transport.close()
+            elif not connection.transport.is_closing():
                 return connection
         return None
 
@@ -95,12 +102,12 @@ class _Connection(asyncio.Protocol):
         self._headers: dict[bytes, bytes] = {}
         self._body: list[bytes] = []
         self._answer: asyncio.Future[Answer] | None = None
-        self._sent_at, self._is_watched = 0.0, False
+        self.sent_at, self._is_watched = time.monotonic(), False
 
     def send(self, request: bytes) -> "asyncio.Future[Answer]":
         if self.transport.is_closing():
             raise ConnectionResetError("the connection closed as it was made")
-        self._answer, self._sent_at = self._loop.create_future(), time.monotonic()
+        self._answer, self.sent_at = self._loop.create_future(), time.monotonic()
         self.transport.write(request)
         if not self._is_watched:
             self._watch()
@@ -133,7 +140,7 @@ class _Connection(asyncio.Protocol):
 
     def _watch(self) -> None:
         """One timer serves all the calls that a connection carries in a timeout's length."""
-        left_s = self._sent_at + TIMEOUT_S - time.monotonic()
+        left_s = self.sent_at + TIMEOUT_S - time.monotonic()
         self._is_watched = self._answer is not None and left_s > 0
         if self._is_watched:
             self._loop.call_later(max(left_s, 0.001), self._watch)

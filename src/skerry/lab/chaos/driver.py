@@ -15,7 +15,7 @@ from skerry.lab.bench.fleet import Fleet, for_each
 from skerry.lab.bench.running import Running
 from skerry.lab.bench.workload import Tenant, Workload, draw_cores, pick
 from skerry.lab.chaos.accounts import PLENTY, open_account
-from skerry.lab.chaos.ending import Ending
+from skerry.lab.chaos.ending import Ending, Subject
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.history import NO_SITE, History, Tally
 from skerry.lab.chaos.recorder import (
@@ -177,14 +177,14 @@ class Driver:
         sites = range(self._part, len(self._fleet.sites), parts)
         await self._ending.refill_hosts(self._crowd, sites)
 
-    async def find_late_vms(self) -> int:
+    async def find_late_vms(self) -> list[Subject]:
         return await self._ending.find_late_vms(list(self._accounts.values()))
 
-    async def forget_round(self) -> None:
-        self._ending.end_round(stands=False)
+    async def end_round(self, voided: list[Subject]) -> None:
+        self._ending.end_round(voided)
 
     async def close(self) -> None:
-        self._ending.end_round(stands=True)
+        self._ending.end_round()
         self._recorder.close()
 
     def _any_tenant(self) -> Tenant:

@@ -1,14 +1,14 @@
 """Once the faults are over: find every VM, delete them all, and fill quotas and hosts again.
 
-A launch of unknown outcome may land at any later time, and would then look like a leak. So the
-counts of a round stand only once a last listing shows that none landed during it. If one did, its
-VM is deleted and the round is run again, and judged in the same way.
+A launch of unknown outcome may land at any later time, and would then look like a leak. So a last
+listing looks for any that landed during the round. Such a VM voids only the counts that it can
+change: its own project's, and its site's. It is deleted, and the round is run and judged again.
 """
 
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from skerry.lab.bench.accounts import DISK_GB_PER_CORE, Access
 from skerry.lab.bench.books import CLOCK_SKEW_S
@@ -31,13 +31,17 @@ MAX_REFILLED_QUOTAS = 100
 DELETES_A_LANE = 8
 
 
+Subject = str | int
+
+
 class Ending:
     def __init__(
         self, fleet: Fleet, access: Access, recorder: Recorder, habits: Habits, lanes: int
     ) -> None:
         self._fleet, self._access, self._lanes = fleet, access, lanes
         self._recorder, self._habits = recorder, habits
-        self._round: list[Tally] = []
+        # Each count, with the project's id or the site's number that it is about.
+        self._round: list[tuple[Subject, Tally]] = []
         # The wall time as of which each tenant was last listed in full.
         self._listed_at: dict[Account, float] = {}
 
@@ -50,30 +54,34 @@ class Ending:
                 if self._recorder.now() > deadline:
                     break
                 await asyncio.sleep(RETRY_S)
-            self._tally("progress", f"VMs still in a task {busy[:1]}", 0, len(busy))
+            self._note_progress(f"VMs still in a task {busy[:1]}", 0, len(busy))
 
         await for_each(accounts, audit, self._lanes)
 
-    async def find_late_vms(self, accounts: list[Account]) -> int:
-        """How many VMs were made after their tenant was last listed. An older one was hidden."""
-        since, late = self._recorder.now(), 0
+    async def find_late_vms(self, accounts: list[Account]) -> list[Subject]:
+        """The project and site of each VM made after its tenant was last listed.
+
+        An older one was hidden.
+        """
+        since, late = self._recorder.now(), list[Subject]()
 
         async def look(account: Account) -> None:
-            nonlocal late
             known, listed_at = set(account.vms), self._listed_at.get(account, 0.0)
             await self._find_all(account, since)
             found = sorted(account.vms.keys() - known)
             hidden = [id for id in found if _created_at(id) < listed_at - CLOCK_SKEW_S]
             what = f"VMs that a complete listing left out, or that came back {hidden[:1]}"
             self._recorder.events.add(Tally("leaks", what, 0, len(hidden)))
-            late += len(found) - len(hidden)
+            for id in set(found) - set(hidden):
+                late.extend((account.project_id, account.vms[id].site))
 
         await for_each(accounts, look, self._lanes)
         return late
 
-    def end_round(self, stands: bool) -> None:
-        for tally in self._round if stands else ():
-            self._recorder.events.add(tally)
+    def end_round(self, voided: Container[Subject] = ()) -> None:
+        for subject, tally in self._round:
+            if subject not in voided:
+                self._recorder.events.add(tally)
         self._round.clear()
 
     async def empty(self, accounts: list[Account]) -> None:
@@ -95,13 +103,14 @@ class Ending:
     async def count_leaks(self, accounts: list[Account]) -> None:
         async def count(account: Account) -> None:
             left = list(account.vms)
-            self._tally("progress", f"VMs that cannot be deleted {left[:1]}", 0, len(left))
+            self._note_progress(f"VMs that cannot be deleted {left[:1]}", 0, len(left))
             path = f"/compute/v2.1/os-quota-sets/{account.project_id}/detail"
             site = self._habits.entry(NO_SITE)
             answer = await self._fleet.insist(site, "GET", path, account.token, None, [200])
             for kind in ("instances", "cores", "ram"):
                 used = answer.json()["quota_set"][kind]["in_use"]
-                self._tally("leaks", f"{kind} in use by emptied {account.project_id}", 0, used)
+                what = f"{kind} in use by emptied {account.project_id}"
+                self._count(account.project_id, Tally("leaks", what, 0, used))
 
         await for_each(accounts, count, self._lanes)
 
@@ -119,9 +128,11 @@ class Ending:
                 for site in range(first, first + sites):
                     while left and (made := await self._take(account, site % sites, cores, left)):
                         left, found = left - made, found + made * cores
-            self._tally("leaks", f"cores that fit the quota of {account.project_id}", wanted, found)
+            project = account.project_id
+            what = f"cores that fit the quota of {project}"
+            self._count(project, Tally("leaks", what, wanted, found))
             extra = await self._take(account, first, 1, 1)
-            self._tally("quota", f"VMs past the full quota of {account.project_id}", 0, extra)
+            self._count(project, Tally("quota", f"VMs past the full quota of {project}", 0, extra))
 
         accounts = accounts[:MAX_REFILLED_QUOTAS]
         await for_each(accounts, refill, self._lanes)
@@ -134,7 +145,8 @@ class Ending:
                 while made := await self._take(account, site, cores, LARGEST_BATCH):
                     found += made * cores
             await self._recorder.census(account, site)
-            self._tally("leaks", f"cores that fit {self._fleet.sites[site]['name']}", wanted, found)
+            what = f"cores that fit {self._fleet.sites[site]['name']}"
+            self._count(site, Tally("leaks", what, wanted, found))
 
         await for_each(sites, refill, self._lanes)
         await self.empty([account])
@@ -159,7 +171,7 @@ class Ending:
                 break
             after = self._habits.last(read)
         else:
-            self._tally("progress", f"complete listings of {account.project_id}", 1, 0)
+            self._note_progress(f"complete listings of {account.project_id}", 1, 0)
         for row in rows:
             if not self._habits.is_another_parts(row.label):
                 self._habits.adopt(account, row.id, row.site)
@@ -199,10 +211,12 @@ class Ending:
             for room in free.values()
         )
 
-    def _tally(self, promise: str, what: str, wanted: int, found: int) -> None:
+    def _count(self, subject: Subject, tally: Tally) -> None:
+        self._round.append((subject, tally))
+
+    def _note_progress(self, what: str, wanted: int, found: int) -> None:
         """No late launch explains a lack of progress, so that always stands."""
-        keep = self._recorder.events.add if promise == "progress" else self._round.append
-        keep(Tally(promise, what, wanted, found))
+        self._recorder.events.add(Tally("progress", what, wanted, found))
 
 
 def _created_at(server_id: str) -> float:

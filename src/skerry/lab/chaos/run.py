@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable
 from ctypes import c_bool
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -24,6 +25,7 @@ from skerry.lab.bench.usage import relayed_here
 from skerry.lab.bench.workload import FULLNESS, Tenant, Workload, plan_workload
 from skerry.lab.chaos.checks.verdict import Verdict, check_history
 from skerry.lab.chaos.driver import SKIPPED, Driver
+from skerry.lab.chaos.ending import Subject
 from skerry.lab.chaos.faults import KINDS, inflict
 from skerry.lab.chaos.guests import GuestsCopy, copying
 from skerry.lab.chaos.habits import Habits
@@ -153,7 +155,7 @@ class _Recording:
             self._shares.close()  # Frees the thread that waits for them.
             raise
         await self._step("close")
-        self._witness.ending.end_round(stands=True)
+        self._witness.ending.end_round()
         self._recorder.close()
         self._history.save_run(self._run)
 
@@ -201,15 +203,18 @@ class _Recording:
             )
 
     async def _end(self) -> None:
-        for number in range(MAX_CLOSING_ROUNDS):
-            if number:
-                await self._step("forget_round", "A launch landed late, so the ending begins again")
-                self._witness.ending.end_round(stands=False)
+        late: list[Subject] = []
+        for _ in range(MAX_CLOSING_ROUNDS):
+            if late:
+                label = "A launch landed late, so the ending begins again"
+                await self._step("end_round", label, late)
+                self._witness.ending.end_round(late)
             # The copies stop first, so every guest in them is of a VM that the last look can see.
             async with copying(self._copies):
                 await self._empty_and_refill()
-            late = await self._step("find_late_vms", "Looking for launches that landed late")
-            if not sum(late) + await self._witness.find_late_vms():
+            found = await self._step("find_late_vms", "Looking for launches that landed late")
+            late = [*chain(*found), *await self._witness.find_late_vms()]
+            if not late:
                 return
         raise Unavailable(f"Launches still landed after {MAX_CLOSING_ROUNDS} closing rounds.")
 

@@ -8,7 +8,7 @@ from skerry.lab.bench.accounts import Access
 from skerry.lab.bench.fleet import Fleet, for_each
 from skerry.lab.chaos.accounts import PLENTY, open_account
 from skerry.lab.chaos.driver import FIRST_OWN_TENANT
-from skerry.lab.chaos.ending import Ending
+from skerry.lab.chaos.ending import Ending, Subject
 from skerry.lab.chaos.habits import MAX_UNKNOWN_CHANGES, Habits
 from skerry.lab.chaos.history import NO_SITE, Tally
 from skerry.lab.chaos.recorder import LARGEST_PAGE, Account, Order, Recorder, Vm
@@ -91,5 +91,5 @@ class Witness:
         await self.ending.audit([self._account])
         await self.ending.empty([self._account])
 
-    async def find_late_vms(self) -> int:
+    async def find_late_vms(self) -> list[Subject]:
         return await self.ending.find_late_vms([self._account])
