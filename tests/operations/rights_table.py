@@ -104,6 +104,7 @@ RIGHTS = {
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "quota.deliver": NODES,
     "listing.push": NODES,
+    "listing.confirm": NODES,
     "listing.pull": REGIONS,
     "listing.subscribe": REGIONS,
 }
