@@ -59,5 +59,5 @@ during the cut.
 
 That run's own figures (`benchmarks/results/failures.csv`) show over 1% of launches held until about 17 s after the
 heal, whenever they were sent. So more than listings was blocked, probably by the handshakes
-([collapse.md](collapse.md)). Causes 1 to 3 would have added to it. That is an inference: the run was not repeated here.
+([full-peak.md](full-peak.md)). Causes 1 to 3 would have added to it. That is an inference: the run was not repeated here.
 On those 100 sites the new code took 5 s, and 8 s in a run whose cores were saturated.
