@@ -27,8 +27,11 @@ from skerry.lab.wan.routes import Place, Route, Wan
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 PORT = 7000
 # Name: connections, messages a second on each, and bytes a message. No rate means flat out.
+# A chased message is followed by a second segment, whose acknowledgement shows that it was lost.
+CHASE_AFTER_S = 0.003
 TRAFFIC = {
     "sparse": (300, 1, 300),
+    "chased": (300, 1, 300),
     "busy": (8, 100, 300),
     "pages": (40, 0.3, 60_000),
     "bulk": (2, None, 10_000),
@@ -74,6 +77,8 @@ async def measure(options: argparse.Namespace) -> None:
                 (sent,) = struct.unpack_from("d", await reader.readexactly(TRAFFIC[name][2]))
                 if begins < (now := time.monotonic()) < ends:
                     delays_ms.setdefault((name, path), []).append(1000 * (now - sent))
+                if name == "chased":
+                    await reader.readexactly(1)
 
     async def send(name: str, path: str, address: tuple[str, int]) -> None:
         _, rate, size = TRAFFIC[name]
@@ -86,6 +91,9 @@ async def measure(options: argparse.Namespace) -> None:
             await asyncio.sleep(random.expovariate(rate) if rate else 0.005)
             writer.write(struct.pack("d", time.monotonic()).ljust(size))
             await writer.drain()
+            if name == "chased":
+                await asyncio.sleep(CHASE_AFTER_S)
+                writer.write(b".")
 
     await asyncio.start_server(receive, "0.0.0.0", PORT, backlog=1024)
     paths = {"cubic": ("192.0.2.2", PORT), "relay": ("127.0.0.2", PORT + 1)}

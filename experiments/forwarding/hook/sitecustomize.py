@@ -9,6 +9,6 @@ policy = os.environ["FORWARDING_POLICY"]
 if policy == "direct":
     detours.Detours.hub_for = lambda self, member: None
 if policy in ("region", "busy"):
-    detours.SMALL_FLEET_SITES = 0
+    detours.SMALL_FLEET_SITES = detours.MAX_SITE_LINKS = 0
 if policy == "region":
     detours.BUSY_CALLS = math.inf

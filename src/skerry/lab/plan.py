@@ -14,6 +14,7 @@ from skerry.lab.folder import Folder
 from skerry.lab.reservations import PORTS_A_BLOCK, AddressBlock
 from skerry.lab.settings import MAX_RELAYS, SITES_A_REGION, Settings
 from skerry.lab.wan.routes import Place, Route, Wan
+from skerry.net.detours import SMALL_FLEET_SITES
 from skerry.node.config import parse_address
 from skerry.node.install.inventory import Inventory, Machine, Site
 from skerry.node.private_files import write_private
@@ -23,7 +24,7 @@ SMALLEST_FIVE_NODE_REGION = 7
 SITES_A_RELAY = 60
 # A link takes two descriptors, and a process may be limited to 20,000.
 LINKS_A_RELAY = 7500
-LINKS_TO_OWN_REGION = 20
+OTHER_LINKS_A_SITE = 45
 # Over several machines. Firewalls between them need to pass only these.
 MACHINE_PORTS = range(7000, 16384)
 
@@ -59,8 +60,10 @@ class Plan(Struct):
         if self.settings.wan == "direct":
             return 0
         sites, regions = self.settings.sites, len(self.regions)
-        # A link to each other site, one from each node to each region, and those inside a region.
-        links_a_site = sites / 2 + self.settings.replicas * regions + LINKS_TO_OWN_REGION
+        # Each link between two sites counts half for each. Every node also has one to each region.
+        links_a_pair = self.settings.replicas + 1 if sites <= SMALL_FLEET_SITES else 1
+        links_a_site = links_a_pair * sites / 2 + self.settings.replicas * regions
+        links_a_site += OTHER_LINKS_A_SITE
         share = sites / max(len(self.settings.machines), 1)
         needed = max(share / SITES_A_RELAY, share * links_a_site / LINKS_A_RELAY)
         return self.settings.relays or min(math.ceil(needed), MAX_RELAYS)

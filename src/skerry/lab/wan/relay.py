@@ -39,7 +39,7 @@ SPARE_DESCRIPTORS = 32
 # Linux gives up on unacknowledged data after 15 retransmissions, and on a SYN after 6.
 GIVE_UP_S = 924.0
 GIVE_UP_CONNECTING_S = 127.0
-SHORTEST_NAP_S = 0.0002
+SHORTEST_NAP_S = 0.0007
 # Well under the shortest one-way delay, so whatever arrives during a nap is not yet due.
 LONGEST_NAP_S = 0.004
 # Arrivals are stamped by the wall clock. Any longer, and that was set or the socket was held back.
