@@ -7,7 +7,7 @@ plus 50 ms at p95. At 300 sites a node forwards under 4 calls a second, spread o
 too quiet to keep a connection. A new one takes two round trips before its first call can leave.
 
 One connection costs each end 26 kB outside the kernel, and under 1 µs of CPU a second while idle. Opening it costs
-both ends together about 10 ms of CPU on a busy machine, some 70% of it inside OpenSSL 3.0's handshake. So keeping
+both ends together 4 to 10 ms of CPU, as the machine is more or less busy, most of it inside OpenSSL 3.0. So keeping
 connections is cheap, and opening many at once is not.
 
 ## Options
@@ -17,7 +17,9 @@ connections is cheap, and opening many at once is not.
 - **busy** goes through the region until a pair makes 4 calls in 5 s.
 - **budget** is busy, but also dials while the node has fewer than 64 links to sites.
 - **hub at the site** is busy, with the region member that gives the shortest path.
-- **shipped** is busy, but a fleet of up to 64 sites dials at the first call, which goes through the region meanwhile.
+- **slow mesh** is busy, but each node also dials the sites that it calls, 0.3 a second.
+- **shared**, which is shipped, dials at that pace only if no node of its site has a link to the target. The others pass
+  their calls through that node. A fleet of up to 64 sites dials at the first call instead, from every node.
 
 The commands are in `experiments/forwarding/`. Times are beyond the pair's round trip, with 1% loss.
 
@@ -29,7 +31,7 @@ and 792 warm, too seldom for any pair to be busy. Cold includes a node's first c
 | direct | 85.6 / 357.8 | 2.7 / 6.2 | 1.4 / 4.2 | 7.1 | 257 |
 | region | 30.0 / 340.4 | 27.1 / 49.4 | 1.2 / 4.0 | 2.0 | 71 |
 | busy | 30.3 / 330.3 | 27.1 / 50.9 | 1.2 / 4.1 | 1.9 | 67 |
-| shipped | 27.7 / 337.0 | 2.5 / 7.0 | 1.3 / 4.8 | 8.2 | 297 |
+| shared | 27.7 / 337.0 | 2.5 / 7.0 | 1.3 / 4.8 | 8.2 | 297 |
 
 A **model** of the bench's calls, with no CPU cost, and with the links to regions already open. Cold is the first
 30 s, and warm is after 330 s. The links counted are those between sites.
@@ -39,32 +41,60 @@ A **model** of the bench's calls, with no CPU cost, and with the links to region
 | 30 | direct | 0 / 305 | 0 / 0 / 340 | 100% | 35 / 41 | 0.0 |
 | 30 | region | 23 / 33 | 22 / 32 / 347 | 0% | 0 / 0 | 0.0 |
 | 30 | busy | 21 / 32 | 0 / 30 / 344 | 59% | 11 / 34 | 0.5 |
-| 30 | shipped | 0 / 26 | 0 / 0 / 237 | 100% | 35 / 41 | 0.0 |
+| 30 | shared | 0 / 26 | 0 / 0 / 237 | 100% | 35 / 41 | 0.0 |
 | 100 | direct | 0 / 302 | 0 / 0 / 276 | 100% | 123 / 147 | 0.0 |
 | 100 | region | 23 / 36 | 23 / 36 / 293 | 0% | 0 / 0 | 0.0 |
 | 100 | busy | 23 / 36 | 22 / 35 / 296 | 13% | 5 / 103 | 1.0 |
 | 100 | budget | 0 / 34 | 0 / 33 / 281 | 68% | 68 / 111 | 0.1 |
 | 100 | hub at the site | 21 / 34 | 20 / 34 / 290 | 13% | 5 / 103 | 1.0 |
-| 100 | shipped | 23 / 36 | 22 / 35 / 296 | 13% | 5 / 103 | 1.0 |
+| 100 | slow mesh | 21 / 35 | 0 / 0 / 270 | 100% | 126 / 148 | 0.5 |
+| 100 | shared | 0 / 33 | 0 / 0 / 270 | 100% | 36 / 103 | 0.6 |
 | 300 | direct | 162 / 399 | 0 / 0 / 334 | 100% | 368 / 423 | 36.2 |
 | 300 | region | 23 / 39 | 23 / 39 / 337 | 0% | 0 / 0 | 0.0 |
 | 300 | busy | 23 / 39 | 23 / 39 / 337 | 0% | 0 / 31 | 0.4 |
 | 300 | budget | 22 / 38 | 21 / 37 / 334 | 25% | 70 / 196 | 1.0 |
 | 300 | hub at the site | 21 / 34 | 21 / 34 / 330 | 0% | 0 / 31 | 0.4 |
-| 300 | shipped | 23 / 39 | 23 / 39 / 337 | 0% | 0 / 31 | 0.4 |
+| 300 | slow mesh | 23 / 38 | 0 / 32 / 317 | 71% | 260 / 387 | 268.4 |
+| 300 | shared | 22 / 38 | 0 / 0 / 317 | 100% | 100 / 129 | 0.3 |
 
 ## The choice
 
 A detour costs one more access link, which is 20 ms in the lab's geography. No choice of hub removes that: only a
 quarter of the sites hold a region member, so the best hub saves 2 ms at the median.
 
-Only a direct link meets the p50 target. At 300 sites that means 368 links a node, which is about 10 MB. It also
-means 166,000 handshakes after a cold start, and 36 a second for good as idle links close. All three grow with the
-fleet, and the first minutes are far worse than the detour. A budget wins the median at 100 sites, but at 300 it
-opens 31,000 connections to gain 2 ms.
+Only a direct link meets the p50 target. From every node, that is 368 links a node at 300 sites and 166,000 handshakes,
+and at a safe pace it is still being built after six minutes. One link for each pair of sites is 100 a node, or 3 MB, and
+45,000 handshakes. The price is a hop inside the calling site for two calls in three. An unused link sends nothing,
+and closes after five minutes.
 
-So a small fleet goes direct, and meets both targets for reads. **Past 64 sites the p50 target is missed**, by about
-13 ms in the model, and the p95 target is met there. The model is a floor: the real lab's detour costs 4 ms more.
+A real lab of 100 sites on 5 cores of a busy machine, one run each with seed 40417
+(`skerry bench --load 0.15 --fullness 0.2 --warmup 50 --seconds 40`; `MAX_SITE_LINKS = 0` gives busy):
+
+| policy | launch, less its round trip, p50 / p95 ms | status through another site, p50 ms | cores: site / region nodes | WAN connections | WAN messages |
+|---|---|---|---|---|---|
+| busy | 27.4 / 276 | 97.5 | 1.53 / 0.39 | 5,634 | 96,535 |
+| shared | 3.0 / 262 | 77.5 | 1.60 / 0.35 | 10,112 | 90,695 |
+
+The median is met. The p95 is not about the path there: 9% of launches waited for rights, and those sent to their own
+site had a p95 of 200 ms. **It saves no CPU**, as the hub's work moves to a neighbour. While links are being opened it costs
+about 0.4% of a core a site, which at 300 sites lasts about three minutes. A node keeps at most 400 links to sites, so
+past 1,200 sites the rest go through regions. The lab needs twice the relays at 300 sites, for their descriptors.
+
+Linking to the target's leader was not built. A read costs one exchange inside the site wherever it arrives, so only
+writes would gain, and every election would move hundreds of links.
+
+## A second segment, to expose a loss
+
+A lone lost segment waits for TCP's timeout. If another follows it, the acknowledgement of that one starts the repair. With
+one byte sent 3 ms after each message, at 30 ms and 1% loss (`experiments.relay.against_tcp`, 6,000 messages each):
+
+| one way, p99.5 ms | Linux's CUBIC | the relay |
+|---|---|---|
+| alone | 251 | 245 |
+| chased | 59 | 53 |
+
+So it works, and the relay agrees. It is not shipped. A loss still costs 1.25 round trips, which takes a launch past 50 ms
+inside a region and past its allowance between regions, so only p99.9 would gain. And each chaser wakes both ends again.
 
 ## A wrong guess
 

@@ -31,7 +31,8 @@ wrong for 900 at once.
 | Dial whenever a hub is in doubt | 50,773 | 1,043 ms | p95 340-3,100 ms, and 50-150 failed calls a second |
 | At most one such dial in 2 s for a node, in bursts of 6 | 32,917 | 584 ms | p95 56-106 ms, no failed call |
 
-Listings still take 22 s to become whole, against a target of 10. We did not find out why.
+Listings still took 22 s to become whole in that run, against a target of 10. The bound also left the loop itself in place:
+[collapse.md](collapse.md) removes it.
 
 ## 3. The load generator
 

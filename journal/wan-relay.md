@@ -50,7 +50,18 @@ need to reset or silence a socket at an exact moment, chose the bare loop. CPU d
 20 µs a message, and it is 47 against 58.
 
 Fewer relays are cheaper, as one wake-up serves more: 43 µs a message with three, and 64 with ten. A
-process here may open 20,000 files and a connection takes two, so the default is one relay to 60 sites.
+process here may open 20,000 files and a connection takes two, so the default follows from the links that a
+fleet will open: one relay for a small fleet, two for 100 sites and ten for 300.
+
+A longer shortest nap pays for the extra relays. One run of 5 s each, on a quieter machine than above:
+
+| relays | messages/s | shortest nap | cores | late, p50 / p99 |
+|---|---|---|---|---|
+| 5 | 40,000 | 0.2 ms | 0.96 | 0.15 / 0.33 ms |
+| 9 | 33,000 | 0.2 ms | 1.00 | 0.12 / 0.32 ms |
+| 9 | 33,000 | 0.7 ms, chosen | 0.86 | 0.40 / 0.82 ms |
+
+The lower rate is an estimate for a fleet whose forwarded calls cross the WAN once each way, and not twice.
 
 Counting delay from the kernel's arrival stamp, instead of from the read, was meant to save wake-ups. It
 saved no CPU (47 µs against 48). It stays because a relay that reads late then adds nothing: with ten
