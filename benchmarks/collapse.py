@@ -65,7 +65,7 @@ def confine(pids, cores):
 
 
 def upheavals(directory):
-    """So far. A relay that has died counts nothing."""
+    """So far. A relay that has died takes its count of connections with it."""
     logs = "".join(log.read_text() for log in (directory / "logs").glob("*.log"))
     return Counter(
         {

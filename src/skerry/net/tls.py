@@ -18,7 +18,7 @@ from cryptography import x509
 from skerry.net.certificates import identity_in
 from skerry.net.link import Link
 from skerry.net.listener import Listener, split_address
-from skerry.net.tls_link import DROP_UNSENT, TlsLink, shake_hands
+from skerry.net.tls_link import DROP_UNSENT, TlsLink, shake_hands, until_ready
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
 
@@ -79,7 +79,7 @@ class TlsNetwork:
         try:
             with plain:
                 async with asyncio.timeout(HELLO_TIMEOUT_S):
-                    await _readable(plain)
+                    await until_ready(plain, is_reading=True)
                 async with self._turns:
                     if _has_hung_up(plain):
                         return
@@ -113,15 +113,6 @@ class TlsNetwork:
         context.load_verify_locations(authorities)
         context.load_cert_chain(certificate, key)
         return context
-
-
-async def _readable(sock: socket.socket) -> None:
-    loop, descriptor, ready = asyncio.get_running_loop(), sock.fileno(), asyncio.Event()
-    loop.add_reader(descriptor, ready.set)
-    try:
-        await ready.wait()
-    finally:
-        loop.remove_reader(descriptor)
 
 
 def _has_hung_up(sock: socket.socket) -> bool:

@@ -29,18 +29,21 @@ log = logging.getLogger(__name__)
 
 
 async def shake_hands(connection: ssl.SSLSocket) -> None:
-    loop, descriptor = asyncio.get_running_loop(), connection.fileno()
     while True:
         try:
             return connection.do_handshake()
         except _NOT_YET as wait:
             is_reading = isinstance(wait, ssl.SSLWantReadError)
-        ready = asyncio.Event()
-        (loop.add_reader if is_reading else loop.add_writer)(descriptor, ready.set)
-        try:
-            await ready.wait()
-        finally:
-            (loop.remove_reader if is_reading else loop.remove_writer)(descriptor)
+        await until_ready(connection, is_reading=is_reading)
+
+
+async def until_ready(sock: socket.socket, *, is_reading: bool) -> None:
+    loop, descriptor, ready = asyncio.get_running_loop(), sock.fileno(), asyncio.Event()
+    (loop.add_reader if is_reading else loop.add_writer)(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        (loop.remove_reader if is_reading else loop.remove_writer)(descriptor)
 
 
 class TlsLink:

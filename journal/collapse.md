@@ -1,0 +1,84 @@
+# A fleet that ran short of CPU stayed down
+
+## The problem
+
+Several large runs collapsed for minutes with no fault injected, and relays died with `Too many open files`
+([final-check.md](final-check.md)). The logs of one such run, of 300 sites on one machine, had 370,000 handshakes that were
+abandoned half way in two minutes, against about 1,000 lost leaders. A handshake costs its server 1.5 ms or more.
+
+`benchmarks/collapse.py` reproduces it in two minutes. It runs 70 sites on four cores at 0.3 of the peak's rates, which takes
+about three of them. The lab and its relays are then confined to fewer cores for 20 s, or stopped for 8 s.
+
+## The loops
+
+1. **A late link was closed and dialled again.** The new handshake had 3 s, like the probe that had just failed.
+2. **Every listener took one connection a turn**: the nodes' own, the relay's, and libuv's for the API. With slow turns the queue
+   grew until whatever reached its head had been abandoned. The node answered it anyway, and the caller was already back in line.
+3. **A relay got one node's share of the CPU**, 0.01 cores of the 0.17 that it needed, so every link looked dead. It held each
+   waiting connection's descriptors, and ended when it ran out. We found no leak.
+4. **Fallbacks added load.** A slow hub was passed by new links, and a slow index was asked twice.
+5. **Nothing was shed.** A starved node's queues are in the kernel, where admission cannot see them.
+
+## The rules now
+
+| rule | where |
+|---|---|
+| A link that misses its probe is set aside for 30 s. Its calls end and new ones are refused, as before, but its next frame revives it. | `net/channel.py` |
+| One slow handshake is left to finish, while fresh attempts of 3 s notice a heal. | `net/dialer.py` |
+| Time that a process lost itself counts twice over in its peers' favour. Repeated stalls put off an election. | `net/dialer.py`, `store/election.py` |
+| A listener takes its whole queue, skips callers that have left, and starts eight handshakes a turn. | `net/listener.py`, `net/tls.py` |
+| A late process opens no link that it can do without. Hedges sooner than 1 s get a tenth of calls, plus one in 5 s. | `net/detours.py`, `net/group_call.py` |
+| A process whose timers have run late for 2 s refuses a share of its clients' requests, also those that other nodes pass on. | `runtime/strain.py` |
+| A relay has a session of its own, and refuses connections that it has no descriptors for. | `lab/wan/` |
+
+## Figures
+
+On five cores of a busy 32-core AMD EPYC; each row is one run. Goodput is calls served within 2 s, and was 1,630 to 1,700 a
+second before the overload, except as marked. Service is normal when under 1% of calls are late, refused, failed or partial.
+The release ran with its own load generator, and the later code also has cheaper calls.
+
+| overload | code | seed | goodput during | normal after | a 429's p50 | handshakes abandoned | leaders given up |
+|---|---|---|---|---|---|---|---|
+| 2 cores | `3558bf8` | 52801 | 717, falling to 43 | not in 24 s | 3.4 s | 56,155 | 113 |
+| 2 cores | now | 52801 | 1,177, level at 1,020 | 8 s | 0.46 s | 36 | 32 |
+| 2 cores | now | 90164 | 1,089 | 8 s | 0.38 s | 72 | 43 |
+| 1 core | now | 31958 | 234 | 10 s | 0.55 s | 79 | 135 |
+| stopped | `3558bf8` | 77310 | | not in 24 s | 4.2 s | 54,308 | 47 |
+| stopped | now | 77310 | | 10 s | 1.8 s | 20 | 26 |
+
+The last run began at 2,250 calls a second, for a reason that we did not find. Both squeezed runs of the release, this one and
+the one below, lost a relay. They also had 3 and 1 answers counted as wrong: each a resize that got 202 and did not finish in 30 s.
+
+The steps, all with seed 1:
+
+| | 1 core: goodput; normal after | 2 cores: goodput; normal after; a 429's p50 |
+|---|---|---|
+| The release | 219; never | 816; never; none |
+| Links and handshakes kept, and peers' and relays' queues taken whole | 269; never | |
+| Also the API's queue, the relay's session and shared links | 146; 16 s | 1,212; 10 s; 6.2 s |
+| Also shedding and rationed hedges | | 1,052; 8 s; 0.42 s |
+| Also no optional links | | 1,224; 8 s; 0.33 s |
+| The same without shedding | | 1,238; 8 s; none |
+| Also shedding of forwarded writes | 212; 12 s | 1,304; 12 s; 0.44 s |
+
+## Wrong guesses
+
+- That keeping links would be enough. It was not, while the relay starved and the API's queue stood.
+- That shedding would raise goodput. At two cores it does not, as a 429 costs much of what a status call does, and launches are
+  sent again. It stays because at one core it turns waits of 10 s into refusals within a second.
+- That elections drove it. They follow the overload, and stop with it.
+
+## Not built
+
+- **Session resumption and other key types.** With almost no handshake repeated, there is little left to resume.
+- **Asking the kernel whether a probe was acknowledged**, to tell a slow peer from a cut. Any proxy answers for the peer, and so
+  does the lab's relay.
+- **Shedding until timers are on time.** If something else takes the CPU, that ends at refusing everything. The share is
+  proportional to the lateness instead.
+
+## What remains
+
+Goodput at two cores is 66-70% of normal, short of the 80% that we wanted, and the slowest 1% of calls still take 10 s. Linux
+gives each process an equal share, about 0.013 cores here. An index node or a hot site's leader needs five times that, so they are
+far more overloaded than the fleet, and the light nodes are not late enough to yield. Recovery takes 8-10 s, on cores that the
+usual load nearly fills. None of this has been run at 300 sites.
