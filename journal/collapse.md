@@ -59,7 +59,7 @@ The steps, all with seed 1:
 | Also shedding and rationed hedges | | 1,052; 8 s; 0.42 s |
 | Also no optional links | | 1,224; 8 s; 0.33 s |
 | The same without shedding | | 1,238; 8 s; none |
-| Also shedding of forwarded writes | 212; 12 s | 1,304; 12 s; 0.44 s |
+| Also shedding of forwarded writes | 212; 10 s | 1,304; 12 s; 0.44 s |
 
 ## Wrong guesses
 
