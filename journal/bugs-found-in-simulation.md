@@ -39,8 +39,8 @@ were in use, the server was deleted 43 ms later, and the answer to the ledger co
 ledger's rights. So the ledger counted 9 of 9 when 8 were used. The first fix had the launch's own site
 ask again if its idle rights would make the room. That left the same race at any other site, which
 seed 61500 met within the next thousand fleets. A site now answers the ledger with everything that is
-idle on any edge, as far as the ledger's edge goes, so it counts for no more than it used at one moment, unless it repays its
-pool between its two answers ([quota-escrow.md](quota-escrow.md)).
+idle on any edge, as far as the ledger's edge goes, so it counts for no more than it used at one moment. Seed 3003010
+then had a site repay its pool between its two answers, and the ledger now polls that pool again ([quota-escrow.md](quota-escrow.md)).
 The quota model's figures did not move (60 sites, one seed: 2.60% wait, p99 36 ms, before and after).
 Tests: only the two seeds, which met the race at `395a85d` and `22f778c` and pass there with the fix.
 

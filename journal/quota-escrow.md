@@ -41,12 +41,11 @@ and a new leader needs nothing from the old one.
   right in use counts against one edge. That also cut notes a launch from 0.72 to 0.62, as sites no
   longer repaid the pool for long-lived servers with the ledger's rights.
 
-The model keeps eleven rules, and fails without each. With two delayed notes the search was stopped
+The model keeps thirteen rules, and fails without each. With two delayed notes the search was stopped
 unfinished, after eight minutes and 4.8 GB. Stamps are reduced to the two comparisons that
-are made on them, which is what keeps it finite. I first wanted to assert that a 403 implies the sum of
-each site's *peak* use. A delete and a launch that both race with the poll break that, and no protocol
-short of freezing every site could keep it. The promise is now stated as it holds: a 403 counts every
-server that existed at some moment of the request.
+are made on them, which is what keeps it finite. It asserts that a 403 is covered by the sum of each
+site's *peak* use. I first thought that no protocol short of freezing every site could keep that, which
+was [wrong](#returns-that-race-with-a-poll).
 
 ## Restores
 
@@ -115,12 +114,30 @@ a relay merges notes for the same next hop, three calls to a hop are open at mos
 way to a later one, one turn of the event loop is one transaction, and planning has a budget. With
 that, the same 2,000 senders filled 300 sites in about half a minute ([full-peak.md](full-peak.md)).
 
-## A 403 that the simulator still objects to
+## Returns that race with a poll
 
-Fleet seed 3003010 fails the check that a 403 is covered by the sum of each site's peak use. A site told its pool of 4 cores
-in use, and the pool answered the ledger. That server was then deleted, a waiting launch took 1 of its cores, and a second
-recall took the other 3 back to the pool, after the pool's answer. The ledger counted 5 for a site whose peak was 4.
+Fleet seed 3003010, one in 7,000, failed the check that a 403 is covered by the sum of each site's peak use. A site told its pool
+of 4 cores in use, and the pool answered the ledger. That server was then deleted, a waiting launch took 1 of its cores, and a
+second recall took the other 3 back to the pool, after the pool's answer. The ledger counted 5 for a site whose peak was 4.
 
-The refusal is within the stated limit, as servers of 6 cores existed there while the request was open. We tried a check that
-allows for repayments, and took it out again: it was weaker than the one that failed. The fix is for the ledger to poll a pool
-again after such an answer. It is not built, so the seed still fails. It is the only such failure in 7,000 fleet seeds.
+| option | outcome |
+|---|---|
+| A check that allows for repayments | Weaker than the one that failed, and taken out again. |
+| Always poll the pools after the sites | Not built: another round before every 403. |
+| Answers carry the totals returned on the site's other edge, and the ledger polls a holder again if its answer is behind | Chosen. It costs a round only when the race has happened. |
+
+The model now asserts the sum of peaks. With only the pool polled again, Spin found the mirror image, which no seed had met: a
+site answers the ledger, returns a right to it in a note that is lost, and then uses the pool's. So a pool passes on what its
+sites said of the ledger. With both rules the model holds (3.2 million states), and it fails without either.
+
+It also holds now without the rule that each right in use counts against one edge, so that one has left the list of rules that
+must fail. The code keeps it, as it saves notes. The new fields are trailing, and an answer without them is taken as before.
+Tests: the two `test_*_is_polled_again_*` in `tests/quota/test_scenarios.py`.
+
+## Two smaller findings
+
+- A launch gave up after 6.5 s, but one that a follower had forwarded was ended by the store after 6.48 s, with "waited too
+  long" and no name. A launch now gives up just before its own deadline.
+- A site that was funded during a raid was then awaited like any other, although a raid proves nothing. Without that, the race
+  of 1,500 launches from 50 sites for 500 cores takes 1.8 s on average in the event model of 300 sites, and not 2.0 (30 seeds;
+  1.1 to 2.5 s). The model does not explain the 7.5 s of a real fleet of 300.

@@ -4,8 +4,8 @@
 
 A wait on the region's pool fits in 50 ms, and a wait on a ledger does not. So the launch p99 is met
 exactly when under 1% of launches go to a ledger. On our load at 300 sites, an oracle that moves every
-spare core for free sends 0.60% there. We reach 1.02 to 1.08%. **The target is missed at 300 sites**, and met in
-the model at 30 and 100, where a small tenant has fewer regions to cover. The full tables are in
+spare core for free sends 0.60% there. We reach 0.93 to 0.99%, so **at 300 sites the target has no margin**. It has
+some at 30 and 100, where a small tenant has fewer regions to cover. The current figures are in
 [docs/quota.md](../docs/quota.md#figures).
 
 ## The path
@@ -94,18 +94,76 @@ The gain is twice the spread between seeds, and still not enough. Its price is t
 waits, which the earlier policy met at 30 and 300 sites. Small fleets pay most, for a gain that their
 p99 does not need: I tuned at 300 sites only, and saw this last.
 
+That model, at 300 sites on seed 1, ranked the policies in `experiments/quota/policies.py` so:
+
+| 300 sites, seed 1 | wait | on a ledger | p99 | p99.9 | tight quotas: wait, on a ledger | notes a launch | cut site has room |
+|---|---|---|---|---|---|---|---|
+| target | under 3% | under 1% | under 50 ms | under 600 ms | | | |
+| keep what deletes free | 19.38% | 19.38% | 262 ms | 566 ms | 25.5%, 25.5% | 0.33 | 42% |
+| refill sites by demand | 2.91% | 2.91% | 350 ms | 653 ms | 13.2%, 13.2% | 0.36 | 93% |
+| place by waits saved, sites only | 2.39% | 2.39% | 318 ms | 627 ms | 9.5%, 9.5% | 0.44 | 93% |
+| the same, with pools | 3.57% | 1.03% | 75 ms | 507 ms | 13.8%, 6.6% | 0.74 | 88% |
+| with pools and shares | 3.17% | 1.02% | 62 ms | 506 ms | 14.0%, 6.7% | 0.73 | 88% |
+| the same, with more in the pools | 3.88% | 0.99% | 46 ms | 519 ms | 17.6%, 6.7% | 0.91 | 86% |
+| an oracle (`floor.py`; cores only) | 1.46% | 0.60% | | | | | |
+
+## The slow waits that the model did not count
+
+At 100 sites, real processes had 0.97% of launches over 50 ms, where the model sent 0.53% to a ledger. The model timed a launch
+from when its site got to it, and counted only waits on a ledger as slow. Timed from when it was due, 1.15% were over 42 ms there,
+and 1.46 to 1.53% at 300 sites. Most of the difference was bursts on the pool: each launch was asked for as it came, at gaps of
+4, 8 and 16 ms, over up to 40 ms. Reading the code showed one more cause, which the model lacks: in a fleet of over 64 sites, a
+quiet site had no link to its pool, and went through its region at twice the round trip.
+
+The changes are in points of all launches, from samples of the tenants, good to about 0.02.
+
+| option | slow | wait | notes | kept |
+|---|---|---|---|---|
+| Ask the pool only for the difference, smallest first, and for the rest of a burst ahead | -0.34 (over 44 ms) | -0.04 | -0.01 | yes |
+| The pool at the most central site | -0.02 (over 44 ms) | 0 | 0 | yes |
+| A lone site's last 4 to 16 cores lie in its pool. This failed before, when the two did not add up | -0.06 | +0.33 | +0.13 | yes |
+| A site where the project deletes reports a deficit after 120 s, not 20 | 0 | +0.06 | -0.15 | yes |
+| The incumbent's bonus 1.5; repay a pool after 3 s; no answer to a report that changes no band | 0 | 0 | -0.06 | yes |
+| With 5 pools: a wait on the pool costs 0.5, and sites keep more | +0.14 | -1.16 | -0.06 | up to 7 pools |
+| A wait on the pool costs 0.05, and more weight for unseen sites | -0.04 | +0.65 | +0.23 | no |
+| Every holder reports within a second | -0.02 | +0.08 | +1.03 | no |
+| The ledger plans again at once after a raid (tight quotas) | -0.02 | -0.02 | +0.10 | no |
+| Raid the idlest holders, not the richest | 0 | 0 | 0 | no |
+| A ladder in which small launches pass a large one | 0 | +0.02 | +0.04 | no |
+| Bound: every burst arrives smallest first | -0.02 | -0.17 | 0 | not built |
+| Bound: no packet is ever lost | -0.03 | 0 | 0 | not built |
+| Bound: a site borrows from its siblings for free | -0.04 | | | not built |
+
+| at full size, before and after | wait | on a ledger | over 42 ms | notes a launch |
+|---|---|---|---|---|
+| 300 sites, seed 7 | 3.14%, 3.58% | 1.03%, 0.93% | 1.46%, 0.94% | 0.72, 0.64 |
+| 300 sites, seed 8 | 3.35%, 3.78% | 1.08%, 0.99% | 1.46%, 1.00% | 0.80, 0.71 |
+| 300 sites, seed 9 | 3.35%, 3.77% | 1.09%, 0.98% | 1.53%, 1.00% | 0.76, 0.68 |
+| 100 sites | 3.43%, 2.63% | 0.60%, 0.73% | 1.15%, 0.74% | 0.69, 0.48 |
+| 30 sites | 3.08%, 2.52% | 0.27%, 0.40% | 0.83%, 0.44% | 0.60, 0.47 |
+
+REAL
+
+## Pools by distance
+
+The oracle's floor assumes a pool for each region, and ten regions in place of fifteen gave 0.83% in place of 0.99%. So I expected
+much of pools that serve every site within some distance, whatever its region (`compare.py --radius`). They lose: what they save
+on the ledger comes back as waits on a pool that is too far.
+
+| radius, seeds 1 and 4 | on a ledger | over 42 ms | over 46 ms |
+|---|---|---|---|
+| by region | 0.91%, 0.98% | 0.92%, 0.99% | 0.91%, 0.98% |
+| 17 ms | 0.94%, 0.96% | 1.00%, 1.01% | 0.95%, 0.96% |
+| 19.5 ms | 0.85%, 0.91% | 0.98%, 1.07% | 0.88%, 0.94% |
+| 23 ms | 0.84%, 0.90% | 1.21%, 1.24% | 0.92%, 0.94% |
+
 ## What is left
 
-Of the remaining point, about 0.45 are tight quotas (oracle: 0.30) and the rest are tenants with fewer
-than 200 servers (oracle: 0.30). The oracle ignores instances, splits flavors, pools everything and
-refills before each launch. No option above saves over 0.06, so I doubt that placement alone gets well
-under 1%.
+On seed 1, tight quotas give 0.43 (oracle: 0.31), and other tenants of under 200 servers 0.45 (oracle: 0.29). A tenant with 7
+spare instances and 23 spare cores over five regions cannot hold an 8-core launch ready in each. The oracle ignores instances,
+splits flavors, knows every site in advance, pools everything and refills before each launch. I doubt that placement gets
+under 0.85%.
 
-A site asks its pool for a whole launch, even when it holds most of it from the ledger. Asking only for
-the difference saved 0.03 in a trial, at no cost. It changes what a want means, so it needs the
-protocol's checks first. Sites should also keep more, and pool less, in a fleet of few regions.
-
-The auction's prior (flavor odds, a tenth of launches in bursts of up to 24) is the stated load's. A
-fleet with much larger flavors would wait more, though never get a wrong answer. Learning the prior
-from each project's launches is the next thing to try. The other is borrowing directly from a
-neighbouring site.
+The auction's prior (flavor odds, a tenth of launches in bursts of up to 24) is the stated load's. A fleet with much larger
+flavors would wait more, though never get a wrong answer. Learning it from each project's launches cannot help on this load, and
+is not built.
