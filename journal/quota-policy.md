@@ -111,7 +111,7 @@ That model, at 300 sites on seed 1, ranked the policies in `experiments/quota/po
 
 At 100 sites, real processes had 0.97% of launches over 50 ms, where the model sent 0.53% to a ledger. The model timed a launch
 from when its site got to it, and counted only waits on a ledger as slow. Timed from when it was due, 1.15% were over 42 ms there,
-and 1.46 to 1.53% at 300 sites. Most of the difference was bursts on the pool: each launch was asked for as it came, at gaps of
+and 1.46 to 1.53% at 300 sites. Most of that difference was bursts on the pool: each launch was asked for as it came, at gaps of
 4, 8 and 16 ms, over up to 40 ms. Reading the code showed one more cause, which the model lacks: in a fleet of over 64 sites, a
 quiet site had no link to its pool, and went through its region at twice the round trip.
 
@@ -142,7 +142,16 @@ The changes are in points of all launches, from samples of the tenants, good to 
 | 100 sites | 3.43%, 2.63% | 0.60%, 0.73% | 1.15%, 0.74% | 0.69, 0.48 |
 | 30 sites | 3.08%, 2.52% | 0.27%, 0.40% | 0.83%, 0.44% | 0.60, 0.47 |
 
-REAL
+Real processes gained less than the model. These are single runs of 100 s on 8 cores of a busy machine, with 68 sites in 10
+regions, 1% loss and `--seed 5 --no-reads --follow 0.05`; 38,650 launches each. The later code also has other changes.
+
+| | wait: real, model | over 50 ms, real | of them 50 to 75 ms | over 42 ms, model | launch p99, real |
+|---|---|---|---|---|---|
+| before (`3558bf8`) | 3.8%, 4.0% | 1.07% | 0.12% | 1.68% | 60 ms |
+| after | 4.4%, 4.3% | 0.93% | 0.02% | 1.05% | 45 ms |
+
+So the model has the share of waits right, and overstates a burst's: on a quiet node a burst arrives within about 5 ms, and the
+model spreads it over 12. With reads as well those 8 cores were saturated, and 6.1% were over 50 ms, most with rights in hand.
 
 ## Pools by distance
 
