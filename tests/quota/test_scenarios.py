@@ -179,9 +179,10 @@ def test_want_that_arrives_during_a_poll_is_not_refused_by_it():
     assert notices[SITE].is_recall
 
 
-def test_pool_is_polled_again_if_a_site_repaid_it_between_their_answers():
-    region = Region(limit=5)
-    region.hear(POOL, Edge(stamp=1), owed=cores(4))
+def poll_of_a_full_quota(pooled):
+    """The pool holds that many cores and the site one, and another site wants one more."""
+    region = Region(limit=pooled + 1)
+    region.hear(POOL, Edge(stamp=1), owed=cores(pooled))
     region.hear(SITE, Edge(stamp=1), owed=cores(1))
     wants = (Want(1, cores(1)),)
     recalls = region.hear(OTHER, Edge(stamp=1), wants=wants)
@@ -190,6 +191,11 @@ def test_pool_is_polled_again_if_a_site_repaid_it_between_their_answers():
         recalls.update(region.hear(holder, edge, answers=recalls[holder].edge.stamp, **fields))
 
     answer(OTHER, Edge(stamp=2), wants=wants)
+    return recalls, answer
+
+
+def test_pool_is_polled_again_if_a_site_repaid_it_between_their_answers():
+    recalls, answer = poll_of_a_full_quota(pooled=4)
     answer(POOL, Edge(cores(4), stamp=2), borrowers={SITE: (cores(0), cores(0))})
     # The site's 4-core server goes, it repays the pool, and a launch takes the ledger's core.
     site = Site()
@@ -205,16 +211,7 @@ def test_pool_is_polled_again_if_a_site_repaid_it_between_their_answers():
 
 
 def test_site_is_polled_again_if_its_pool_knows_of_a_return_that_the_ledger_missed():
-    region = Region(limit=2)
-    region.hear(POOL, Edge(stamp=1), owed=cores(1))
-    region.hear(SITE, Edge(stamp=1), owed=cores(1))
-    wants = (Want(1, cores(1)),)
-    recalls = region.hear(OTHER, Edge(stamp=1), wants=wants)
-
-    def answer(holder, edge, **fields):
-        recalls.update(region.hear(holder, edge, answers=recalls[holder].edge.stamp, **fields))
-
-    answer(OTHER, Edge(stamp=2), wants=wants)
+    recalls, answer = poll_of_a_full_quota(pooled=1)
     answer(SITE, Edge(cores(1), stamp=2))
     # Its server goes, its answer to a repeated recall is lost, and a launch takes the pool's core.
     answer(POOL, Edge(cores(1), stamp=2), borrowers={SITE: (cores(0), cores(1))})
