@@ -26,10 +26,16 @@ def nodes(world, monkeypatch, request):
     """A test may give other values to some of the limits in `detours`."""
     for name, value in {"SMALL_FLEET_SITES": 3, **getattr(request, "param", {})}.items():
         monkeypatch.setattr(detours, name, value)
-    members = [Member(i.name, i.site, i.name, i.name) for i in IDENTITIES]
+    nodes = start_nodes(world, IDENTITIES)
+    assert ask(nodes, "r/1") == "a/1"
+    return nodes
+
+
+def start_nodes(world, identities):
+    members = [Member(i.name, i.site, i.name, i.name) for i in identities]
     groups = [
         Group(name, kind, number, "r", tuple(m for m in members if m.name[0] == name))
-        for number, (name, kind) in enumerate({i.name[0]: i.role for i in IDENTITIES}.items())
+        for number, (name, kind) in enumerate({i.name[0]: i.role for i in identities}.items())
     ]
 
     async def who(peer, _):
@@ -41,9 +47,8 @@ def nodes(world, monkeypatch, request):
         await rpc.listen(process.name)
         return rpc
 
-    nodes = {identity.name: world.add(identity, main).start() for identity in IDENTITIES}
+    nodes = {identity.name: world.add(identity, main).start() for identity in identities}
     world.run_until(lambda: all(node.program for node in nodes.values()))
-    assert ask(nodes, "r/1") == "a/1"
     return nodes
 
 
@@ -175,3 +180,15 @@ def test_a_method_that_is_kept_direct_opens_a_link_although_a_neighbour_has_one(
         ask(nodes, "b/1", caller)
     world.run_for(1)
     assert [nodes[name].program.is_connected("b/1") for name in ("a/2", "a/3")] == [True, False]
+
+
+def test_a_call_tries_another_hub_when_the_one_that_it_dials_is_frozen(world, monkeypatch):
+    monkeypatch.setattr(detours, "SMALL_FLEET_SITES", 0)
+    monkeypatch.setattr(detours, "MAX_DIAL_BURST", 0)
+    homes = [Identity("site", "b", f"b/{number}") for number in (1, 2, 3)]
+    hubs = [Identity("region", "b", f"r/{number}") for number in (1, 2, 3)]
+    nodes = start_nodes(world, [CALLER, *homes, *hubs])
+    nodes["r/1"].pause()
+    began = world.now
+    assert ask(nodes, "b/1") == "a/1"
+    assert world.now - began < 2.5

@@ -14,6 +14,7 @@ import msgspec
 
 from skerry.net.channel import Method
 from skerry.net.dialer import Dialer
+from skerry.net.group_call import SLOW_CONNECT_S
 from skerry.net.site_links import SiteLinks
 from skerry.net.topology import Group, Identity, Topology, group_of
 from skerry.runtime import Runtime
@@ -88,13 +89,17 @@ class Detours:
                 self._dialer.dial(member)
             return hub
         # With no connection to a hub, the first call is no quicker through one.
-        for name in hubs:
-            if name not in self._dialer.open and not self._dialer.is_down(name):
-                self._dialer.dial(name)
-                break
+        hopeful = next(filter(self._may_connect_soon, hubs), None)
+        if hopeful:
+            self._dialer.dial(hopeful)
         if is_small_fleet or not hubs or self._may_dial(member):
             return None
-        return min(hubs, key=lambda hub: (hub not in self._dialer.open, self._dialer.is_down(hub)))
+        return self._first_open(hubs) or hopeful or min(hubs, key=self._dialer.is_down)
+
+    def _may_connect_soon(self, hub: str) -> bool:
+        """A hedge must not wait for the connection that its first attempt is stuck behind."""
+        is_stuck = self._dialer.is_slow_to_connect(hub, SLOW_CONNECT_S - EARLY_DOUBT_S)
+        return hub not in self._dialer.open and not is_stuck
 
     def _first_open(self, hubs: list[str]) -> str | None:
         found = [name for name in hubs if name in self._dialer.open]

@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 @dataclass
 class _Dial:
+    began_at: float
     wanted_at: float
     fault: str = ""
     calls: list[Call[Any]] = field(default_factory=list)
@@ -95,11 +96,16 @@ class Dialer:
         dial = self._dials.get(target)
         return dial is not None and bool(dial.fault)
 
+    def is_slow_to_connect(self, target: str, patience_s: float) -> bool:
+        """Or is known to be down."""
+        dial, now = self._dials.get(target), self._runtime.clock.monotonic()
+        return dial is not None and (bool(dial.fault) or now - dial.began_at >= patience_s)
+
     def dial(self, target: str) -> _Dial:
         now = self._runtime.clock.monotonic()
         dial = self._dials.get(target)
         if dial is None:
-            dial = self._dials[target] = _Dial(now)
+            dial = self._dials[target] = _Dial(now, now)
             self._runtime.spawn(self._keep_dialling(target, dial), f"dial {target}")
         dial.wanted_at = now
         return dial
