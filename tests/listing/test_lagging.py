@@ -78,6 +78,19 @@ def test_listing_is_refused_rather_than_lose_a_row_that_was_listed(fleet):
     assert names(fleet, "site-006") == {"old", "new"}
 
 
+def test_cut_site_lists_its_own_servers_while_its_index_node_is_catching_up(fleet):
+    fleet.tenant.at("site-004").boot(name="own")
+    for node in ("region-01/node-1", COLLECTOR):
+        withhold_rows(fleet, node, FAR_NODES)
+    fleet.tenant.at("site-003").boot(name="new")
+    fleet.world.run_for(25)
+    fleet.cut("site-004")
+    body = fleet.tenant.at("site-004").list("freshness=true").expect(200).json
+    assert fleet[FAR_NODES[0]].runtime.counts["listing_pages_withheld"] > 0
+    assert [server["name"] for server in body["servers"]] == ["own"]
+    assert len(body["freshness"]["unavailable_sites"]) == 5
+
+
 def test_node_lists_what_it_has_once_the_peers_that_knew_better_are_gone(fleet):
     for node in ("region-01/node-1", COLLECTOR):
         withhold_rows(fleet, node, FAR_NODES)

@@ -5,6 +5,7 @@ import pytest
 from skerry.listing import ListQuery, renderings, rows
 from skerry.listing.renderings import Renderings
 from skerry.mapper import replace
+from skerry.net.channel import encode
 
 AWKWARD = {"href": "/\x01", "status": '"},{"id":', "\\": "%b ü\n"}
 
@@ -57,4 +58,16 @@ def test_kept_rows_stay_bounded(make_server, monkeypatch):
         query = ListQuery(project_id=f"p{number // 10}")
         kept.of([rows.pack(make_server()) for _ in range(4)], "wide", query)
         held = sum(len(page.by_row) for page in kept._pages.values())
-        assert 4 <= held <= 20 and kept.size_bytes == held * 1000
+        keys = sum(len(encode(query)) for _, query in kept._pages)
+        assert 4 <= held <= 20 and kept.size_bytes == held * 1000 + keys
+
+
+@pytest.mark.parametrize("large", ["query", "row"])
+def test_what_a_short_rendering_holds_on_to_counts_too(make_server, monkeypatch, large):
+    monkeypatch.setattr(renderings, "MAX_KEPT_BYTES", 100_000)
+    kept, bulk = Renderings({"brief": lambda _: b"{}"}), "x" * 10_000
+    for number in range(200):
+        query = ListQuery(project_id="p", user_id=f"{number}{bulk if large == 'query' else ''}")
+        server = make_server(metadata={"bulk": bulk} if large == "row" else {})
+        kept.of([rows.pack(server)], "brief", query)
+    assert 1 <= len(kept._pages) <= 10

@@ -2,14 +2,21 @@
 
 import math
 from collections import Counter
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
-from skerry.listing.protocol import Answer
+from skerry.listing.protocol import CONFIRM, Answer
 from skerry.listing.query import BOUND_MS
-from skerry.listing.routes import index_line
+from skerry.listing.routes import NEAR_REGIONS, index_line
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Group
-from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unauthenticated, Unavailable
+from skerry.runtime.errors import (
+    Forbidden,
+    OutcomeUnknown,
+    SkerryError,
+    Unauthenticated,
+    Unavailable,
+)
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -32,6 +39,8 @@ MAX_ASKING_S = 7.0
 # With this many under way, further requests are spread over the nodes instead of hedged.
 BUSY_REQUESTS = 2
 SHUN_S = 5.0
+# While no near index answers, one more region is dialled this often.
+SEEK_EVERY_S = 2.0
 
 
 class Asked(NamedTuple):
@@ -47,6 +56,8 @@ class Indexes:
         self._asking = 0
         self._waiting_on: Counter[str] = Counter()
         self._failed_at: dict[str, float] = {}
+        # How many far regions have been dialled since a near index last answered, and when.
+        self._sought, self._sought_at = 0, -math.inf
         rpc.topology.watch(self._forget_lines)
 
     async def ask(
@@ -91,8 +102,42 @@ class Indexes:
     async def _ask_in_line(
         self, method: Method[Request, Answer], request: Request, patience: Patience, deadline: float
     ) -> Asked | None:
+        began_at, lines = self._clock.monotonic(), self._read_lines()
+        near = await self._ask_regions(lines[:NEAR_REGIONS], method, request, patience, deadline)
+        if near and not near.answer.is_outdated:
+            self._sought = 0
+            return near
+        # Only in the time that the near regions left over, so that a cut site waits no longer.
+        deadline = min(deadline, began_at + 3 * patience.timeout_s)
+        patience = Patience(2 * patience.timeout_s, 2 * patience.hedge_after_s)
+        far = await self._ask_regions(self._far_line(), method, request, patience, deadline)
+        return far or near
+
+    def _far_line(self) -> list[tuple[str, list[str]]]:
+        """A far region that is connected. Only the first to be dialled is worth waiting for."""
+        far, now = self._read_lines()[NEAR_REGIONS:], self._clock.monotonic()
+        if connected := [line for line in far if any(map(self._rpc.is_connected, line[1]))]:
+            return connected[:NEAR_REGIONS]
+        if far and now - self._sought_at > SEEK_EVERY_S:
+            for member in far[self._sought % len(far)][1]:
+                self._rpc.runtime.spawn(self._dial(member), "seek a listing index")
+            self._sought, self._sought_at = self._sought + 1, now
+        return far[:1] if self._sought <= 1 else []
+
+    async def _dial(self, member: str) -> None:
+        with suppress(SkerryError):
+            await self._rpc.call(member, CONFIRM, None, SEEK_EVERY_S)
+
+    async def _ask_regions(
+        self,
+        lines: list[tuple[str, list[str]]],
+        method: Method[Request, Answer],
+        request: Request,
+        patience: Patience,
+        deadline: float,
+    ) -> Asked | None:
         best = None
-        for scale, (region, members) in enumerate(self._read_lines(), start=1):
+        for scale, (region, members) in enumerate(lines, start=1):
             while members and (asked_at := self._clock.monotonic()) < deadline:
                 timeout_s = min(scale * patience.timeout_s, deadline - asked_at)
                 try:
@@ -103,7 +148,9 @@ class Indexes:
                     break
                 if not answer.is_behind:
                     return Asked(answer, asked_at)
-                if best is None or _merit(answer) > _merit(best.answer):
+                is_better = best is None or _merit(answer) > _merit(best.answer)
+                # A cut site must list its own servers, whatever state its own index node is in.
+                if is_better and not (answer.is_outdated and self._stands_here(answer.index)):
                     best = Asked(answer, asked_at)
                 others = [member for member in members if member != answer.index]
                 members = others if len(others) < len(members) else []
@@ -111,12 +158,16 @@ class Indexes:
         return best
 
     async def ask_any(self, method: Method[Request, Reply], request: Request) -> Reply | None:
-        for region, members in self._read_lines():
+        for region, members in self._read_lines()[:NEAR_REGIONS]:
             try:
                 return await self._rpc.call_group(region, method, request, *FOR_A_PAGE, members)
             except NO_ANSWER:
                 continue
         return None
+
+    def _stands_here(self, name: str) -> bool:
+        member = self._rpc.topology.member(name)
+        return member is not None and member.site == self._rpc.site
 
     def _forget_lines(self, _changed: Group) -> None:
         self._lines = None

@@ -2,44 +2,41 @@
 
 Each site is followed by one index node, its collector, which publishes to all the others. The
 site needs no failure detector: the other nodes see its age grow, and take over in a fixed order,
-each until an earlier one is heard publishing the site again.
+each until an earlier one is heard publishing the site again. The order runs through the whole
+fleet and skips nodes that are lost, but only its first few live nodes ever try a site.
 """
 
 import asyncio
 import math
-from dataclasses import dataclass
 
 from skerry.listing.archive import UNKNOWN_AGE_S, Archive
+from skerry.listing.duty import SILENT_S, Duty
 from skerry.listing.index import Index
 from skerry.listing.protocol import CONFIRM, PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
 from skerry.listing.rounds import RESEND_S, ROUND_S, until_next
-from skerry.listing.routes import index_line, index_members
+from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
 from skerry.listing.upstream import RENEW_S, Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
+from skerry.runtime.budget import Budget
 from skerry.runtime.disk import Disk
 
 # The age at which the second node in line follows a site itself; each later one waits a step more.
 TAKE_OVER_AGE_S = 2.0
 TAKE_OVER_STEP_S = 0.7
-# A replica that is silent for this long is left for the site's next.
-SILENT_S = 1.2
+MAX_LIVE_COLLECTORS = 4
+# A peer that pushes nothing for this long is skipped, as is one that cannot be reached.
+LOST_AFTER_S = 1.6
+# For sites beyond the near regions. One side of a split fleet must not dial all of the other.
+FAR_ATTEMPTS_PER_S = 3.0
+MAX_FAR_ATTEMPTS_AT_ONCE = 60
+# A node that runs late sees everything late, by several times its own lateness.
+SLACK_TIMES = 4
 # A node that still lacks sites this long after it started, and can pull nothing, answers anyway.
 REBUILD_PATIENCE_S = 10.0
 # Offers are repeated at each renewal of a subscription.
 OFFER_STANDS_S = RENEW_S + 1
-
-
-@dataclass(slots=True)
-class _Duty:
-    """A site that this node collects, or may have to."""
-
-    site: Group
-    earlier_collectors: list[str]
-    upstream: Upstream | None = None
-    began_at: float = 0.0
-    turn: int = 0
 
 
 class Collection:
@@ -50,7 +47,10 @@ class Collection:
         self.is_ready = False
         self._started_at = self._clock.monotonic()
         self._peers: dict[str, Upstream] = {}
-        self._duties: dict[str, _Duty] = {}
+        self._duties: dict[str, Duty] = {}
+        self._far_attempts = Budget(self._clock, FAR_ATTEMPTS_PER_S, MAX_FAR_ATTEMPTS_AT_ONCE)
+        # Since when this node has run without a stall, and when another site last pushed to it.
+        self._awake_since, self._in_touch_at = self._started_at, -math.inf
         self._map_changed = False
         self._cut_off_at = -math.inf
         self._read_fleet_map()
@@ -78,10 +78,12 @@ class Collection:
         }
         duties = {}
         for site in topology.sites():
-            line = [member for _, members in index_line(topology, site) for member in members]
+            regions = [members for _, members in index_line(topology, site)]
+            line = [member for members in regions for member in members]
             if name in line and site.members:
-                duty = duties[site.name] = self._duties.get(site.name) or _Duty(site, [])
+                duty = duties[site.name] = self._duties.get(site.name) or Duty(self.intake, site)
                 duty.site, duty.earlier_collectors = site, line[: line.index(name)]
+                duty.is_far = not any(name in members for members in regions[:NEAR_REGIONS])
         self._duties = duties
 
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
@@ -93,26 +95,28 @@ class Collection:
         """Calls and pushes share a connection, so there is nothing left to wait for."""
 
     def _receive(self, peer: Identity, push: Push) -> None:
-        if peer.role == "region":
-            upstream = self._peers.get(peer.name)
-        else:
-            duty = self._duties.get(peer.site)
-            upstream = duty.upstream if duty else None
-        if upstream and upstream.publisher == peer.name:
+        if peer.site != self._rpc.site:
+            self._in_touch_at = self._clock.monotonic()
+        if upstream := self._peers.get(peer.name):
             upstream.receive(push)
+        elif duty := self._duties.get(peer.site):
+            duty.receive(peer.name, push)
 
     async def _run(self) -> None:
+        now = self._clock.monotonic()
         while True:
             if self._map_changed:
                 self._read_fleet_map()
-            now = self._clock.monotonic()
+            last_round_at, now = now, self._clock.monotonic()
+            if now - last_round_at > LOST_AFTER_S:
+                self._awake_since = now
             if self._is_cut_off():
                 self._cut_off_at = now
             is_any_late = self._is_any_late(now)
             self._publish()
             for upstream in self._peers.values():
                 upstream.tend(now)
-            for duty in self._duties.values():
+            for duty in self._pressing_duties(now):
                 self._tend(duty, now)
             if is_any_late:
                 await asyncio.sleep(RESEND_S)
@@ -133,9 +137,7 @@ class Collection:
     def _is_any_late(self, now: float) -> bool:
         """Whether a site that this node collects has missed the round."""
         return any(
-            duty.upstream
-            and duty.site.number not in self.intake.collected
-            and now - duty.upstream.pushed_at.get(duty.site.number, -math.inf) < SILENT_S
+            now - duty.pushed_at < SILENT_S and duty.site.number not in self.intake.collected
             for duty in self._duties.values()
         )
 
@@ -144,32 +146,64 @@ class Collection:
         self._publisher.publish([copies[number] for number in collected if number in copies])
         collected.clear()
 
-    def _tend(self, duty: _Duty, now: float) -> None:
-        number, upstream = duty.site.number, duty.upstream
-        if duty.earlier_collectors and not self._must_stand_in(duty, now):
-            if upstream:
-                duty.upstream = None
-                self._publisher.forget(number)
-            return
-        if upstream and (upstream.is_pulling or upstream.is_being_introduced):
-            duty.began_at = now
-        elif upstream and now - max(duty.began_at, upstream.pushed_at.get(number, 0)) > SILENT_S:
-            duty.turn, upstream = duty.turn + 1, None
-        if upstream is None:
-            member = duty.site.members[duty.turn % len(duty.site.members)]
-            upstream = duty.upstream = Upstream(self.intake, member.name, only_site=number)
-            duty.began_at = now
-        upstream.tend(now)
+    def _pressing_duties(self, now: float) -> list[Duty]:
+        held, old = self._index.watermarks, now - SILENT_S
+        return [
+            duty
+            for duty in self._duties.values()
+            if duty.upstreams
+            or not duty.earlier_collectors
+            or held.get(duty.site.number, old) <= old
+        ]
 
-    def _must_stand_in(self, duty: _Duty, now: float) -> bool:
+    def _tend(self, duty: Duty, now: float) -> None:
+        number, runtime = duty.site.number, self._rpc.runtime
+        slack_s = SLACK_TIMES * runtime.strain.late_s
+        if duty.earlier_collectors and not self._must_stand_in(duty, now, slack_s):
+            duty.give_up()
+            self._publisher.forget(number)
+            return
+        if duty.needs_a_replica(now, slack_s):
+            if duty.is_far and not self._may_try_far(duty, now):
+                duty.upstreams = {n: u for n, u in duty.upstreams.items() if u.is_being_introduced}
+                return
+            if duty.earlier_collectors and not duty.upstreams:
+                runtime.counts["listing_takeovers"] += 1
+                if copy := self._index.copies.get(number):
+                    self._publisher.resume(copy)
+            duty.try_next_replica()
+        for upstream in duty.upstreams.values():
+            upstream.tend(now)
+
+    def _may_try_far(self, duty: Duty, now: float) -> bool:
+        """A node that is cut off sees every peer as lost. The sites take the ration in turn."""
+        if now - self._in_touch_at > 2 * ROUND_S or not self._far_attempts.take():
+            return False
+        self._rpc.runtime.counts["listing_far_attempts"] += 1
+        self._duties[duty.site.name] = self._duties.pop(duty.site.name)
+        return True
+
+    def _must_stand_in(self, duty: Duty, now: float, slack_s: float) -> bool:
         number = duty.site.number
-        if duty.upstream is None:
-            copy = self._index.copies.get(number)
-            age_s = now - max(copy.as_of if copy else -math.inf, self._started_at)
-            if age_s < TAKE_OVER_AGE_S + TAKE_OVER_STEP_S * (len(duty.earlier_collectors) - 1):
-                return False
-        earlier = (self._peers[name] for name in duty.earlier_collectors)
-        return all(now - peer.pushed_at.get(number, -math.inf) > SILENT_S for peer in earlier)
+        earlier = [self._peers[name] for name in duty.earlier_collectors]
+        if any(now - peer.pushed_at.get(number, -math.inf) <= SILENT_S for peer in earlier):
+            return False
+        if duty.upstreams and now - duty.pushed_at < SILENT_S:
+            return True
+        live = [peer for peer in earlier if not self._is_lost(peer, now - slack_s)]
+        if duty.is_far and len(live) >= MAX_LIVE_COLLECTORS:
+            return False
+        if duty.upstreams:
+            return True
+        age_s = now - max(self._index.watermarks.get(number, -math.inf), self._awake_since)
+        if not duty.is_far and all(self._rpc.is_down(peer.publisher) for peer in earlier):
+            return age_s >= SILENT_S
+        steps = sum(peer is not earlier[0] for peer in live)
+        return age_s >= TAKE_OVER_AGE_S + TAKE_OVER_STEP_S * steps
+
+    def _is_lost(self, peer: Upstream, now: float) -> bool:
+        silent_s = now - max(peer.heard_at, self._awake_since)
+        return silent_s > LOST_AFTER_S or self._rpc.is_down(peer.publisher)
 
     def _is_rebuilt(self, now: float) -> bool:
         """Answering sooner would drop from listings the servers of a cut site that a peer holds."""

@@ -109,6 +109,10 @@ class Publisher:
             elif shared:
                 self._push(subscriber, lease, shared, now)
 
+    def resume(self, copy: SiteCopy) -> None:
+        """Subscribers hold what this node does, so the next push can spare each of them a pull."""
+        self._published.setdefault(copy.number, copy.revision)
+
     def forget(self, site: int) -> None:
         """Another node publishes the site now, so subscribers will have had its changes."""
         self._published.pop(site, None)

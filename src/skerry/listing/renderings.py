@@ -11,9 +11,10 @@ from dataclasses import dataclass, field
 from skerry.listing import rows
 from skerry.listing.query import ListQuery, Rendered
 from skerry.models.servers import Server
+from skerry.net.channel import encode
 
 MAX_KEPT_BYTES = 64 << 20
-# What a kept row takes beside its text.
+# What a kept row takes beside its text. A larger row counts whole, as it may outlive the index's.
 ROW_OVERHEAD_BYTES = 400
 # Rows that have left a page are dropped once they are this many to each row on it.
 MAX_LEFT_SHARE = 0.5
@@ -25,6 +26,7 @@ Styles = Mapping[str, Render]
 
 @dataclass(slots=True)
 class _Kept:
+    query_bytes: int
     by_row: dict[rows.Row, Rendered] = field(default_factory=dict)
     size_bytes: int = 0
 
@@ -37,19 +39,21 @@ class Renderings:
         self._pages: dict[tuple[str, ListQuery], _Kept] = {}
 
     def of(self, page: list[rows.Row], style: str, query: ListQuery) -> list[Rendered]:
-        kept = self._pages.pop((style, query), None) or _Kept()
+        kept = self._pages.pop((style, query), None) or _Kept(len(encode(query)))
         self.size_bytes -= kept.size_bytes
+        kept.size_bytes = kept.size_bytes or kept.query_bytes
         by_row = kept.by_row
         if new := [row for row in page if row not in by_row]:
             servers = rows.split_bodies(rows.join_bodies(new))
             texts = list(map(self.styles[style], servers))
             by_row.update(zip(new, map(Rendered, [s.id for s in servers], texts), strict=True))
-            kept.size_bytes += sum(map(len, texts)) + ROW_OVERHEAD_BYTES * len(new)
+            kept.size_bytes += sum(map(len, texts)) + _overhead(new)
             self.rendered_rows += len(new)
         rendered = list(map(by_row.__getitem__, page))
         if len(by_row) > len(page) * (1 + MAX_LEFT_SHARE):
             kept.by_row = dict(zip(page, rendered, strict=True))
-            kept.size_bytes = sum([len(row.text) + ROW_OVERHEAD_BYTES for row in rendered])
+            kept.size_bytes = kept.query_bytes + sum([len(row.text) for row in rendered])
+            kept.size_bytes += _overhead(page)
         if page and query.marker is None:
             self._keep((style, query), kept)
         return rendered
@@ -59,3 +63,7 @@ class Renderings:
         self.size_bytes += kept.size_bytes
         while self.size_bytes > MAX_KEPT_BYTES:
             self.size_bytes -= self._pages.pop(next(iter(self._pages))).size_bytes
+
+
+def _overhead(held: list[rows.Row]) -> int:
+    return sum([max(ROW_OVERHEAD_BYTES, len(row)) for row in held])

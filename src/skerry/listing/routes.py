@@ -2,7 +2,8 @@
 
 from skerry.net.topology import Group, Topology
 
-REGIONS_IN_LINE = 2
+# Regions past these are turned to only when nearer index nodes are lost, and sparingly.
+NEAR_REGIONS = 2
 
 
 def index_members(region: Group) -> list[str]:
@@ -10,7 +11,7 @@ def index_members(region: Group) -> list[str]:
 
 
 def index_line(topology: Topology, site: Group) -> list[tuple[str, list[str]]]:
-    """Its region and the nearest other, each with its index nodes in order of preference.
+    """Its region and then the others by distance, each with its index nodes in order of preference.
 
     Neighbours start at different nodes. That shares the reading, and it sends a region's changes
     over two connections, where one is too slow under loss.
@@ -19,7 +20,7 @@ def index_line(topology: Topology, site: Group) -> list[tuple[str, list[str]]]:
     if topology.find(site.region):
         regions = topology.nearest(site.region, regions)
     line = []
-    for region in regions[:REGIONS_IN_LINE]:
+    for region in regions:
         members = index_members(region)
         first = site.number % len(members)
         line.append((region.name, members[first:] + members[:first]))

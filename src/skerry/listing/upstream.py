@@ -69,16 +69,15 @@ class Upstream:
         # When each site last came in a push that was within the bound.
         self.pushed_at: dict[int, float] = {}
         self._intake, self._runtime, self._only_site = intake, intake.rpc.runtime, only_site
+        self.began_at = self._runtime.clock.monotonic()
+        # When it first answered, and when it last sent anything.
+        self.introduced_at = self.heard_at = -math.inf
         self._shortest_trip_s = LONGEST_NEAR_TRIP_S
         self._clock: PeerClock | None = None
         self._renew_at = -math.inf
         self._gaps: dict[int, Update] = {}
         self._pullers = self._requests = 0
         self._is_subscribing = False
-
-    @property
-    def is_pulling(self) -> bool:
-        return self._pullers > 0
 
     @property
     def is_being_introduced(self) -> bool:
@@ -97,12 +96,12 @@ class Upstream:
             self._renew_at = -math.inf
 
     def receive(self, push: Push) -> None:
+        self.heard_at = now = self._runtime.clock.monotonic()
         try:
             updates = self._unpack(push.run, push.updates)
         except SkerryError:
             self._runtime.counts["listing_pushes_dropped"] += 1
             return
-        now = self._runtime.clock.monotonic()
         for update in updates:
             if now - update.as_of < BOUND_MS / 1000:
                 self.pushed_at[update.site] = now
@@ -112,6 +111,9 @@ class Upstream:
         intake, clock = self._intake, self._runtime.clock
         is_peer = self._only_site is None
         request = Subscribe(intake.run, intake.lacking() if is_peer else [])
+        if self._only_site in intake.index.copies and self._clock is None:
+            # Its offer starts the pull a round before its first push would.
+            request.lacking = [self._only_site]
         timeout_s = PEER_TIMEOUT_S if is_peer else SITE_TIMEOUT_S
         asked_at = clock.monotonic()
         if not is_peer:
@@ -127,6 +129,7 @@ class Upstream:
                 self._clock.refine(asked_at, reply.clock)
             else:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
+                self.introduced_at = clock.monotonic()
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
             if is_peer:

@@ -1,0 +1,59 @@
+"""An index node's following of one site, through whichever of the site's replicas pushes first.
+
+A replica that is slow to answer is joined by the next and not abandoned, so a frozen one costs a
+round, and a site whose replicas are all slow is still reached.
+"""
+
+import math
+
+from skerry.listing.protocol import Push
+from skerry.listing.upstream import Intake, Upstream
+from skerry.net.topology import Group
+
+# A publisher that is silent for this long has missed three rounds.
+SILENT_S = 1.2
+# Just under a round, which is enough for a new connection within a region.
+HEDGE_S = 0.35
+
+
+class Duty:
+    def __init__(self, intake: Intake, site: Group) -> None:
+        self.site = site
+        self.earlier_collectors: list[str] = []
+        self.is_far = False
+        self.pushed_at = -math.inf
+        self.upstreams: dict[str, Upstream] = {}
+        self._intake = intake
+        self._turn = 0
+
+    def receive(self, sender: str, push: Push) -> None:
+        if upstream := self.upstreams.get(sender):
+            upstream.receive(push)
+            if (pushed_at := upstream.pushed_at.get(self.site.number, -math.inf)) > self.pushed_at:
+                self.pushed_at, self.upstreams = pushed_at, {sender: upstream}
+
+    def needs_a_replica(self, now: float, slack_s: float) -> bool:
+        return not any(self._is_awaited(each, now - slack_s) for each in self.upstreams.values())
+
+    def try_next_replica(self) -> None:
+        self.upstreams = {n: u for n, u in self.upstreams.items() if u.is_being_introduced}
+        for _ in self.site.members:
+            name = self.site.members[self._turn % len(self.site.members)].name
+            self._turn += 1
+            if name not in self.upstreams:
+                self.upstreams[name] = Upstream(self._intake, name, only_site=self.site.number)
+                if not self._intake.rpc.is_down(name):
+                    return
+
+    def give_up(self) -> None:
+        """The next attempt starts with the replica that the site's own collector tries first."""
+        self.upstreams, self._turn = {}, 0
+
+    def _is_awaited(self, upstream: Upstream, now: float) -> bool:
+        number = self.site.number
+        if upstream.is_being_introduced:
+            # With no copy there is no bound to keep, and a starting fleet is short of CPU.
+            return number not in self._intake.index.copies or now - upstream.began_at < HEDGE_S
+        pulled_at = self._intake.pulling.get(number, {}).get(upstream, -math.inf)
+        pushed_at = upstream.pushed_at.get(number, -math.inf)
+        return now - max(upstream.introduced_at, pushed_at, pulled_at) < SILENT_S
