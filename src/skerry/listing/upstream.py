@@ -111,9 +111,6 @@ class Upstream:
         intake, clock = self._intake, self._runtime.clock
         is_peer = self._only_site is None
         request = Subscribe(intake.run, intake.lacking() if is_peer else [])
-        if self._only_site in intake.index.copies and self._clock is None:
-            # Its offer starts the pull a round before its first push would.
-            request.lacking = [self._only_site]
         timeout_s = PEER_TIMEOUT_S if is_peer else SITE_TIMEOUT_S
         asked_at = clock.monotonic()
         if not is_peer:
