@@ -114,3 +114,4 @@ def test_slow_fleet_keeps_to_few_subscriptions(fleet):
     for _ in range(20):
         fleet.world.run_for(1)
         assert subscriptions(fleet) <= 1.5 * len(fleet.sites)
+    assert not any(node.runtime.counts["listing_far_attempts"] for node in in_line(fleet))

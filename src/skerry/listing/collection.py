@@ -31,6 +31,8 @@ LOST_AFTER_S = 1.6
 # For sites beyond the near regions. One side of a split fleet must not dial all of the other.
 FAR_ATTEMPTS_PER_S = 3.0
 MAX_FAR_ATTEMPTS_AT_ONCE = 60
+# A slow link can hold pushes back for seconds, and a far collector would only load it more.
+FAR_SLACK_S = 6.0
 # A node that runs late sees everything late, by several times its own lateness.
 SLACK_TIMES = 4
 # A node that still lacks sites this long after it started, and can pull nothing, answers anyway.
@@ -190,6 +192,7 @@ class Collection:
             return False
         if duty.upstreams and now - duty.pushed_at < SILENT_S:
             return True
+        slack_s += FAR_SLACK_S if duty.is_far else 0
         live = [peer for peer in earlier if not self._is_lost(peer, now - slack_s)]
         if duty.is_far and len(live) >= MAX_LIVE_COLLECTORS:
             return False
