@@ -25,7 +25,7 @@ class RollingRestart:
 
     async def run(self, groups: list[Group], at_once: int) -> None:
         # Sites first: a bad version costs least there.
-        waiting = sorted(groups, key=lambda group: (group.kind == "site", -group.number))
+        waiting = sorted(groups, key=lambda group: (group.kind != "site", group.name), reverse=True)
         while waiting and not (self.versions or self.failures):
             await self._restart_group(waiting.pop())
 
