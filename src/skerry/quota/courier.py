@@ -6,6 +6,9 @@ others for the same next hop. Only a few calls to a hop are open at once, and a 
 way to a later one on its edge, so a slow leader gets larger batches and never more of them. Notes
 go straight to their receiver only while the relaying region is down, and not when it is just slow.
 Any note may arrive twice, or never.
+
+TCP takes 200 ms to replace a lost packet, and a wait on the pool has 50. So an ask of the pool also
+goes through another node of the site, over that node's connection, and is answered on both.
 """
 
 import asyncio
@@ -19,8 +22,8 @@ import msgspec
 from skerry.mapper import Homes
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity, group_of
-from skerry.quota.notes import Note, is_replaceable, is_urgent
-from skerry.quota.tree import Tree
+from skerry.quota.notes import Note, Notice, is_plain_ask, is_replaceable, is_urgent
+from skerry.quota.tree import Tree, is_pool
 from skerry.runtime.errors import Elsewhere, OutcomeUnknown, SkerryError, Unavailable
 
 MAX_BATCH = 256
@@ -30,6 +33,8 @@ BACKGROUND_DELAY_S = 0.1
 # Long enough for a frozen leader's connection to fall silent, so the next try goes elsewhere.
 ATTEMPT_S = 2.5
 ATTEMPTS = 2
+# Passes a frozen leader about when its successor stands.
+HEDGE_AFTER_S = 1.0
 BYPASS_FOR_S = 5.0
 # Well within the time after which an idle connection is closed.
 KEEP_WARM_S = 120.0
@@ -44,6 +49,15 @@ class Batch(msgspec.Struct, frozen=True, array_like=True):
 DELIVER: Method[Batch, Batch] = Method("quota.deliver", Batch, Batch)
 """The reply has whatever is then waiting to go to the caller."""
 
+
+class Copy(msgspec.Struct, frozen=True, array_like=True):
+    hub: str
+    batch: Batch
+
+
+DELIVER_COPY: Method[Copy, Batch] = Method("quota.deliver_copy", Copy, Batch)
+"""To another node of the same site, which calls the pool's site and returns the reply."""
+
 _Key = tuple[str, str, str, int]
 
 
@@ -56,6 +70,8 @@ class _Outbox:
     callers: int = 0
     """Calls from that hop that are about to be answered."""
     timer: asyncio.TimerHandle | None = None
+    shared: list[Note] = field(default_factory=list)
+    """A pool's answers that have gone to one of those callers, and go to the next as well."""
 
     def add(self, note: Note) -> None:
         edge = note.project_id, note.sender, note.receiver
@@ -75,6 +91,12 @@ class _Outbox:
         bounced, self.bounced = self.bounced, []
         return Batch(notes, bounced)
 
+    def take_reply(self) -> Batch:
+        batch, shared = self.take(), self.shared
+        answers = (n for n in batch.notes if isinstance(n, Notice) and n.is_awaited)
+        self.shared = [n for n in answers if is_pool(n.sender)] if self.callers else []
+        return Batch(shared + batch.notes, batch.bounced)
+
 
 class Courier:
     def __init__(
@@ -90,17 +112,25 @@ class Courier:
         self._outboxes: dict[str, _Outbox] = {}
         self._down_until: dict[str, float] = {}
         homes.rpc.serve(DELIVER, self._serve, any_node)
+        self._copies = 0
+        homes.rpc.serve(DELIVER_COPY, self._serve_copy, homes.rpc.own_group)
         homes.rpc.keep_direct(DELIVER)
 
     def post(self, notes: list[Note]) -> None:
         self._runtime.counts["quota_notes"] += len(notes)
         self._queue(notes, may_ride=True)
+        asks = [note for note in notes if is_pool(note.receiver) and is_plain_ask(note)]
+        if asks:
+            hub = group_of(asks[0].receiver)
+            self._send_copy(hub, [ask for ask in asks if group_of(ask.receiver) == hub])
 
     async def keep_warm(self, neighbours: Callable[[], list[str]]) -> None:
         while True:
             for group in neighbours():
                 if group != self._homes.group and not self._outbox(group).calls:
                     self._send(group, Batch())
+                if group != self._tree.region_of(group):
+                    self._send_copy(group, [])
             await asyncio.sleep(KEEP_WARM_S * self._runtime.random.uniform(0.75, 1.25))
 
     def _hop_to(self, party: str) -> str:
@@ -141,6 +171,33 @@ class Courier:
         self._runtime.counts["quota_batches"] += 1
         self._runtime.spawn(self._deliver(hop, batch), "quota notes")
 
+    def _send_copy(self, hub: str, asks: list[Note]) -> None:
+        homes = self._homes
+        if hub == homes.group or self._copies >= MAX_CALLS_PER_HOP:
+            return
+        others = (m.name for m in homes.topology.group(homes.group).members)
+        node = next((n for n in others if n != homes.rpc.name and homes.rpc.is_connected(n)), None)
+        if node:
+            self._copies += 1
+            copy = Copy(hub, Batch(asks[:MAX_BATCH]))
+            self._runtime.spawn(self._deliver_copy(node, copy), "a copy of quota notes")
+
+    async def _deliver_copy(self, node: str, copy: Copy) -> None:
+        try:
+            self._accept(copy.hub, await self._homes.rpc.call(node, DELIVER_COPY, copy, ATTEMPT_S))
+        except SkerryError:
+            self._runtime.counts["quota_copies_lost"] += 1
+        finally:
+            self._copies -= 1
+
+    async def _serve_copy(self, _leader: Identity, copy: Copy) -> Batch:
+        if copy.hub not in self._tree.sites_near(self._homes.group):
+            raise Unavailable(f"{copy.hub[:100]!r} is no site of this region.")
+        return await self._call_once(copy.hub, copy.batch)
+
+    async def _call_once(self, hop: str, batch: Batch) -> Batch:
+        return await self._homes.rpc.call_group(hop, DELIVER, batch, ATTEMPT_S, HEDGE_AFTER_S)
+
     async def _deliver(self, hop: str, batch: Batch) -> None:
         reply = await self._call(hop, batch)
         outbox = self._outbox(hop)
@@ -162,7 +219,7 @@ class Courier:
         for _ in range(ATTEMPTS):
             began = clock.monotonic()
             try:
-                return await self._homes.rpc.call_group(hop, DELIVER, batch, ATTEMPT_S)
+                return await self._call_once(hop, batch)
             except OutcomeUnknown as error:
                 failure = error
             except SkerryError as error:
@@ -216,7 +273,7 @@ class Courier:
                 is_taken = await asyncio.shield(commit)
             finally:
                 outbox.callers -= 1
-        reply = outbox.take() if is_taken else None
+        reply = outbox.take_reply() if is_taken else None
         self._flush(origin)
         if reply is None:
             raise Elsewhere(f"{homes.rpc.name} cannot write to {homes.group}.", hint=homes.leader)

@@ -1,6 +1,7 @@
 """Runs a group's parties at its leader: each step is a transaction, and notes follow the commit.
 
 Parties are made anew for each spell of leadership, so a deposed leader's memory decides nothing.
+Only an ask of a pool may leave before its commit, and then it carries an edge that is committed.
 """
 
 import asyncio
@@ -8,13 +9,14 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import TypeVar
 
-from skerry.mapper import Homes, Record, Transaction
-from skerry.models.quota import Loan
+from skerry.mapper import Homes, Record, Transaction, replace
+from skerry.models.quota import Loan, Rights
 from skerry.quota.courier import Courier
 from skerry.quota.holder import Holder
-from skerry.quota.notes import Note, is_well_formed
+from skerry.quota.notes import Note, is_plain_ask, is_well_formed
+from skerry.quota.rights import source_of
 from skerry.quota.step import Party, Step
-from skerry.quota.tree import Tree
+from skerry.quota.tree import Tree, is_pool
 from skerry.runtime.errors import Overloaded
 
 R = TypeVar("R", bound=Record)
@@ -150,6 +152,7 @@ class Desk:
         commit = self._homes.write_now(transaction)
         commit.add_done_callback(committed)
         for step in steps:
+            step.notes = [note for note in step.notes if not self._leaves_early(note)]
             for key, at in step.wakes.items():
                 self.wake_at(*key, at)
             if step.resumes:
@@ -160,6 +163,17 @@ class Desk:
                 due = [(holder.name, project_id) for project_id in step.resumes]
                 commit = self._start(partial(self._wake, due))
         return commit
+
+    def _leaves_early(self, note: Note) -> bool:
+        """Send an ask now, if it has no new totals. A stamp must wait: a new leader may lose it."""
+        if not (is_pool(note.receiver) and is_plain_ask(note)):
+            return False
+        committed = self._homes.local.get(Rights, note.project_id)
+        edge = source_of(committed or Rights(project_id=note.project_id), note.receiver).edge
+        if replace(note.edge, stamp=edge.stamp) != edge:
+            return False
+        self._courier.post([replace(note, edge=edge)])
+        return True
 
 
 def _has_succeeded(commit: asyncio.Future[Step]) -> bool:

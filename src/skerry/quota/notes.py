@@ -117,6 +117,13 @@ def is_urgent(note: Note) -> bool:
     return note.is_recall or note.is_short or note.is_awaited
 
 
+def is_plain_ask(note: Note) -> bool:
+    """Whether it asks for rights, and has no other news for the lender than its totals."""
+    if not isinstance(note, Report):
+        return False
+    return bool(note.wants) and not (note.answers or note.is_unsure or note.is_drifting)
+
+
 def is_replaceable(note: Note) -> bool:
     """Whether a later note on its edge says all that this one does."""
     if isinstance(note, Report):
