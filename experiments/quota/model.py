@@ -25,7 +25,7 @@ from skerry.quota import rights as held
 from skerry.quota.courier import BACKGROUND_DELAY_S
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Ledgers
-from skerry.quota.notes import is_urgent
+from skerry.quota.notes import Notice, is_plain_ask, is_urgent
 from skerry.quota.policy import Policy
 from skerry.quota.pool import Pools
 from skerry.quota.step import Step
@@ -120,7 +120,7 @@ class _Launch:
     """Plays the store's part for one launch: runs it, parks it and runs it again."""
 
     __slots__ = ("at", "done", "has_waited", "life_s", "run", "site", "size")
-    patience_s = 7.2
+    patience_s = 7.7
 
     def __init__(self, run: "Run", site: str, cores: int, life_s: float | None, due: float) -> None:
         self.run, self.site, self.life_s, self.has_waited = run, site, life_s, False
@@ -257,10 +257,15 @@ class Run:
     def _send(self, note) -> None:
         origin = group_of(note.sender)
         delay_s = self._geography.commit_s.get(origin, SITE_COMMIT_S)
+        delay_s = 0 if is_plain_ask(note) and is_pool(note.receiver) else delay_s
         delay_s += 0 if is_urgent(note) else BACKGROUND_DELAY_S
+        is_copied = is_pool(note.receiver) and is_plain_ask(note)
+        is_copied |= is_pool(note.sender) and isinstance(note, Notice) and note.is_awaited
+        # A packet is missed if the other connection loses either its ask or its answer.
+        loss = 2 * LOSS**2 if is_copied else LOSS
         for round_trip_s in self._geography.hops_s(origin, group_of(note.receiver)):
             delay_s += round_trip_s / 2
-            while self._random.random() < LOSS:
+            while self._random.random() < loss:
                 delay_s += RTO_FLOOR_S + round_trip_s
         self.counts["notes"] += 1
         self.later(delay_s, partial(self._receive, note))

@@ -241,3 +241,53 @@ def test_poll_reaches_the_successor_of_a_frozen_site_leader(make_fleet, delay_s)
     fleet.leader("site-002").pause()
     launches = [tenant.at("site-003").begin_launch(16, "site-003") for _ in range(2)]
     assert sorted(launch.result().status for launch in launches) == [202, 403]
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+@pytest.mark.parametrize("lost_after_s", [1.0, 2.0, 3.0, 4.0])
+def test_tenant_at_its_limit_gets_403_though_the_ledger_loses_its_leader_in_a_slow_poll(
+    make_fleet, fault, lost_after_s
+):
+    fleet = make_fleet(sites=9, regions=3, hosts=1, index_nodes=1)
+    tenant = fleet.new_tenant("rival", cores=9)
+    for site in fleet.sites:
+        tenant.at(site).boot(1, site)
+    fleet.world.run_for(SETTLE_S)
+    ledger = ledger_of(tenant)
+    first, second = (r for r in ("region-01", "region-02", "region-03") if r != ledger)
+    # Two regions that relay the poll freeze in turn, so it is still open when the ledger fails.
+    faults = [(0.0, first, "pause"), (1.5, second, "pause"), (lost_after_s, ledger, fault)]
+    launches = [tenant.at(fleet.followers(site)[0]).begin_launch(1, site) for site in fleet.sites]
+    began = fleet.world.now
+    for at_s, group, action in sorted(faults):
+        fleet.world.run_for(max(0.0, began + at_s - fleet.world.now))
+        getattr(fleet.leader(group), action)()
+    assert [launch.result().status for launch in launches] == [403] * 9
+    assert fleet.world.now - began < 10
+
+
+@pytest.fixture
+def borrower(make_fleet):
+    """A tenant whose first launch at site-003 must borrow from the pool."""
+    fleet = make_fleet(hosts=2, host_vcpus=32)
+    tenant = fleet.new_tenant("borrower", instances=16, cores=32, ram=-1)
+    fleet.world.run_for(200)
+    return tenant.at(fleet.leader("site-003"))
+
+
+def test_ask_of_the_pool_passes_a_stalled_connection(borrower):
+    fleet = borrower.fleet
+    fleet.world.internet.partition([fleet.leader("site-003").name], [fleet.leader(HUB).name])
+    borrower.launch(1, "site-003").expect(202)
+    assert [count(fleet, "site-003", n) for n in ("quota_waits", "quota_far_waits")] == [1, 0]
+
+
+def test_ask_of_the_pool_does_not_wait_for_the_sites_disks(borrower):
+    fleet = borrower.fleet
+    for node in fleet.nodes("site-003"):
+        node.drive.stalled_until = fleet.world.now + 0.5
+    answers = count(fleet, HUB, "quota_notes")
+    launch = borrower.begin_launch(1, "site-003")
+    fleet.world.run_for(0.09)
+    assert count(fleet, HUB, "quota_notes") > answers
+    launch.result().expect(202)

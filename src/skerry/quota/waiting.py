@@ -23,11 +23,11 @@ LONGEST_ASK_GAP_S = 0.064
 # More than any round trip inside a region, and less than TCP takes to replace a lost packet.
 POOL_PATIENCE_S = 0.1
 # A ledger that changed its leader has forgotten the wants.
-RESEND_S = 1.0
+RESEND_S = 0.5
 # Launches of one project that reach a site this close together are taken for a burst.
 BURST_GAP_MS = 8
-# A latecomer's second poll fits in this, and it leaves a forwarded request time to be answered.
-GIVE_UP_S = 6.5
+# A slow poll, an election at the ledger and a second poll fit in this.
+GIVE_UP_S = 7.5
 LAST_WORD_S = 0.1
 
 
@@ -152,6 +152,6 @@ def refusal_for(verdict: Verdict, want: Want, project_id: str) -> Refused:
 def ledger_unreachable(project_id: str, site: str, ledger: str) -> Refused:
     return Unavailable(
         f"Cannot check the quota of project {project_id}: {site} holds too few of its rights, and "
-        f"its ledger in {ledger} cannot be reached. Nothing was done. Try again later.",
+        f"its ledger in {ledger} did not answer in time. Nothing was done. Try again later.",
         sites=[ledger],
     )

@@ -38,6 +38,8 @@ HEDGE_AFTER_S = 1.0
 LEADER_RETRY_S = 0.05
 # Each hop keeps this share of the time, so that a late refusal still reaches the caller.
 HOP_MARGIN = 0.1
+# Inside a group, the way back is one commit and one near hop.
+MOST_INNER_MARGIN_S = 0.3
 
 Timeout = Annotated[float, msgspec.Meta(le=MAX_TIMEOUT_S)]
 RequestId = Annotated[bytes, msgspec.Meta(min_length=REQUEST_ID_BYTES, max_length=REQUEST_ID_BYTES)]
@@ -67,6 +69,10 @@ FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
 class _Procedure(NamedTuple, Generic[Handler]):
     run: Handler
     allow: Allow
+
+
+def _less_inner_margin(left_s: float) -> float:
+    return left_s - min(left_s * HOP_MARGIN, MOST_INNER_MARGIN_S)
 
 
 class RoutingStore:
@@ -189,7 +195,7 @@ class RoutingStore:
                 if transactions := replica.transactions:
                     return await self._run(replica, transactions, caller, request, deadline)
                 if leader and leader != self._rpc.name:
-                    request.timeout_s = left_s * (1 - HOP_MARGIN)
+                    request.timeout_s = _less_inner_margin(left_s)
                     return await self._forward(leader, caller, request, left_s)
                 if replica.is_stranded and not may_land:
                     break
@@ -232,7 +238,7 @@ class RoutingStore:
         run = self._find(self._writes, request.name, caller)
         return transactions.submit(
             lambda tx: run(tx, caller, request.argument),
-            timeout_s * (1 - HOP_MARGIN),
+            _less_inner_margin(timeout_s),
             request.id,
             request.stamp_ms,
         )
