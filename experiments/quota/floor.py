@@ -7,6 +7,7 @@ burst, and ignores instances and RAM. It may even split a flavor, so this is a l
 import itertools
 from bisect import bisect_right
 from collections import Counter
+from collections.abc import Iterator
 from functools import cache
 from random import Random
 
@@ -45,30 +46,41 @@ def gains(burst: int) -> list[tuple[int, float]]:
     return steps
 
 
-def floor(workload: Workload, tenant: Tenant, group_size: int, random: Random) -> float:
+def odds_by_group(tenant: Tenant, group_size: int) -> Counter:
     odds = Counter(dict.fromkeys(range(SITES // group_size), ANYWHERE_SHARE * group_size / SITES))
     steps = [0.0, *tenant.launch_steps]
     for site, (low, high) in zip(tenant.sites, itertools.pairwise(steps), strict=True):
         odds[site // group_size] += (1 - ANYWHERE_SHARE) * (high - low) / steps[-1]
+    return odds
+
+
+def floor(workload: Workload, tenant: Tenant, group_size: int, random: Random) -> float:
+    odds = odds_by_group(tenant, group_size)
     offers = [(p * gain, cores) for p in odds.values() for cores, gain in gains(tenant.burst_size)]
     offers.sort(reverse=True)
     spent = [0, *itertools.accumulate(cores for _, cores in offers)]
     saved = [0.0, *itertools.accumulate(gain * cores for gain, cores in offers)]
 
-    free = tenant.cores_limit - sum(cores for _, cores in tenant.base)
-    alive, misses = [], []
+    misses = []
+    for _, spare in spares(workload, tenant, random):
+        place = bisect_right(spent, spare) - 1
+        part = offers[place][0] * (spare - spent[place]) if place < len(offers) else 0
+        misses.append(1 - saved[place] - part)
+    return sum(misses) / len(misses)
+
+
+def spares(workload: Workload, tenant: Tenant, random: Random) -> Iterator[tuple[int, int]]:
+    """The instances and cores that are spare before each launch or burst."""
+    free, alive = tenant.cores_limit - sum(cores for _, cores in tenant.base), []
     launches = itertools.islice(workload.launches([tenant], random), 300)
     for at_s, together in itertools.groupby(launches, key=lambda launch: launch.at_s):
         alive = [vm for vm in alive if vm.at_s + vm.life_s > at_s]
         spare = max(0, free - sum(vm.cores for vm in alive))
-        place = bisect_right(spent, spare) - 1
-        part = offers[place][0] * (spare - spent[place]) if place < len(offers) else 0
-        misses.append(1 - saved[place] - part)
+        yield max(0, tenant.instances_limit - len(tenant.base) - len(alive)), spare
         for launch in together:
             if launch.cores <= spare:
                 alive.append(launch)
                 spare -= launch.cores
-    return sum(misses) / len(misses)
 
 
 @click.command(help=__doc__)

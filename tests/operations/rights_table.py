@@ -30,6 +30,7 @@ RIGHTS = {
     "raft": PEER,
     "links": PEER,
     "store.forward": PEER,
+    "quota.deliver_copy": PEER,
     "directory.apply": PEER,
     "compute.advance_route": PEER,
     "compute.note_key": PEER,
