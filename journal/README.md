@@ -33,6 +33,9 @@ are in [experiments/](../experiments).
 - [A full index in each region](listing-index.md)
 - [Keeping a listing's age true, and small](listing-age.md)
 - [Keeping a cut site's rows across a restart of the index](listing-archive.md)
+- [Index nodes that stayed behind their peers](listing-lag.md)
+- [Taking over a site inside the bound](listing-takeover.md)
+- [What a page costs](listing-cost.md)
 
 ## Identity and the API
 
@@ -43,7 +46,9 @@ are in [experiments/](../experiments).
 ## Speed
 
 - [What broke only at 300 sites](full-peak.md)
+- [A fleet that ran short of CPU stayed down](collapse.md)
 - [Where a node's CPU goes](wake-ups.md)
+- [Shortening a cold node's paths](cold-paths.md)
 - [What a site's store costs, and how it compares with etcd](store-wake-ups.md)
 - [Forwarding between sites](forwarding.md)
 - [One hot site: 2,000 launches a second on one core](hot-site.md)
