@@ -140,4 +140,19 @@ Tests: the two `test_*_is_polled_again_*` in `tests/quota/test_scenarios.py`.
   long" and no name. A launch now gives up just before its own deadline.
 - A site that was funded during a raid was then awaited like any other, although a raid proves nothing. Without that, the race
   of 1,500 launches from 50 sites for 500 cores takes 1.8 s on average in the event model of 300 sites, and not 2.0 (30 seeds;
-  1.1 to 2.5 s). The model does not explain the 7.5 s of a real fleet of 300.
+  1.1 to 2.5 s). The model does not explain the 7.5 s of a real fleet of 300. Nor does the simulator, which has
+  handshakes and redirects but no CPU or bandwidth: with 300 sites of three nodes and 1% loss, two races took 1.6 and 1.75 s.
+
+## A ledger that loses its leader in a slow poll
+
+At 300 sites, 15 calls got 503 although their ledger had a new leader ([final-check.md](final-check.md)). In the simulator, one
+election never did that. It takes a poll that other faults have kept open for 4 s, and then a frozen ledger.
+
+| where the time went | now |
+|---|---|
+| A call to a frozen leader, whether ledger or relay, waited 2.5 s, and three such calls blocked the hop | The other members are tried after 1 s. In a sweep, the slowest answer fell from 5.3 s to 4.8. |
+| A new leader heard of a want up to 1 s late | Wants are repeated every 0.5 s: 4.5 s in that sweep. |
+| Each hop kept a tenth of the time, so a launch that was forwarded twice had 5.8 s | Hops inside a group keep 0.3 s at most. A launch has 7.5 s at the leader, and 6.5 after two hops. |
+
+Enough faults in a row still outlast any deadline. The refusal now says that the ledger did not answer in time. The test is
+`test_tenant_at_its_limit_gets_403_though_the_ledger_loses_its_leader_in_a_slow_poll`; one of its eight cases failed before.

@@ -4,8 +4,8 @@
 
 A wait on the region's pool fits in 50 ms, and a wait on a ledger does not. So the launch p99 is met
 exactly when under 1% of launches go to a ledger. On our load at 300 sites, an oracle that moves every
-spare core for free sends 0.60% there. We reach 0.93 to 0.99%, so **at 300 sites the target has no margin**. It has
-some at 30 and 100, where a small tenant has fewer regions to cover. The current figures are in
+spare core for free sends 0.60% there. We reach 0.84 to 0.87%, so **at 300 sites the target has little margin**. It has
+more at 30 and 100, where a small tenant has fewer regions to cover. The current figures are in
 [docs/quota.md](../docs/quota.md#figures).
 
 ## The path
@@ -166,12 +166,53 @@ on the ledger comes back as waits on a pool that is too far.
 | 19.5 ms | 0.85%, 0.91% | 0.98%, 1.07% | 0.88%, 0.94% |
 | 23 ms | 0.84%, 0.90% | 1.21%, 1.24% | 0.92%, 0.94% |
 
+## The last tenth of a point
+
+Real processes at 300 sites had 1.08% of launches over 50 ms: 1.00 points of long waits, and 0.08 of pool waits just past 50 ms.
+So options that had each been too small were tried again, together. The changes are in points, from the model's tenants of under
+300 servers and its tight ones, on seeds 1 and 2. They are good to about 0.015.
+
+| option | slow | wait | notes | kept |
+|---|---|---|---|---|
+| An ask of the pool and its answer take two connections | -0.06 | 0 | about +0.04, not modelled | yes |
+| More of a lone site's cores in its pool, more weight for strays and residents, a bonus of 1.15, sooner repayment | -0.03 | +0.33 | +0.08 | yes |
+| On top of that, a wait on the pool costs 0.07 | 0 | +0.35 | +0.16 | no |
+| Scant sites report, and the ledger plans, in 0.1 s | -0.01 | -0.04 | +0.18 | no |
+| Sites with up to 24 cores count as scant | 0 | -0.19 | +0.69 | no |
+| One launch counts as demand | +0.02 | +0.36 | +0.25 | no |
+
+| at full size, unseen seeds, before and after | wait | over 42 ms | notes a launch |
+|---|---|---|---|
+| seed 17 | 3.75%, 4.08% | 0.95%, 0.87% | 0.68, 0.76 |
+| seed 18 | 3.57%, 3.88% | 0.93%, 0.84% | 0.64, 0.72 |
+| seed 19 | 3.76%, 4.10% | 0.97%, 0.87% | 0.68, 0.77 |
+
+The model takes the two connections to lose packets independently. The copy goes through a follower of the asking site, so the
+pool sees the same origin and needs no new trust.
+
+An ask also leaves before the site's commit, which saves each pool wait one commit. It carries the last committed edge. With the
+new stamp it would be unsafe: a new leader could lose that stamp, and its returns would then be ignored as overtaken while its
+answers to a recall still counted. Gathering a burst for a millisecond was not built, as every pool wait would pay for it.
+
+I expected spare rights to be lying in the ledger's reserve. For tenants of under 300 servers it holds 0 to 2% of the spare
+cores, and sites that they do not use hold none. `optimum.py` finds the exact best deal of whole servers, for tenants of under 15:
+
+| seed 1, points of all launches | exact oracle | the auction, before these changes |
+|---|---|---|
+| tight quotas | 0.080 | 0.093 |
+| usual quotas | 0.085 | 0.172 |
+
+For tight quotas the deal is nearly the best. For usual ones the oracle knows every site in advance, pools everything and refills
+before each launch. The three options above that imitate it gained nothing worth their notes.
+
+Resizes, added to the model for one run at 2.5% of launches, raised slow launches from 0.84 to 0.87.
+
 ## What is left
 
 On seed 1, tight quotas give 0.43 (oracle: 0.31), and other tenants of under 200 servers 0.45 (oracle: 0.29). A tenant with 7
 spare instances and 23 spare cores over five regions cannot hold an 8-core launch ready in each. The oracle ignores instances,
 splits flavors, knows every site in advance, pools everything and refills before each launch. I doubt that placement gets
-under 0.85%.
+under 0.8%.
 
 The auction's prior (flavor odds, a tenth of launches in bursts of up to 24) is the stated load's. A fleet with much larger
 flavors would wait more, though never get a wrong answer. Learning it from each project's launches cannot help on this load, and

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from skerry.quota.ladder import Ladder
 
 # A holder keeps a rung unless another needs it this much more, as each move costs three notes.
-INCUMBENT_BONUS = 1.5
+INCUMBENT_BONUS = 1.15
 
 
 class Bid(NamedTuple):

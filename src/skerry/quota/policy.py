@@ -23,10 +23,10 @@ MOST_PER_CORE = Size(instances=4, cores=1, ram_mb=2**16)
 USUAL_RAM_MB_PER_CORE = 2048
 
 DEMAND_HALF_LIFE_MS = 600_000
-RESIDENT_DEMAND = 4.0
+RESIDENT_DEMAND = 8.0
 """A site where the project has a server counts as this many more recent launches."""
-STRAY_SHARE = 0.02
-"""Of launches, those that are expected at sites that the project does not use."""
+STRAY_SHARE = 0.035
+"""Of launches, those that are expected at sites where the ledger knows of no demand."""
 BUSY_SERVERS = 100
 """A smaller project seldom launches twice at a site before a delete has refilled it."""
 FEW_POOLS = 7
@@ -47,7 +47,7 @@ class Pooling(NamedTuple):
     """Of this many cores in a region with one site, so many lie in the pool."""
 
 
-EAGER = Pooling(0.15, kept_cores=((100, 16), (14, 2)), top_cores=((36, 16), (20, 8), (12, 4)))
+EAGER = Pooling(0.15, kept_cores=((100, 16), (14, 2)), top_cores=((28, 16), (14, 8), (7, 4)))
 SPARING = Pooling(0.5, kept_cores=((30, 16), (7, 4), (0, 2)))
 
 
@@ -69,8 +69,8 @@ class Policy:
     churn_patience_s: float = 120.0
     """For a deficit at a site where the project also deletes, which usually undoes it."""
     scant_patience_s: float = 2.0
-    surplus_patience_s: float = 0.5
-    repay_patience_s: float = 3.0
+    surplus_patience_s: float = 0.1
+    repay_patience_s: float = 1.0
 
     def launches(self, rights: Rights, now_ms: int) -> float:
         age_ms = max(0, now_ms - rights.launched_at_ms)

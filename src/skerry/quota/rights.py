@@ -1,8 +1,8 @@
 """A site's rights to one project's quota.
 
 A launch commits only if `used` stays within the balances that the site is sure of. Each right in
-use counts against one edge, and an edge gets back only its own idle rights. If idle rights could go
-back over either edge, they could dodge both lenders' recalls, and a 403 would be false.
+use counts against one edge, and an edge gets back only its own idle rights, except at the ledger's
+recall. Otherwise a site would repay its pool with the ledger's rights, and ask for those again.
 """
 
 from skerry.mapper import replace
