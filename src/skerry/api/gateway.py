@@ -143,7 +143,11 @@ class Gateway:
             self._runtime.report_bug(error, f"recording {request.id}")
         response.headers |= request.reply_headers
         response.headers["X-OpenStack-Request-Id"] = request.id
-        visit.respond(response)
+        try:
+            visit.respond(response)
+        except Exception as error:
+            # The caller may be the replica, which stops the node at any failure of its own.
+            self._runtime.report_bug(error, f"answering {request.id}")
 
     def _cancel_late_requests(self) -> None:
         """One timer serves all requests, as their deadlines come in the order of their arrival."""
