@@ -54,7 +54,7 @@ def main() -> None:
     world.run_for(5)
     if options.fault == "cut":
         sites = [site.name for site in trial.topology.sites()]
-        cut = {trial.indexes[0].identity.site, *chance.sample(sites, len(sites) // 20 - 1)}
+        cut = {trial.indexes[0].identity.site, *chance.sample(sites, max(0, len(sites) // 20 - 1))}
         world.internet.isolated_sites |= cut
         world.run_for(60)
         world.internet.heal()

@@ -187,9 +187,9 @@ class Trial:
     def probe(self) -> None:
         """Each kind of page from one site, the first apart, on a fleet with no churn."""
         big = ListQuery(project_id=self.load.projects[0], limit=100)
-        oldest = self.largest[200]
+        oldest, modest = self.largest[:201][-1], self.load.projects[:220][-1]
         kinds = {
-            "tenant of about 200": replace(big, project_id=self.load.projects[219]),
+            "tenant of about 200": replace(big, project_id=modest),
             "largest tenant": big,
             "  deep page": replace(big, marker=order.marker_of(oldest, "created_at")),
             "  by name": replace(big, name=oldest.name),

@@ -53,7 +53,7 @@ def run_load(wan: Wan, shard: int, options, ready, results) -> None:
     mine = list(zip(wan.places, wan.routes, strict=True))[shard :: options.loaders]
     for there, route in mine:
         listener = socket.create_server(route.target, backlog=1024)
-        count = options.connections // SITES
+        count = max(1, options.connections // SITES)
         for here in chance.sample([place for place in wan.places if place is not there], count):
             sender = socket.create_connection(route.listen, source_address=(here.source_ip, 0))
             sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
