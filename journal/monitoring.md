@@ -44,3 +44,20 @@ touch every place that orders the three roles. A user with a role in the project
 needs no new record: it is copied to every site, works through a cut, and is revoked like any user.
 The endpoint turns the password into a token once, and the node that is scraped checks that token
 itself, so passing a scrape on gives the endpoint no rights of its own.
+
+## What recording costs
+
+These figures are from before commit `3558bf8`.
+
+Measured on a 32-core AMD EPYC machine that other work kept overloaded (load average 67 to 112), so
+the latencies are far above a quiet machine's and only the pairs compare. Two six-site labs ran
+`skerry bench --seconds 30` side by side with one seed, six times. In one of them the gateway's call
+to the recorder, its request ids and the `Witness` were cut out of the source. No answer was wrong.
+
+| | Without | With |
+|---|---|---|
+| Cores, mean (range) | 1.10 (1.05-1.15) | 1.11 (1.06-1.16) |
+| Launch p50, median (range) | 8.4 ms (5.3-10.0) | 8.3 ms (5.3-10.2) |
+| Launch p99, median (range) | 35 ms (18-54) | 38 ms (23-77) |
+
+Timed inside the nodes, recording costs 8 µs of CPU for a read and 40 µs for a change.
