@@ -124,6 +124,8 @@ def main() -> None:
     options = parser.parse_args()
     if [name for _, name in socket.if_nameindex() if name.startswith(("eth", "en", "wl"))]:
         parser.error("run this under `unshare -Urn`")
+    if not os.access("/dev/net/tun", os.R_OK | os.W_OK):
+        parser.error("this user may not open /dev/net/tun, which delays and drops the packets")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     path = (options.round_trip_ms / 1000, options.loss / 100)
     for target in (reflect_packets, run_relay):
