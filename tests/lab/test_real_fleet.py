@@ -65,6 +65,7 @@ def test_a_vm_is_launched_listed_resized_and_deleted_through_other_sites(real_fl
 
 def test_a_cut_site_serves_its_own_and_everything_agrees_after_the_heal(real_fleet):
     tenant = real_fleet.new_tenant("cut", cores=60)
+    time.sleep(5)  # A site is promised a new account only after this long.
     shrunk, doomed = tenant.boot("site-003", "c4"), tenant.boot("site-003", "c2")
     elsewhere = tenant.boot("site-001")
     eventually(lambda: list(tenant.statuses("site-001").values()) == ["ACTIVE"] * 3)
