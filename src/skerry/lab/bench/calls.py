@@ -162,7 +162,10 @@ class Calls:
             if answer.status == 204 and await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):
                 vm.cores = new
         if vm.cores == old and not was_refused:
-            return self._failed("resize", answer, due)
+            # One that was accepted and never ended is already counted as that failure.
+            if answer.status not in (202, 204):
+                self._failed("resize", answer, due)
+            return
         books.free(0, old + new - vm.cores)
         self._check(books.charge(0, vm.cores - min(old, new)))
         vm.other_cores, vm.resized_at = None, now()
