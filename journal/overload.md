@@ -65,6 +65,10 @@ None of their launches was refused. Isolation has a price: the flooder gets abou
 a site that could do 2,000. What delay remains is mostly the cost of reading and refusing requests,
 which admission cannot avoid.
 
+On a faster machine, with a faster site, one turn let the flooder have 1,400 launches/s and 93% of the leader's core. The others'
+p99 was then 2.5 and 3.1 times their 2.7 ms. So a flood no longer gets a turn when its last one ends, but only with each marker,
+every 5 ms. It now gets about 290 launches/s, and the others' p99 was 1.3, 1.6 and 1.3 times.
+
 ## Refusals made the collector stall
 
 A 429 raised through a future is a cycle: exception, traceback, frame, future. Under overload a

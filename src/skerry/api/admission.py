@@ -24,7 +24,8 @@ from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 MAX_TURNS = 48
 MAX_TURNS_A_PROJECT = 24
 # A project floods the node if its queue stands and it sends this share of all requests. While
-# others use the node too, it gets so few turns that the leader is often idle when theirs arrive.
+# others use the node too, it gets turns only with each marker, so the leader is mostly idle
+# when theirs arrive.
 FLOOD_SHARE = 0.4
 MAX_TURNS_A_FLOOD = 1
 # A project may take only as many places as are still free, so others always find some.
@@ -109,7 +110,7 @@ class Admission:
         if turn in self._running:
             self._end(turn)
             if self._waiting:
-                self._grant()
+                self._grant(turns_a_flood=0)
 
     def _end(self, turn: Turn) -> None:
         del self._running[turn]
@@ -126,7 +127,7 @@ class Admission:
                     if turn in self._running:
                         self._end(turn)
             self._shed()
-            self._grant()
+            self._grant(MAX_TURNS_A_FLOOD)
         self._is_marking = False
 
     async def _pass_marker(self) -> None:
@@ -156,9 +157,9 @@ class Admission:
             if not queue:
                 del self._waiting[project_id]
 
-    def _grant(self) -> None:
+    def _grant(self, turns_a_flood: int) -> None:
         now = self._now()
-        while (project_id := self._next_project(now)) is not None:
+        while (project_id := self._next_project(now, turns_a_flood)) is not None:
             # Putting the project back last makes the order a round robin.
             queue = self._waiting.pop(project_id)
             turns = queue.deletes or queue.others
@@ -178,12 +179,12 @@ class Admission:
         granted = turns.popleft().granted
         return None if granted is None or granted.done() else granted
 
-    def _next_project(self, now: float) -> str | None:
+    def _next_project(self, now: float, turns_a_flood: int) -> str | None:
         if len(self._running) < MAX_TURNS:
             is_shared = now - self._modest_at < STANDING_S
             for project_id, queue in self._waiting.items():
                 is_flood = is_shared and queue.is_flood(now, self._arrivals)
-                most = MAX_TURNS_A_FLOOD if is_flood else MAX_TURNS_A_PROJECT
+                most = turns_a_flood if is_flood else MAX_TURNS_A_PROJECT
                 if self._running_of.get(project_id, 0) < most:
                     return project_id
         return None
