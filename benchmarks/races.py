@@ -36,6 +36,7 @@ class Races:
     async def quota_race(self):
         token = await self.new_project(cores=QUOTA)
         sites = [n % min(self.sites, 50) for n in range(RACERS)]
+        await self.connect(sites)
         statuses = await self.race("quota race", [self.launch(site, token) for site in sites])
         self.expect(statuses, {202: QUOTA, 403: RACERS - QUOTA})
 
@@ -46,6 +47,7 @@ class Races:
         self.expect(len(page["servers"]), QUOTA)
 
         await self.empty(token)
+        await self.connect([0] * QUOTA)
         launches = [self.launch(0, token) for _ in range(QUOTA)]
         self.expect(await self.race("the same quota from one site", launches), {202: QUOTA})
         self.expect((await self.launch(1 % self.sites, token)).status, 403)
@@ -59,11 +61,17 @@ class Races:
         for _ in range(host["vcpus"] - LAST_SLOTS):
             self.expect((await self.launch(self.sites - 1, token, zone)).status, 202)
         racers = max(self.sites, 2 * LAST_SLOTS)
+        await self.connect([n % self.sites for n in range(racers)])
         launches = [self.launch(n % self.sites, token, zone) for n in range(racers)]
         statuses = await self.race("race for a host's last slots", launches)
         self.expect(statuses, {202: LAST_SLOTS, 409: racers - LAST_SLOTS})
         await asyncio.sleep(5)
         await self.empty(token)
+
+    async def connect(self, sites):
+        """Before the clock starts: this one process would take seconds over so many handshakes."""
+        for site, calls in Counter(sites).items():
+            await self.fleet.open_ahead(site, calls)
 
     async def race(self, name, launches):
         began, took = time.monotonic(), []
