@@ -76,6 +76,16 @@ The steps, all with seed 1:
 - **Shedding until timers are on time.** If something else takes the CPU, that ends at refusing everything. The share is
   proportional to the lateness instead.
 
+## One starved leader
+
+The rules above are for a fleet that is slow everywhere. In a [later check](final-check.md) one machine of twenty was, and it held a
+region's leader. That node shed requests for 15 s and kept its place, since its heartbeats still came in time. Every poll of a tight quota
+passes through each region's leader, so 1,004 launches across the fleet got 503.
+
+Routing notes around a slow region would have made it one more fallback that adds connections under load. Instead a leader that sheds
+hands over, as one with a failing disk does, to a follower whose acknowledgements say that its timers are on time. If the work itself
+is too much, the successor starves too, so it keeps its place for 30 s.
+
 ## What remains
 
 Goodput at two cores is 66-70% of normal, short of the 80% that we wanted, and the slowest 1% of calls still take 10 s. Linux

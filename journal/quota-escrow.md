@@ -156,3 +156,10 @@ election never did that. It takes a poll that other faults have kept open for 4 
 
 Enough faults in a row still outlast any deadline. The refusal now says that the ledger did not answer in time. The test is
 `test_tenant_at_its_limit_gets_403_though_the_ledger_loses_its_leader_in_a_slow_poll`; one of its eight cases failed before.
+
+## A poll that loses two leaders
+
+Under faults at the full peak, 19 launches were told that a site could not be reached 0.2 to 0.8 s after its leader froze, with 3 s or
+more of their time left. Its region's leader had frozen 3.6 s earlier, which probably used up the poll's 4 s. Twenty such pairs of freezes
+on nine simulated sites did **not** reproduce it, so the cause is inferred. The ledger now waits 5 s for a holder and a pool 4.3 s, which is
+what a forwarded launch's deadline has room for. The price is that a 503 for a holder that has only just been cut comes a second later.

@@ -243,20 +243,24 @@ def test_poll_reaches_the_successor_of_a_frozen_site_leader(make_fleet, delay_s)
     assert sorted(launch.result().status for launch in launches) == [202, 403]
 
 
-@pytest.mark.parametrize("fault", ["pause", "kill"])
-@pytest.mark.parametrize("lost_after_s", [1.0, 2.0, 3.0, 4.0])
-def test_tenant_at_its_limit_gets_403_though_the_ledger_loses_its_leader_in_a_slow_poll(
-    make_fleet, fault, lost_after_s
-):
+@pytest.fixture
+def full_tenant(make_fleet):
+    """At its limit, with a server at each of nine sites."""
     fleet = make_fleet(sites=9, regions=3, hosts=1, index_nodes=1)
     tenant = fleet.new_tenant("rival", cores=9)
     for site in fleet.sites:
         tenant.at(site).boot(1, site)
     fleet.world.run_for(SETTLE_S)
-    ledger = ledger_of(tenant)
-    first, second = (r for r in ("region-01", "region-02", "region-03") if r != ledger)
-    # Two regions that relay the poll freeze in turn, so it is still open when the ledger fails.
-    faults = [(0.0, first, "pause"), (1.5, second, "pause"), (lost_after_s, ledger, fault)]
+    return tenant
+
+
+def relaying_regions(tenant):
+    return [r for r in ("region-01", "region-02", "region-03") if r != ledger_of(tenant)]
+
+
+def assert_refused_as_over_quota_despite(tenant, faults):
+    """Each fault is a time, a group, and what then happens to its leader."""
+    fleet = tenant.fleet
     launches = [tenant.at(fleet.followers(site)[0]).begin_launch(1, site) for site in fleet.sites]
     began = fleet.world.now
     for at_s, group, action in sorted(faults):
@@ -264,6 +268,29 @@ def test_tenant_at_its_limit_gets_403_though_the_ledger_loses_its_leader_in_a_sl
         getattr(fleet.leader(group), action)()
     assert [launch.result().status for launch in launches] == [403] * 9
     assert fleet.world.now - began < 10
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+@pytest.mark.parametrize("lost_after_s", [1.0, 2.0, 3.0, 4.0])
+def test_tenant_at_its_limit_gets_403_though_the_ledger_loses_its_leader_in_a_slow_poll(
+    full_tenant, fault, lost_after_s
+):
+    first, second = relaying_regions(full_tenant)
+    # Two regions that relay the poll freeze in turn, so it is still open when the ledger fails.
+    faults = [(0.0, first, "pause"), (1.5, second, "pause")]
+    faults.append((lost_after_s, ledger_of(full_tenant), fault))
+    assert_refused_as_over_quota_despite(full_tenant, faults)
+
+
+@pytest.mark.parametrize("region_at_s", [0.0, 0.15, 0.3, 0.5])
+@pytest.mark.parametrize("site_at_s", [1.5, 2.0, 2.5, 3.0, 3.5])
+def test_tenant_at_its_limit_gets_403_though_a_region_and_then_its_site_lose_their_leaders(
+    full_tenant, region_at_s, site_at_s
+):
+    region, groups = relaying_regions(full_tenant)[0], full_tenant.fleet.groups
+    site = [name for name in full_tenant.fleet.sites if groups[name].region == region][-1]
+    faults = [(region_at_s, region, "pause"), (site_at_s, site, "pause")]
+    assert_refused_as_over_quota_despite(full_tenant, faults)
 
 
 @pytest.fixture

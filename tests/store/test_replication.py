@@ -220,3 +220,31 @@ def test_a_newer_replicas_extra_fields_and_unknown_messages_harm_nobody(group):
     ]
     leader.call(leader.program.rpc.send, follower.name, RAFT, [*take_over, "a new field"])
     assert group.leader(besides=leader) is follower
+
+
+def starve(world, nodes, duration_s):
+    """They run for a moment every 0.3 s."""
+    for _ in range(round(duration_s / 0.3)):
+        for node in nodes:
+            node.pause()
+        world.run_for(0.299)
+        for node in nodes:
+            node.resume()
+        world.run_for(0.001)
+
+
+def test_a_leader_that_is_short_of_cpu_hands_over_to_a_follower_that_is_not(world):
+    group = SimulatedGroup(world, kind="region")
+    leader, slow, prompt = group.roles()
+    starve(world, [leader, slow], 10)
+    assert group.leader() is prompt
+    starve(world, [prompt], 15)
+    assert group.leader() is prompt
+
+
+def test_a_leader_keeps_its_place_when_every_replica_is_short_of_cpu(world):
+    group = SimulatedGroup(world, kind="region")
+    leader = group.leader()
+    starve(world, group.nodes, 10)
+    assert leader.runtime.strain.shed_share > 0
+    assert group.leader() is leader and group.status(leader).term == 2

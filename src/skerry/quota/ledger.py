@@ -22,7 +22,7 @@ from skerry.quota.spread import spread
 from skerry.quota.step import Books, Step
 from skerry.quota.tree import Tree, is_pool
 
-POLL_PATIENCE_S = 4.0
+POLL_PATIENCE_S = 5.0
 # A launch that joined a failed poll this late has time for one of its own.
 LATECOMER_S = 2.0
 RAID_PATIENCE_S = 0.8

@@ -23,7 +23,7 @@ from skerry.quota.tree import Tree
 
 # Enough to get past a frozen leader. Less than the ledger's, so that a refusal names the silent
 # site and not its hub.
-POLL_PATIENCE_S = 3.3
+POLL_PATIENCE_S = 4.3
 
 
 @dataclass(slots=True)

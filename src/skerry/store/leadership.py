@@ -33,6 +33,7 @@ class Follower:
     silent_beats: int = 0
     is_eager: bool = True
     is_healthy: bool = False
+    is_late: bool = False
     is_due: bool = True
     is_catching_up: bool = False
     asked_index: int = 0
@@ -111,6 +112,7 @@ class Leadership:
 
     def hear_ack(self, follower: Follower, ack: Ack, now: float) -> None:
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
+        follower.is_late = ack.is_late
         if not ack.recovering:
             follower.silent_beats = 0
         if not ack.accepted:

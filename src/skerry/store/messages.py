@@ -85,6 +85,8 @@ class Ack(_Message, frozen=True, tag=2):
     disk_trouble: bool
     # The round of the rejected message, so that one gap rewinds the leader once.
     round: Count = 0
+    # Its process has been short of CPU lately, so it would lead no better than a slow leader.
+    is_late: bool = False
 
 
 class ReadRequest(_Message, frozen=True, tag=3):

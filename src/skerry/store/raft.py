@@ -39,6 +39,8 @@ MAX_READ_INDEXES = 1024
 # Past this, a follower answers the leader without waiting for its sync.
 ACK_WAIT_S = 0.1
 READ_RETRY_S = 0.2
+# If the work itself is too much, each successor is starved in turn, and moving only adds to it.
+STARVED_HAND_OVER_EVERY_S = 30.0
 
 # A fetch is repeated every heartbeat, so a lossy WAN link must carry its answer in less than one.
 MAX_COPY_BYTES = 32 << 10
@@ -62,6 +64,9 @@ class Raft:
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
         self.disk_is_failing = False
+        # Set by the caller: its timers ran late lately; and so late, so long, that it refuses work.
+        self.is_late = self.is_starved = False
+        self._starved_hand_over_at = now
         # Set by anything but steady replication and reads; the caller then looks, and clears it.
         self.has_news = True
         # Set when this log cannot be extended without a snapshot; the caller fetches and clears it.
@@ -104,6 +109,8 @@ class Raft:
                 self._stand_down(now)
             elif self.has_disk_trouble(now) and not self.leadership.successor:
                 self._escape_bad_disk(self.leadership, now)
+            elif self.is_starved and not self.leadership.successor:
+                self._escape_starvation(self.leadership, now)
             return
         if self._timer.has_expired(now):
             self._set_leader(None)
@@ -206,6 +213,7 @@ class Raft:
             case Vote() if is_current:
                 self._count_vote(sender, message, now)
             case TakeOver() if is_current and not self.leadership:
+                self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
                 self._campaign(now, is_pre_vote=False)
             case Survey():
                 self._answer_survey(sender, message)
@@ -287,6 +295,7 @@ class Raft:
                 self.recovery is not None,
                 self.has_disk_trouble(now),
                 rejected_round,
+                self.is_late,
             )
             self.stable.outbox.append((self.leader, ack))
 
@@ -300,6 +309,12 @@ class Raft:
             # When every disk is slow, as on one busy machine, moving would not help.
             if self.disk_is_failing or follower.match > self.log.durable:
                 return leadership.hand_over(follower, now)
+
+    def _escape_starvation(self, leadership: Leadership, now: float) -> None:
+        prompt = [follower for follower in leadership.successors() if not follower.is_late]
+        if prompt and now >= self._starved_hand_over_at:
+            self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
+            leadership.hand_over(prompt[0], now)
 
     def _campaign(self, now: float, is_pre_vote: bool) -> None:
         state, voters = self.state, self.log.config.voters

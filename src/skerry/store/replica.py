@@ -293,6 +293,8 @@ class Replica:
     def _review(self, now: float) -> None:
         raft, timing = self.raft, self.raft.timing
         raft.has_news, self._review_at = False, now + REVIEW_EVERY_S
+        strain = self._runtime.strain
+        raft.is_late, raft.is_starved = strain.was_late_lately, strain.shed_share > 0
         self._change_role(now)
         self.compaction.check(now)
         self.is_unfit = not raft.leadership and (

@@ -162,10 +162,9 @@ class Calls:
             if answer.status == 204 and await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):
                 vm.cores = new
         if vm.cores == old and not was_refused:
-            # One that was accepted and never ended is already counted as that failure.
-            if answer.status not in (202, 204):
-                self._failed("resize", answer, due)
-            return
+            if answer.status in (202, 204):
+                return self.figures.wrong(f"the resize of {vm.id} was accepted, but never ended")
+            return self._failed("resize", answer, due)
         books.free(0, old + new - vm.cores)
         self._check(books.charge(0, vm.cores - min(old, new)))
         vm.other_cores, vm.resized_at = None, now()
