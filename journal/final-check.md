@@ -1,14 +1,16 @@
 # The final check: faults under the full peak
 
-One run, at `9c237d8`, with seed 662041, by a checker that wrote none of Skerry. **It failed: every promise of a right answer held,
-and two promises of service did not.** In 12,246,008 calls and 1,035 faults, nothing was lost or exceeded, every history was
-linearizable, and every listing was true as of its age. But 2,946 calls failed, came late or named a site with no fault to excuse
-them, against 72 in [the run before](#the-earlier-runs). 2,921 came in three spells in which one machine was short of CPU.
-Skerry did not route around it: a slow leader keeps its place. Another 23 are the system's alone, and two stand by themselves.
+One run, at `4d52bb5`, with seed 662041, by a checker that wrote none of Skerry. The seed, load and schedule are those of
+[the run before](#the-earlier-runs). **It failed, with 8,463 violations against 2,946.** In 12,298,119 calls and 1,036 faults, nothing
+was lost or exceeded, every VM's history was linearizable, and every healthy node answered within 10 s. But:
+
+- **One listing left out 9 VMs** that it owed, just after its site's cut healed. It did name their sites as unavailable.
+- 8,357 calls failed or named a site in the first 9 s, before any fault, while three neighbouring machines were short of CPU.
+- 97 failed later. 93 of them were refusals for quota in two spells when the region's machines had CPU to spare. Their cause was not found.
 
 ## The promises, and what checks each
 
-From the README, the changelog and `docs/` at `9c237d8`. "None" means that this run does not cover it; a test may.
+From the README, the changelog and `docs/` at `4d52bb5`. "None" means that this run does not cover it; a test may.
 
 | promise | page | check |
 |---|---|---|
@@ -20,7 +22,8 @@ From the README, the changelog and `docs/` at `9c237d8`. "None" means that this 
 | No host is exceeded, no address is shared, and a moving VM runs once | guarantees, lifecycle | *no host is exceeded*. Addresses only in sampled pages |
 | No quota is exceeded, and a lower limit binds from its 200 | guarantees, quota | *no quota is exceeded*, for instances and cores. Every flavor has the same RAM a core, so RAM never binds alone |
 | A 403 means that the quota is used up, and counts no site for more than it used at once | guarantees, quota | *403 only when the quota is used up*, for the first half. The second is left to the simulator and the model |
-| A launch rides out its ledger's election | changelog | *a site with a majority keeps serving* |
+| A launch's wait outlasts one election at its ledger | changelog | *a site with a majority keeps serving* |
+| A leader that is short of CPU hands over to a follower that is not | store, changelog | None. [Counted below](#hand-overs) |
 | A launch waits 7.5 s at most for rights | quota | None; only the 10 s of every call |
 | A 404 frees room and quota | guarantees | *nothing leaks* at the end, and the 403 check meanwhile. None for room at that moment |
 | A cut site serves its own VMs; a lost minority gives no error elsewhere | guarantees | *a site with a majority keeps serving* |
@@ -28,7 +31,7 @@ From the README, the changelog and `docs/` at `9c237d8`. "None" means that this 
 | Reads at home are linearizable, the quick 404 of a deleted VM too, and steps follow the life cycle | guarantees, lifecycle | *each VM's history is linearizable*, *a VM's home never shows it with an age*. None for pause, suspend, lock and tags |
 | A listing is true as of its age, at most 5 s; late sites are named and stay listed; `complete=true` | guarantees, listings | *each listing is true as of its age* |
 | A node lists its own site's VMs, and the writes that it forwarded, at once | listings | The same |
-| An index over 10 s behind lists nothing, so a listed VM is missing elsewhere for about 25 s at worst | guarantees, listings | The same, which allows 30 s |
+| An index over 10 s behind lists nothing, so a listed VM is missing elsewhere for about 25 s at worst | guarantees, listings | The same, which allows 30 s. **Broken once** |
 | A listing shows no other tenant's VM | api | The same. None for other refusals of access |
 | Listings are fresh within 10 s of a heal | guarantees | *a site with a majority keeps serving*, in the 30 s without faults that follow the heal |
 | An answer within 10 s, and never 500 | guarantees, api | *every request gets a proper answer within 10 s* |
@@ -50,175 +53,160 @@ From the README, the changelog and `docs/` at `9c237d8`. "None" means that this 
 
 300 sites in 15 regions, with 1% loss, on 20 separate virtual machines (8 cores each), which also ran the relays and sent the load.
 [`verification/peak/`](../verification/peak/README.md) has the commands, the schedule and the judge. The load was the peak plus the
-checker's rivals: about 2,590 launches, 2,650 deletes, 22,500 shows and 2,480 listings a second, counting second tries at another node.
+checker's rivals: about 2,600 launches, as many deletes, 22,000 shows and 2,500 listings a second, counting second tries at another node.
 
 | fault | at sites | at regions |
 |---|---|---|
 | The leader killed; frozen | 189; 114 | 16; 9 |
-| Any one replica killed; frozen | 96; 74 | 12; 5 |
+| Any one replica killed; frozen | 97; 74 | 12; 5 |
 | A replica back with an empty disk; one from 10 s before | 125; 93 | 10; 8 |
 | An index node killed; frozen; both killed | | 11; 8; 7 |
 | An agent killed; frozen | 123; 134 | |
 
-15 sites were cut from 120 s to 180 s. One fault was skipped, at 61.6 s, as `site-002/node-1` knew no leader.
+15 sites were cut from 120 s to 180 s. No fault was skipped.
 
 ### The machines
 
-Times are seconds into the load. Machines are numbered from 0. Ninety other virtual machines of the same cluster were up for other runs.
+Times are seconds into the load. Machines are numbered from 0. Seventy other virtual machines of the same cluster were up for other runs.
+A probe on each machine slept for 50 ms at a time, synced a file five times a second, and read `/proc/stat`. No sleep was 100 ms late
+and no sync took 100 ms. **The machines were short of CPU again, at other times and places**, so the two totals do not measure the changes.
 
-**No machine stalled, but machine 13 was short of CPU.** A probe on each machine slept for 50 ms at a time, synced a file five times
-a second, and read `/proc/stat`. No sleep was 100 ms late and no sync took 100 ms, on any machine.
-
-| | machine 13 | the other 19 |
+| | this run | the run before |
 |---|---|---|
-| Idle, mean; in the worst 10 s | 14%; 7% | 23-42%; 15-36% |
-| CPU taken by the host, in the worst 10 s | 3% | 0-1% |
-| The relays' lateness at p99 | 4.2 ms | 1.1-2.1 ms |
-| The load's lateness at p99; over 20 ms means too few cores | 104 ms | 10-54 ms, and over 20 on 12 |
+| Idle, mean | 19-39% | 14% on one, 23-42% on the rest |
+| Idle in the worst 10 s of the load | 4% on machine 5, 7% on machine 7, 10-30% on the rest | 7% on one, 15-36% on the rest |
+| Idle in the first 7 s | 2% on machines 5 and 7, and 8-10% on five more | 0-2% on one |
+| CPU taken by the host, in the worst 10 s | Up to 5% | Up to 3% |
+| The load's lateness at p99; over 20 ms means too few cores | 10-72 ms, and over 20 on 14 | 10-104 ms, and over 20 on 13 |
 
-Of 5,958 answers of 429, about two thirds came from its nodes. The promises of time are stated for machines with idle cores, so this
-run does not show that they fail there. Nor does it show that they hold.
+The promises of time are stated for machines with idle cores. This run does not show that they hold there.
 
 ## What the judge found
 
 | check | checked | broken |
 |---|---|---|
-| nothing acknowledged is lost | 3,506,249 | 0 |
-| nothing refused appears | 100,143 | 0 |
-| one key has one effect | 47,944 | 0 |
-| no quota is exceeded | 4,459,441 | 0 |
-| 403 only when the quota is used up | 95,897 | 0 |
-| no host is exceeded | 3,370,792 | 0 |
+| nothing acknowledged is lost | 3,526,605 | 0 |
+| nothing refused appears | 99,621 | 0 |
+| one key has one effect | 47,927 | 0 |
+| no quota is exceeded | 4,463,674 | 0 |
+| 403 only when the quota is used up | 96,913 | 0 |
+| no host is exceeded | 3,379,634 | 0 |
 | nothing leaks | 34,164 | 0 |
-| each VM's history is linearizable | 1,395,435 | 0 |
-| a VM's home never shows it with an age | 4,468,413 | 0 |
-| each listing is true as of its age | 806,939 | 0 |
-| a site with a majority keeps serving | 11,459,434 | **2,892** |
+| each VM's history is linearizable | 1,393,958 | 0 |
+| a VM's home never shows it with an age | 4,489,080 | 0 |
+| each listing is true as of its age | 806,789 | **9** |
+| a site with a majority keeps serving | 11,511,359 | **8,454** |
 | writes resume within 1 s of a leader's death | 189 | 0 |
-| every request gets a proper answer within 10 s | 12,246,008 | **54** |
+| every request gets a proper answer within 10 s | 12,298,119 | 0 |
 | everything mends once the faults end | 13,721 | 0 |
 
-- A site's writes resumed 0.15 s after its leader's death at the median, and 0.78 s at worst. After a freeze, which is not judged,
-  they took 0.70 s, and 1.02 s at worst. Both include the wait for a client to write.
-- The last listing to name a site was sent 6.6 s after the heal. None of the 49,278 from 10 to 30 s named any.
-- The cut sites served 3,914 launches, 5,139 changes and 36,988 reads.
-- In all, 42,456 calls got 503, mostly during the cut, and 2,759 got 504. Of the 9,920 calls that took over 10 s, all but 54 were at
-  nodes that had been struck.
+- A site's writes resumed 0.15 s after its leader's death at the median, and 0.66 s at worst. After a freeze, which is not judged,
+  they took 0.71 s, and 0.93 s at worst. Both include the wait for a client to write.
+- The last listing to name a site was sent 2.4 s after the heal. None of the 48,958 from 10 to 30 s named any.
+- The cut sites served 3,905 launches, 5,138 changes and 37,019 reads.
+- In all, 5,496 calls got 429, 39,345 got 503 and 2,740 got 504. All 11,026 that took over 10 s were at nodes that had been struck.
 
 ## The violations
 
-| sent at | calls | cause |
-|---|---|---|
-| 0-7 s | 1,863 | Machine 13 had no idle CPU as the load began |
-| 83-88 s | 23 | Two frozen leaders in one poll |
-| 181 s | 1 | Not found |
-| 247-261 s | 1,004 | `region-03`'s leader, on machine 13, was slow and stayed leader |
-| 285 s | 1 | A hub on machine 13 shed a forwarded read |
-| 330-363 s | 54 | Machine 13 again, in the closing deletes |
+### 9 rows missing from one listing: the system's fault
 
-### 1,863 before the first fault: a saturated machine
+`site-098` was cut from 120 to 180 s, and the index node `region-05/node-5` stands there. At 180.577 s, `site-098/node-2` answered a
+listing with 200, 100 rows and 289 sites named as unavailable. It left out 9 live VMs at 8 of the named sites. They were launched during
+the cut, and another index had listed them 36 to 53 s earlier. Another node's listing at 179.8 s had all nine.
 
-The load starts at its full rate, and the first fault came at 10.2 s. From 1 to 10 s machine 13 was 0-2% idle, and its host took
-6-8% of its CPU. Machine 12 was 1-8% idle for the first half of that.
+The page's age was true, but `docs/listings.md` says that such a VM is missing for "about 25 s at worst", and the check allows 30 s.
+The answering index is not recorded. Almost surely it was the one at that site, which had heard from ten other sites again and lacked the
+last minute of the rest. `listing/arrears.py` lets a node be behind for 10 s before it refuses, counted from when it learns so.
+The page does add that a node that reaches no peer cannot know that it is behind. So the 25 s do not hold for an index that was cut, and
+a client that reads absence as deletion, ignoring the named sites, is misled. No listing code changed since the run before.
 
-- 1,665 name `site-172`, nearly all listings from across the fleet at 5 to 7 s. Its leader was on machine 13, and it held no election.
-- **All 54 late answers** were at `site-158/node-3`, on machine 13, and took up to 11.6 s. It was shedding, but what it had let in
-  overran the 10 s.
-- 30 calls at `site-018`, `site-158` and `site-038` got 503 after 8.4 to 9.7 s, each at a follower on machine 13. The message was
-  `has no working majority of its replicas`, though the other two replicas were up.
-- 56 listings named their own site, 35 of them at nodes on machine 13. All but 2 of the 1,863 entered at, went to or named one of
-  the 45 sites with a replica there.
+### 8,357 before the first fault: saturated machines
 
-### 1,004 behind one slow region leader: the machine, and the system
+The load starts at its full rate, and the first fault came at 10.2 s. For about 7 s, machines 5 and 7 were 1-3% idle, and machine 6 was 4-17% idle.
 
-`region-03/node-4`, on machine 13, was both its region's leader and an index node. The other index node had been dead from 233.4 to
-243.5 s. Between 250 and 265 s it refused 134 calls as `overloaded`, so its timers ran late; the machine was 4-13% idle, and its host took
-up to 5%. It stayed leader until the schedule killed it at 262.3 s. `region-03/node-1` led from 262.6 s, and the last failure was answered at 265.2 s.
+- 8,251 name `site-016`, nearly all listings from across the fleet at 5 to 9 s. Its three replicas are on those three machines, and all three
+  answered 429. It kept its leader, probably because no follower was on time. The hand-over cannot help there.
+- 25 more name `site-202`, whose leader moved off machine 5 at 6.2 s. Listings stopped naming it within a second.
+- The other 81 were not traced one by one. Two are a 503 and a 504 after 8 s at `site-082/node-3`, on machine 5.
 
-All but two were the rivals' calls, whose quota is always short.
+### 93 refusals for quota in two spells: cause not found
 
-| calls | answer |
-|---|---|
-| 571 | 503, `may be held by site-..., which cannot be reached`. Every one names a site of `region-03`, and those had their majorities. |
-| 271 | 503, `its ledger in region-03 did not answer in time` |
-| 69 | The same of another region's ledger, for a launch at one of `region-03`'s sites |
-| 87 | The same, with neither end in `region-03`. Their polls probably waited for holders there; polls are not logged. |
-| 6 | 504: four changes of limit that name sites of `region-03`, and two forwarded calls after 8 s |
+| sent at | answered at | calls | 503 says | meanwhile |
+|---|---|---|---|---|
+| 215-221 s | 222-225 s | 38 | 33: rights may be held by `site-202`, `-204` or `-209`, in `region-11`. 5: a ledger did not answer a site, between that region and `region-02` | `region-11/node-4`, not the leader, was frozen from 214.1 to 221.9 s. `site-209/node-1` froze at 220.2 s |
+| 228-234 s | 235-236 s | 55 | 53: the same of `site-101`, `-112`, `-114`, `-119` or `-120`, in `region-06`. 2: a ledger did not answer a site, between that region and `region-15` | No node of that region was struck. Nodes of regions 7, 8, 9, 12 and 3 were |
 
-The rest is read from the code. Quota notes pass through their region's leader, and `quota/courier.py` goes around a region only
-when it is down, "not when it is just slow". So one slow process, of five replicas, refused tight tenants across the fleet for 15 s.
-A leader that is shedding could hand over, as one with a failing disk does.
+The named sites had their majorities, and no call was refused as overloaded by a region's node. The four machines read in each region,
+its leader's among them, were 16-46% idle in every second. **So a shortage of CPU does not explain these.** Notes that wait on a path through a
+struck hub would fit the first spell, but polls are not logged. The run before had no violation in either spell.
 
-### 23 in a poll that lost two leaders: the system's fault
+### The other 4
 
-`region-10`'s leader was frozen at 86.4 s, and `region-10/node-2` led from 88.1 s. No machine of that region was short of CPU.
-
-- 4 calls, sent from 83.2 to 84.2 s, got `its ledger in region-10 did not answer in time` from 90.3 to 91.2 s.
-- 19, sent from 85.9 to 88.2 s, were told from 90.2 to 90.8 s that `site-191`, in that region, `cannot be reached`. Its leader was frozen at
-  90.0 s, and it had a new one at 90.6 s. They were refused after 2.4 to 4.5 s, with 3 s or more of their 7.5 left. The likely cause is that the
-  region's election used up most of the poll's 4 s (`POLL_PATIENCE_S`).
-
-### The other 56
-
-- 54 came after the last fault, while everything was being deleted and machine 13 was 3-10% idle, with up to 6% taken by its host.
-  Most are listings with `complete=true` that missed `site-225` or `site-058`, whose leaders were there. Five involve no site
-  with a replica there, and were not traced.
-- A read at `site-049` of a VM at `site-220` got 503 after 0.4 s, as a node of `region-11` was `overloaded`. The shedding node there
-  was `node-4`, on machine 13. The call ended with over 9 s left, though the region has four other nodes.
-- A listing at `site-285/node-1`, sent 0.9 s after that site's heal, waited 2.2 s and named its own site. No replica there had been struck;
-  they are on machines 12 to 14. This was not traced further.
+- Two launches were told that their ledger in `region-15` did not answer. One was sent at 50.3 s and refused after 3.9 s; that region's leader
+  froze at 51.6 s. **That is one election, which the wait should outlast.** The other, sent at 243.8 s, waited 7.4 s and was not traced.
+- Two listings with `complete=true` got 503 at 331 and 333 s, in the closing deletes, when machines 7 and 9 fell to 5% idle.
 
 ### Did the earlier kinds recur?
 
-| kind | before | now |
+| kind | at `9c237d8` | now |
 |---|---|---|
-| A forwarded call waits for a frozen hub | 5 | None. One failed at a hub that was shedding. |
-| A launch gives up on a ledger that changed its leader | 15 | **4**, and 19 more gave up on a holder in the same election |
-| A listing names its own site before any fault | 45 | **56** |
-| A delete meets a broken idle connection | 7 | None, as the load no longer reuses such connections |
+| Saturated machines as the load begins | 1,863 | **8,357** |
+| Of those, a listing that names its own site | 56 | **144** |
+| Of those, an answer later than 10 s | 54 | None |
+| A slow region leader keeps its place | 1,004 | None. But that machine was never under 14% idle for 10 s, so this does not credit the hand-over. |
+| A poll loses two leaders, at 83-88 s | 23 | None then. One launch gave up in another election, and 93 in the spells above. |
+| A hub sheds a forwarded read | 1 | None |
+| A listing names its own site just after the heal | 1 | None |
+| Failures in the closing deletes | 54 | **2** |
+| Rows missing from a listing | None | **9**, in one page |
+
+### Hand-overs
+
+A hand-over has no line in the log, so these are inferred. Of 497 changes of leader, 19 had no fault at the old leader: 13 at sites from 2 to 8 s,
+and 6 in the closing deletes, three of them at regions. 17 left machine 5 or 7, and in 12 the old leader had just answered 429.
+None came between 8 and 332 s, and no group moved twice within 30 s.
 
 ## Not judged: listings that name healthy sites
 
-Outside the cut and the 10 s after it, 6,014 listings named unavailable sites, against about 44,900 before, on another schedule. 1,684 came
-before the first fault and are counted above. The checker excuses nearly all the rest, because some fault was in force somewhere. The
-ages were true. **It is far rarer and shorter, but the hand-over is not always inside the bound**, as `docs/listings.md` says it is.
+Outside the cut and the 10 s after it, 1,394 listings named unavailable sites and were excused, because some fault was in force somewhere.
+The run before had about 4,300. The worst second had 182, about 7% of its listings. The spells were at 37, 79, 85-87, 104, 216-218 and 298 s.
 
-| fault | listings that named sites |
+## The changes since the run before
+
+**The hand-over is safe.** It only adds a reason to use the one that a failing disk uses. The leader stops taking writes, waits until the
+successor has its whole committed log, and the successor then wins an ordinary election. Lateness decides when, never what is committed.
+
+In the simulator, a leader ran once every 0.3 s, in 80 runs of a site or a region with up to 200 increments a second. In 20, it or its successor was
+killed during the hand-over. No increment was lost or repeated. With no kill, the leader moved after 3.3 to 4.8 s. At 20 a second at a site,
+16 of 2,958 writes were shed, against 358 with the hand-over removed. Its limits:
+
+- A failed attempt also starts the 30 s pause. In 5 of the 10 region runs with a kill, no follower led within the 15 s of the run.
+- A follower of the release sends no `is_late`, so during an upgrade it counts as on time.
+- The random fault scenarios never aim to starve a leader.
+
+| change | as strict as at the release, `3558bf8`? |
 |---|---|
-| Both of `region-05`'s index nodes dead, 11 to 25 s; both of `region-10`'s, 51 to 64 s | At most 3 each time |
-| Both of `region-08`'s, 79 to 93 s | 232. 220 were at `region-01`'s sites, mostly in the first 2 s. |
-| One of `region-10`'s dead from 213.5 s, one of `region-11`'s frozen from 214.1 s, and `site-183`'s leader dead from 211.9 s | 1,303, up to 19% of a second's, from 216 to 219 s. 911 named `site-183`. |
-| None, while `region-03/node-4` was slow | 467, nearly all at `region-03`'s sites |
-| Both of `region-03`'s, 262 to 273 s, and both of `region-04`'s, 268 to 282 s, while `region-11/node-4` was shedding | 2,123 up to 300 s, and up to 25% of a second's |
+| The bench's resize that is accepted and never ends | Yes. It is a wrong answer again, after the same 30 s; `577653f` had loosened it. |
+| `test_replication.py` | Only additions. They fail if the hand-over, the test of lateness or the 30 s pause is removed. |
+| `test_spending.py` | The old cases keep their values and assertions. **The 20 new ones also pass with the old patience**, so no test holds the extra second. |
+| `benchmarks/races.py` connects before its clock starts | The same assertions. Its times now leave out the handshakes, so they do not compare with earlier ones. |
 
-## Are the checks as strict as before?
-
-Every change under `tests/`, `simulation/` and `src/skerry/lab/` from `b803695` to `9c237d8`, by reading. The simulator and the
-rules in `lab/chaos/checks/` did not change.
-
-| change | verdict |
-|---|---|
-| `d299636`: a late launch voids only its own project's and site's counts | Stricter than `b803695`, where it voided every tenant's. What it still voids is counted again in the next round. No test shows that another project's count stands. |
-| `d299636`: the load drops a connection that has been idle for 276 s | The same rule, on a **gentler load**. A node still closes at 300 s without announcing it, so a client that keeps connections longer can still meet that race. `docs/api.md` now says so. |
-| `13bc694`: a test waits 5 s before it uses a new account at a site that it then cuts | The same assertions, with **looser timing**. The old test asked for more than was promised: the 5 s and the feed's pause of 0.4 s are both in the release. A site that is cut within that pause may not know a new account. |
-| `577653f`: the bench counts a resize that never ends as a failure | **Looser.** Such a run exited with 1, and now exits with 0 and "0 wrong answers". The label is right, as the 202 was true, and a launch that never ends counts the same way. So read `failed: never ...` beside any count of wrong answers. The chaos run still fails on a task that does not end. |
-| `ff2df93`: more relays, which nap for at least 0.7 ms, not 0.2 | The same. A packet can be later, never earlier. It lowers the relays' CPU, so their cost does not compare across it. |
-| `test_renderings.py` | Stricter: the exact size now includes the keys, and there is a new case. |
-| `test_scenarios.py`, `test_detours.py` | The same: shared set-up, with the same values and assertions, and one new test. |
-| `test_takeover.py`, `test_lagging.py`, `test_spending.py`, `test_gateway.py`, `rights_table.py` | Only additions. |
-
-From the release, `3558bf8`, to `b803695`, two changes had been called looser. One was the voiding above. **The other was a wrong
-verdict** at the default fullness: that a tenant sent by several processes does not have its quota refilled. Only a tenant alone in its share is sliced, and
-the release refilled it only if its limit fitted a third of that share's cores. In this run's plan the three sliced tenants' limits
-are 6.1 to 6.3 times that, and a tight one's would be 2.6 times. They fit only with `--fullness` under 0.11, or 0.27 for a tight one.
-So the largest tenants' quotas were never refilled; their use is read as zero. The rest of that range was the same or stricter.
+Earlier reviews, from the release to `9c237d8`, found these gentler. The load drops a connection that has been idle for 276 s. One test waits
+5 s, as promised, before it uses a new account at a site that it then cuts. A late launch voids its own project's and site's counts until the next round.
 
 ## Not covered
 
 Power cuts, five-replica sites, the loss of a majority, refilling the hosts, the peak's full ten minutes, every "None" above, and any
-commit after `9c237d8`. During the cut, any 503 or 504 of a launch or a forwarded call anywhere in the fleet is excused.
+commit after `4d52bb5`. During the cut, any 503 or 504 of a launch or a forwarded call anywhere in the fleet is excused.
 
 ## The earlier runs
+
+**At `9c237d8`, with seed 662041**, 12,246,008 calls and 1,035 faults gave no wrong answer and 2,946 violations of service.
+
+- 2,921 came in three spells in which one machine was short of CPU: 1,863 as the load began, 54 in the closing deletes, and 1,004 behind a
+  region's leader that shed for 15 s and kept its place. That led to [the hand-over](collapse.md#one-starved-leader).
+- 23 came in a poll that lost a region's leader and then a site's. [Polls now wait a second longer](quota-escrow.md#a-poll-that-loses-two-leaders).
+- A hub shed one forwarded read, and one listing named its own site just after the heal.
 
 **At `d4693a7`, with seed 418903**, 12,421,399 calls and 1,043 faults gave no wrong answer and 72 violations of service. The machines were
 20-53% idle.
