@@ -117,7 +117,8 @@ the cut, and another index had listed them 36 to 53 s earlier. Another node's li
 The page's age was true, but `docs/listings.md` says that such a VM is missing for "about 25 s at worst", and the check allows 30 s.
 The answering index is not recorded. Almost surely it was the one at that site, which had heard from ten other sites again and lacked the
 last minute of the rest. `listing/arrears.py` lets a node be behind for 10 s before it refuses, counted from when it learns so.
-The page does add that a node that reaches no peer cannot know that it is behind. So the 25 s do not hold for an index that was cut, and
+The manual does add that a node that reaches no peer cannot know that it is behind, and that a cut site lists what its index last knew. The check
+excuses that only while all 299 other sites are named. So the 25 s do not hold for an index that was cut, and
 a client that reads absence as deletion, ignoring the named sites, is misled. No listing code changed since the run before.
 
 ### 8,357 before the first fault: saturated machines
@@ -142,8 +143,8 @@ struck hub would fit the first spell, but polls are not logged. The run before h
 
 ### The other 4
 
-- Two launches were told that their ledger in `region-15` did not answer. One was sent at 50.3 s and refused after 3.9 s; that region's leader
-  froze at 51.6 s. **That is one election, which the wait should outlast.** The other, sent at 243.8 s, waited 7.4 s and was not traced.
+- Two launches were told that their ledger in `region-15` did not answer. They were sent at 50.3 and 243.8 s, and refused after 3.9 and 7.4 s.
+  That region's leader froze at 51.6 and 245.6 s. **Each is one election, which the changelog says that the wait outlasts.**
 - Two listings with `complete=true` got 503 at 331 and 333 s, in the closing deletes, when machines 7 and 9 fell to 5% idle.
 
 ### Did the earlier kinds recur?
@@ -154,7 +155,7 @@ struck hub would fit the first spell, but polls are not logged. The run before h
 | Of those, a listing that names its own site | 56 | **144** |
 | Of those, an answer later than 10 s | 54 | None |
 | A slow region leader keeps its place | 1,004 | None. But that machine was never under 14% idle for 10 s, so this does not credit the hand-over. |
-| A poll loses two leaders, at 83-88 s | 23 | None then. One launch gave up in another election, and 93 in the spells above. |
+| A poll loses two leaders, at 83-88 s | 23 | None then. **2** launches gave up in other elections, and 93 in the spells above. |
 | A hub sheds a forwarded read | 1 | None |
 | A listing names its own site just after the heal | 1 | None |
 | Failures in the closing deletes | 54 | **2** |
