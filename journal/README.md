@@ -45,6 +45,7 @@ are in [experiments/](../experiments).
 
 ## Speed
 
+- [Measuring the peak](measuring-the-peak.md)
 - [What broke only at 300 sites](full-peak.md)
 - [A fleet that ran short of CPU stayed down](collapse.md)
 - [Where a node's CPU goes](wake-ups.md)
