@@ -163,3 +163,13 @@ Under faults at the full peak, 19 launches were told that a site could not be re
 more of their time left. Its region's leader had frozen 3.6 s earlier, which probably used up the poll's 4 s. Twenty such pairs of freezes
 on nine simulated sites did **not** reproduce it, so the cause is inferred. The ledger now waits 5 s for a holder and a pool 4.3 s, which is
 what a forwarded launch's deadline has room for. The price is that a 503 for a holder that has only just been cut comes a second later.
+
+## One stalled connection between two leaders
+
+The next check had 93 such refusals in two spells, with no fault in the regions that they named. In each spell the projects that we looked
+up had their ledger in one region, and the silent holders were in one other. So one connection was the suspect: only leaders take notes, and a hedge
+to another member is sent back to the same leader. On a link of 250 ms, four losses of one segment stall it for nearly 7 s, and three for 3.
+
+In the simulator, a stall of that connection for 4.5 s turned nine 403s into 503s, and one of 3.2 s did not. That the real connection
+stalled is inferred. Now a call between regions that is a second old is copied through another node of the region, as asks of a pool
+always are, and so is whatever queues behind it. At most three copies are in flight from a node, which bounds what they add to a slow peer.

@@ -293,6 +293,15 @@ def test_tenant_at_its_limit_gets_403_though_a_region_and_then_its_site_lose_the
     assert_refused_as_over_quota_despite(full_tenant, faults)
 
 
+def test_tenant_at_its_limit_gets_403_though_the_link_between_two_regions_leaders_stalls(
+    full_tenant,
+):
+    fleet = full_tenant.fleet
+    ends = ledger_of(full_tenant), relaying_regions(full_tenant)[0]
+    fleet.world.internet.partition(*([fleet.leader(region).name] for region in ends))
+    assert_refused_as_over_quota_despite(full_tenant, [])
+
+
 @pytest.fixture
 def borrower(make_fleet):
     """A tenant whose first launch at site-003 must borrow from the pool."""

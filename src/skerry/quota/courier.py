@@ -8,7 +8,8 @@ go straight to their receiver only while the relaying region is down, and not wh
 Any note may arrive twice, or never.
 
 TCP takes 200 ms to replace a lost packet, and a wait on the pool has 50. So an ask of the pool also
-goes through another node of the site, over that node's connection, and is answered on both.
+goes through another node of the site, over that node's connection, and is answered on both. Losses
+in a row can stall a far connection for seconds, so notes between regions then take that way too.
 """
 
 import asyncio
@@ -36,6 +37,9 @@ ATTEMPTS = 2
 # Passes a frozen leader about when its successor stands.
 HEDGE_AFTER_S = 1.0
 BYPASS_FOR_S = 5.0
+# Longer than one lost packet holds up a call on the slowest link.
+STALLED_AFTER_S = 1.0
+COPY_EVERY_S = 0.25
 # Well within the time after which an idle connection is closed.
 KEEP_WARM_S = 120.0
 
@@ -56,7 +60,7 @@ class Copy(msgspec.Struct, frozen=True, array_like=True):
 
 
 DELIVER_COPY: Method[Copy, Batch] = Method("quota.deliver_copy", Copy, Batch)
-"""To another node of the same site, which calls the pool's site and returns the reply."""
+"""To another node of the same group, which calls that hop and returns the reply."""
 
 _Key = tuple[str, str, str, int]
 
@@ -191,15 +195,20 @@ class Courier:
             self._copies -= 1
 
     async def _serve_copy(self, _leader: Identity, copy: Copy) -> Batch:
-        if copy.hub not in self._tree.sites_near(self._homes.group):
-            raise Unavailable(f"{copy.hub[:100]!r} is no site of this region.")
+        is_near = copy.hub in self._tree.sites_near(self._homes.group)
+        if not (is_near or self._is_between_regions(copy.hub)):
+            raise Unavailable(f"{copy.hub[:100]!r} is no hop that this group sends copies to.")
         return await self._call_once(copy.hub, copy.batch)
 
     async def _call_once(self, hop: str, batch: Batch) -> Batch:
         return await self._homes.rpc.call_group(hop, DELIVER, batch, ATTEMPT_S, HEDGE_AFTER_S)
 
     async def _deliver(self, hop: str, batch: Batch) -> None:
+        is_far = self._is_between_regions(hop)
+        copying = is_far and self._runtime.spawn(self._copy_if_stalled(hop, batch), "stalled notes")
         reply = await self._call(hop, batch)
+        if copying:
+            copying.cancel()
         outbox = self._outbox(hop)
         outbox.calls -= 1
         if isinstance(reply, Batch):
@@ -212,6 +221,20 @@ class Courier:
         else:
             self._bounce(batch.notes)
         self._flush(hop)
+
+    def _is_between_regions(self, hop: str) -> bool:
+        own, region_of = self._homes.group, self._tree.region_of
+        return hop != own and region_of(own) == own and region_of(hop) == hop
+
+    async def _copy_if_stalled(self, hop: str, batch: Batch) -> None:
+        """First the stalled call's notes, and then those that queue behind it."""
+        await asyncio.sleep(STALLED_AFTER_S)
+        notes = batch.notes
+        while True:
+            if notes:
+                self._send_copy(hop, notes)
+            await asyncio.sleep(COPY_EVERY_S)
+            notes = list(self._outbox(hop).urgent.values())
 
     async def _call(self, hop: str, batch: Batch) -> Batch | SkerryError:
         clock, failure = self._runtime.clock, SkerryError("")
