@@ -101,3 +101,8 @@ inside a region and past its allowance between regions, so only p99.9 would gain
 A hub counted as sound until its link was probed, which can be 2 s after it froze. Calls are hedged after 1 s, so a
 hedge followed the first attempt into the same frozen node. This was found while explaining a needless 503 in a
 fault run. A hub is now passed over after 0.8 s of silence.
+
+## News that is a moment old
+
+A node tells its neighbours of a lost link within 0.1 s. During a rotation of certificates, which closes every link, one call fell into that gap:
+all its attempts went to the neighbour, were refused at once, and ended in a 503 after 2 ms. That refusal now earns the call another round.

@@ -79,6 +79,12 @@ def test_a_site_does_without_the_node_that_holds_its_link(world, nodes, fault):
     assert ask(nodes, "b/1", caller="a/2") == "a/2"
 
 
+def test_a_call_outlasts_the_news_that_a_neighbour_has_lost_its_link(world, nodes):
+    share_a_link(world, nodes)
+    nodes["a/1"].call(nodes["a/1"].program._dialer.open["b/1"].close)
+    assert ask(nodes, "b/1", caller="a/2") == "a/2"
+
+
 def test_a_node_passes_on_calls_only_for_its_own_site_and_over_its_own_links(world, nodes):
     share_a_link(world, nodes)
     for sender, target, refusal in (("h/1", "b/1", Forbidden), ("a/2", "c/1", Unavailable)):

@@ -2,7 +2,7 @@
 
 Each node tells the others of its site whom it is connected to, and passes on their calls under its
 own certificate. So a pair of sites needs one link and not nine. What a node has heard may be out
-of date, which costs a refusal and never a wrong answer.
+of date, which costs the call another round and never a wrong answer.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ import msgspec
 from skerry.net.channel import Method
 from skerry.net.dialer import Dialer
 from skerry.net.topology import Identity, Topology, group_of
-from skerry.runtime.errors import Unavailable
+from skerry.runtime.errors import Elsewhere
 
 ANNOUNCE_AFTER_S = 0.1
 MAX_ANNOUNCED = 4096
@@ -53,7 +53,7 @@ class SiteLinks:
         """A call is passed on only over a link of this node's own, so it cannot go in circles."""
         if member not in self._own:
             self._tell([neighbour])
-            raise Unavailable(f"{self._name} has no link to {member}. Try again.")
+            raise Elsewhere(f"{self._name} has no link to {member}. Try again.")
 
     def holder_of(self, member: str) -> str | None:
         """Another node of this site that is answering, and has a link to that member."""
