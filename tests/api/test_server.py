@@ -1,6 +1,10 @@
 """The HTTP server on a real socket, with clients that behave and clients that do not."""
 
 import asyncio
+import socket
+import ssl
+from collections import Counter
+from contextlib import ExitStack, suppress
 
 import pytest
 import uvloop
@@ -9,6 +13,7 @@ from hypothesis import strategies as st
 
 from skerry.api import server
 from skerry.api.messages import MAX_BODY_BYTES, Response
+from skerry.node.install.web_certificates import WebAuthority, new_web_key
 
 GET = b"GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\n"
 
@@ -147,3 +152,35 @@ def test_a_drain_answers_what_has_begun_closes_the_idle_and_refuses_the_new():
             writer.close()
 
     uvloop.run(asyncio.wait_for(run(), 30))
+
+
+def test_a_storm_of_handshakes_is_spread_over_turns_and_spares_callers_that_have_left(tmp_path):
+    key, public_key = new_web_key()
+    certificate = WebAuthority(new_web_key()[0]).issue("a", "127.0.0.1", public_key)
+    (tmp_path / "pem").write_bytes(key + certificate)
+    context, turn, begun_in = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), 0, Counter()
+    context.load_cert_chain(tmp_path / "pem")
+    context.sni_callback = lambda *_: begun_in.update([turn])
+    hello, client = ssl.MemoryBIO(), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    with suppress(ssl.SSLWantReadError):
+        client.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="a").do_handshake()
+    greeting = hello.read()
+
+    async def storm():
+        nonlocal turn
+        listener = await server.serve_http(echo, "127.0.0.1:0", "", context)
+        with ExitStack() as callers:
+            for number in range(100):
+                address = listener.sockets[0].getsockname()
+                caller = callers.enter_context(socket.create_connection(address))
+                caller.sendall(greeting)
+                if number % 2:
+                    caller.close()
+            while turn < 500:
+                turn += 1
+                await asyncio.sleep(0)
+        listener.close()
+
+    uvloop.run(storm())
+    assert begun_in.total() == 50
+    assert max(begun_in.values()) <= server.HANDSHAKES_A_TURN

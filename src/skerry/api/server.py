@@ -14,6 +14,7 @@ import httptools
 
 from skerry.api.errors import fault_response
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
+from skerry.net.handshakes import HandshakeQueue
 from skerry.net.listener import Listener
 
 # It responds exactly once, either before it returns or later.
@@ -22,6 +23,7 @@ Handle = Callable[[Request, Respond], None]
 MAX_HEAD_BYTES = 64 << 10
 MAX_PIPELINED = 16
 MAX_CONNECTIONS = 4096
+HANDSHAKES_A_TURN = 2
 REQUEST_TIMEOUT_S = 10.0
 IDLE_TIMEOUT_S = 300.0
 SWEEP_EVERY_S = 5.0
@@ -34,16 +36,17 @@ _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus
 async def serve_http(
     handle: Handle, address: str, base_url: str, tls: ssl.SSLContext | None = None
 ) -> "HttpServer":
-    connections = _Connections()
+    connections, handshakes = _Connections(), HandshakeQueue(HANDSHAKES_A_TURN)
 
     async def welcome(plain: socket.socket) -> None:
-        with suppress(OSError):
-            await connections.loop.connect_accepted_socket(
-                lambda: _Connection(handle, base_url, connections),
-                plain,
-                ssl=tls,
-                ssl_handshake_timeout=REQUEST_TIMEOUT_S if tls else None,
-            )
+        with suppress(OSError), plain:
+            if tls is None or await handshakes.wait(plain):
+                await connections.loop.connect_accepted_socket(
+                    lambda: _Connection(handle, base_url, connections),
+                    socket.socket(fileno=plain.detach()),
+                    ssl=tls,
+                    ssl_handshake_timeout=REQUEST_TIMEOUT_S if tls else None,
+                )
 
     return HttpServer(Listener(address, welcome, MAX_CONNECTIONS), connections)
 

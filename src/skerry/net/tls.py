@@ -1,12 +1,7 @@
-"""The real network: TCP with mutual TLS under the fleet's authority.
-
-A handshake costs milliseconds of CPU, so a node that is behind must not spend them on callers that
-have left, nor let handshakes crowd out its open links (see journal/collapse.md).
-"""
+"""The real network: TCP with mutual TLS under the fleet's authority."""
 
 import asyncio
 import logging
-import select
 import socket
 import ssl
 from collections.abc import Callable
@@ -16,14 +11,14 @@ from pathlib import Path
 from cryptography import x509
 
 from skerry.net.certificates import identity_in
+from skerry.net.handshakes import HandshakeQueue
 from skerry.net.link import Link
 from skerry.net.listener import Listener, split_address
-from skerry.net.tls_link import DROP_UNSENT, TlsLink, shake_hands, until_ready
+from skerry.net.tls_link import DROP_UNSENT, TlsLink, shake_hands
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
 
 WIRE_VERSION = "skerry/1"
-HELLO_TIMEOUT_S = 10.0
 HANDSHAKE_TIMEOUT_S = 30.0
 HANDSHAKES_A_TURN = 8
 MAX_HANDSHAKES = 1024
@@ -39,7 +34,7 @@ class TlsNetwork:
         self._files = (authorities, certificate, key)
         self._source = (source_host, 0) if source_host else None
         self._listeners: list[Listener] = []
-        self._turns = asyncio.Semaphore(HANDSHAKES_A_TURN)
+        self._handshakes = HandshakeQueue(HANDSHAKES_A_TURN)
         self.reload()
 
     def reload(self) -> None:
@@ -78,12 +73,8 @@ class TlsNetwork:
     async def _welcome(self, accept: Callable[[Link], None], plain: socket.socket) -> None:
         try:
             with plain:
-                async with asyncio.timeout(HELLO_TIMEOUT_S):
-                    await until_ready(plain, is_reading=True)
-                async with self._turns:
-                    if _has_hung_up(plain):
-                        return
-                    await asyncio.sleep(0)
+                if not await self._handshakes.wait(plain):
+                    return
                 async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                     link = await self._secure(plain, self._server)
         except OSError as error:
@@ -113,12 +104,6 @@ class TlsNetwork:
         context.load_verify_locations(authorities)
         context.load_cert_chain(certificate, key)
         return context
-
-
-def _has_hung_up(sock: socket.socket) -> bool:
-    poller = select.poll()
-    poller.register(sock, select.POLLRDHUP)
-    return bool(poller.poll(0))
 
 
 def _peer_of(connection: ssl.SSLSocket) -> Identity:
