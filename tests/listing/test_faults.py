@@ -346,3 +346,65 @@ def test_index_that_restarted_at_a_cut_site_drops_no_row_as_the_link_returns(fle
     internet.heal()
     fleet.world.run_for(10)
     assert listed(fleet, "site-001")[0]["made meanwhile"] == "ACTIVE"
+
+
+@pytest.mark.parametrize("outage", ["cut", "frozen"])
+@pytest.mark.parametrize("at", ["site-001", "site-003"])
+def test_index_that_was_away_vouches_for_no_site_until_it_has_caught_up(fleet, outage, at):
+    internet, node = fleet.world.internet, fleet["region-01/node-1"]
+    fleet.cut("site-001") if outage == "cut" else node.pause()
+    fleet.world.run_for(20)
+    fleet.tenant.at("site-006").boot(name="made meanwhile")
+    fleet.world.run_for(40)
+    # Its neighbours come back before the other index nodes do.
+    peers = [fleet["region-01/node-2"], *index_nodes(fleet, "region-02")]
+    far = [peer.name for peer in peers] + [f"{site}/node-1" for site in fleet.sites[3:]]
+    internet.heal()
+    internet.partition([node.name, "site-001/node-1", "site-003/node-1"], far)
+    node.resume()
+    others, began = [site for site in fleet.sites if site != at], fleet.world.now
+    while fleet.world.now < began + 6:
+        fleet.world.run_for(0.2)
+        statuses, unavailable = listed(fleet, at)
+        assert "made meanwhile" in statuses or unavailable == others
+    internet.heal()
+    fleet.world.run_for(5)
+    statuses, unavailable = listed(fleet, at)
+    assert (statuses["made meanwhile"], unavailable) == ("ACTIVE", [])
+
+
+def test_index_that_was_cut_off_does_not_wait_for_a_site_that_no_peer_has_heard_from(fleet):
+    internet = fleet.world.internet
+    fleet.cut("site-001")
+    fleet.cut("site-003")
+    fleet.world.run_for(30)
+    internet.heal()
+    fleet.cut("site-003")
+    others = [fleet["region-01/node-2"], *index_nodes(fleet, "region-02")]
+    internet.partition(["site-002/node-1"], [node.name for node in others[1:]])
+    fleet.world.run_for(6)
+    others[0].kill()
+    assert listed(fleet, "site-002") == all_active_but(fleet, "site-003")
+
+
+def test_page_that_waits_seconds_for_its_own_site_names_no_site(make_fleet):
+    fleet = make_fleet(sites=4)
+    fleet.tenant.at("site-001").boot(name="far")
+    leader = fleet.leader("site-004")
+    fleet.tenant.at(leader.name).boot(name="own")
+    fleet.world.run_for(3)
+    # So that the index's first answer is past the bound for site-001 by the end of the wait.
+    for node in fleet.nodes("site-001"):
+        node.pause()
+    fleet.world.run_for(3)
+    for node in fleet.nodes("site-004"):
+        if node is not leader:
+            node.pause()
+    page = fleet.tenant.at(leader.name).begin("GET", "/compute/v2.1/servers?freshness=true")
+    for site, wait_s in (("site-001", 0.2), ("site-004", 2.0)):
+        fleet.world.run_for(wait_s)
+        for node in fleet.nodes(site):
+            node.resume()
+    body = page.result().json
+    assert {server["name"] for server in body["servers"]} == {"far", "own"}
+    assert body["freshness"]["unavailable_sites"] == []

@@ -3,6 +3,9 @@
 Sixteen sites stand in four regions, and one frame in a hundred is sent again.
 """
 
+import asyncio
+import math
+
 import pytest
 
 from simulation.world.network import Weather
@@ -115,3 +118,16 @@ def test_slow_fleet_keeps_to_few_subscriptions(fleet):
         fleet.world.run_for(1)
         assert subscriptions(fleet) <= 1.5 * len(fleet.sites)
     assert not any(node.runtime.counts["listing_far_attempts"] for node in in_line(fleet))
+
+
+@pytest.mark.parametrize("delay_s", [1.0, 1.5, 2.5])
+def test_slow_site_ages_by_little_more_than_its_own_delay(fleet, delay_s):
+    for node in fleet.nodes(SITE):
+        listing = node.program.listing
+
+        async def refresh_slowly(since=math.inf, refresh=listing._refresh):
+            await asyncio.sleep(delay_s)
+            return await refresh(since)
+
+        listing._refresh = refresh_slowly
+    assert worst_age_s(fleet, in_line(fleet), 15) < delay_s + 1.4

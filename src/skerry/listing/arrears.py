@@ -51,6 +51,9 @@ class Arrears:
         else:
             self._debts[offer.site] = _Debt(now, now, offer.as_of)
 
+    def owes(self, site: int, now: float) -> bool:
+        return site in self._debts and self._owed_s(site, self._debts[site], now) > 0
+
     def lateness(self, now: float) -> Lateness:
         worst = Lateness.NONE
         for site, debt in list(self._debts.items()):

@@ -10,6 +10,7 @@ import asyncio
 import math
 
 from skerry.listing.archive import UNKNOWN_AGE_S, Archive
+from skerry.listing.arrears import OUTDATED_AFTER_S
 from skerry.listing.duty import SILENT_S, Duty
 from skerry.listing.index import Index
 from skerry.listing.protocol import CONFIRM, PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
@@ -54,7 +55,7 @@ class Collection:
         # Since when this node has run without a stall, and when another site last pushed to it.
         self._awake_since, self._in_touch_at = self._started_at, -math.inf
         self._map_changed = False
-        self._cut_off_at = -math.inf
+        self._cut_off_at, self._was_away = -math.inf, False
         self._read_fleet_map()
         rpc.topology.watch(self._note_map_change)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
@@ -112,8 +113,7 @@ class Collection:
             last_round_at, now = now, self._clock.monotonic()
             if now - last_round_at > LOST_AFTER_S:
                 self._awake_since = now
-            if self._is_cut_off():
-                self._cut_off_at = now
+            self._review_absence(now)
             is_any_late = self._is_any_late(now)
             self._publish()
             for upstream in self._peers.values():
@@ -219,24 +219,38 @@ class Collection:
     def unheard_sites(self) -> int:
         return len(self.intake.live_sites) - len(self._index.copies)
 
-    def is_rebuilding(self) -> bool:
-        """Also just after its own link returns, if it restarted while that was cut.
+    def is_away(self) -> bool:
+        """From when it hears no other site, until it has caught up with its peers.
 
-        It then has some sites afresh and others not at all, and its answer would pass for whole.
+        Just after a cut it has some sites afresh and lacks what was launched at the others, and
+        its answer would pass for that of a node which had heard all along.
         """
-        if not self.is_ready:
-            return True
-        now = self._clock.monotonic()
-        is_back = now - self._cut_off_at < REBUILD_PATIENCE_S and not self._is_cut_off()
-        return is_back and self._has_unheard_or_recalled(now)
+        self._review_absence(self._clock.monotonic())
+        return self._was_away
+
+    def _review_absence(self, now: float) -> None:
+        if self._is_cut_off():
+            self._cut_off_at, self._was_away = now, True
+        elif self._was_away:
+            held, arrears = self._index.watermarks, self.intake.arrears
+            awaits_peers = now - self._cut_off_at < REBUILD_PATIENCE_S and any(self._silences(now))
+            self._was_away = any(
+                awaits_peers or arrears.owes(site, now)
+                for site in self.intake.live_sites
+                if held.get(site, -math.inf) < now - OUTDATED_AFTER_S
+            )
+
+    def _silences(self, now: float) -> list[bool]:
+        """For each peer, whether it has failed to say lately what this node lacks."""
+        return [now - peer.compared_at > OFFER_STANDS_S for peer in self._peers.values()]
 
     def may_lack_known_rows(self) -> bool:
         """Whether another node may hold rows that this one does not."""
         now = self._clock.monotonic()
-        if now - self._cut_off_at < REBUILD_PATIENCE_S and self.intake.lacking():
-            return True
-        is_alone = bool(self._peers) and now - self.intake.peer_answered_at > OFFER_STANDS_S
-        if is_alone and self.intake.lacking():
+        if self.intake.lacking() and (
+            now - self._cut_off_at < REBUILD_PATIENCE_S
+            or (self._peers and all(self._silences(now)))
+        ):
             return True
         is_offered = now - self.intake.offered_at < OFFER_STANDS_S
         return is_offered and self._has_unheard_or_recalled(now)

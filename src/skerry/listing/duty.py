@@ -36,14 +36,15 @@ class Duty:
         return not any(self._is_awaited(each, now - slack_s) for each in self.upstreams.values())
 
     def try_next_replica(self) -> None:
-        self.upstreams = {n: u for n, u in self.upstreams.items() if u.is_being_introduced}
         for _ in self.site.members:
             name = self.site.members[self._turn % len(self.site.members)].name
             self._turn += 1
-            if name not in self.upstreams:
+            if upstream := self.upstreams.get(name):
+                upstream.renew_now()
+            else:
                 self.upstreams[name] = Upstream(self._intake, name, only_site=self.site.number)
-                if not self._intake.rpc.is_down(name):
-                    return
+            if not (self._intake.rpc.is_down(name) or (upstream and upstream.is_being_introduced)):
+                return
 
     def give_up(self) -> None:
         """The next attempt starts with the replica that the site's own collector tries first."""

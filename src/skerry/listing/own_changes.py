@@ -14,16 +14,15 @@ MAX_REVISIONS = 500
 REST_S = 10.0
 # By then an index has usually heard from the site since this process began.
 FIRST_REST_S = 2.0
-SHARE_READ_FOR_S = 0.06
 
 
 async def sync(homes: Homes, timeout_s: float, since: float) -> float:
     """Returns a time before which all that was acknowledged is now applied here.
 
-    A recent read that somebody else began after `since` serves as well as a new one.
+    A read that somebody else began after `since` serves as well as a new one.
     """
     now, shared = homes.runtime.clock.monotonic(), homes.replica.synced_from
-    if shared > max(since, now - SHARE_READ_FOR_S):
+    if shared > since:
         return shared
     await homes.sync(timeout_s)
     return now

@@ -32,6 +32,8 @@ from skerry.runtime.errors import Invalid, Unavailable
 
 # Older sites are reported one by one, so that the asker can tell which have passed the bound.
 LAGGING_S = 2.0
+# Past the bound even when counted from the arrival of a request that then waited.
+AWAY_AGE_S = 2 * BOUND_MS / 1000
 # A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
 MAX_BYTES_TO_RENDER = 768 << 10
 
@@ -113,17 +115,21 @@ class RegionListing:
         return summaries
 
     def _require_ready(self) -> None:
-        if self.collection.is_rebuilding():
+        if not self.collection.is_ready:
             raise Unavailable(f"{self._rpc.name} is rebuilding its listing index.")
 
     def _lateness(self) -> Lateness:
         return self.collection.intake.arrears.lateness(self._clock.monotonic())
 
     def _standing(self, about_sites: list[int]) -> _Standing:
-        copies, held = self.index.copies, self.index.held
+        copies, held, watermarks = self.index.copies, self.index.held, self.index.watermarks.copy()
+        if self.collection.is_away():
+            # An age may be overstated. The asker then names every site, or asks another node.
+            past_bound = self._clock.monotonic() - AWAY_AGE_S
+            watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
         return _Standing(
             held.to_bytes(held.bit_length() // 8 + 1),
-            self.index.watermarks.copy(),
+            watermarks,
             {number: copies[number].revision for number in about_sites if number in copies},
         )
 

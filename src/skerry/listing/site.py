@@ -42,8 +42,13 @@ from skerry.net.rpc import any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import Elsewhere, Invalid, Overloaded, Unavailable
 
-# Long enough to ride out an election.
-SYNC_TIMEOUT_S = 2.0
+# Long enough for an election on machines that are short of CPU. A replica that has been without a
+# leader for longer refuses at once.
+SYNC_TIMEOUT_S = 4.0
+# A page that names sites after waiting this long for its own may name none if asked for afresh.
+AGED_AFTER_S = 1.0
+# The feed uses a client's read that is this recent.
+SHARE_READ_FOR_S = 0.06
 SITE_TIMEOUT_S = 3.0
 MAX_PAGE_S = 9.0
 MAX_SITES_IN_AN_ERROR = 10
@@ -226,15 +231,20 @@ class SiteListing:
         sites: int,
         exact_site: int,
         is_patched: bool = False,
+        first_asked_at: float | None = None,
     ) -> MixedPage | None:
         """A page of `sites`. None if `exact_site`, which is this one, or all of them are silent.
 
         The exact site's rows are the index's with the latest changes patched in, or the mirror's.
         """
 
-        def ask_again() -> Awaitable[MixedPage | None]:
+        began_at = self._clock.monotonic() if first_asked_at is None else first_asked_at
+
+        def ask_again(is_patched: bool = False) -> Awaitable[MixedPage | None]:
             self._counts["listing_pages_asked_twice"] += 1
-            return self._from_index(caller, query, filters, after, showing, sites, exact_site)
+            return self._from_index(
+                caller, query, filters, after, showing, sites, exact_site, is_patched, began_at
+            )
 
         notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
         about = sorted({self._number, *(note.site for note in notes)})
@@ -248,8 +258,8 @@ class SiteListing:
         request = PageRequest(caller.token, query, after, count, without_site, about, *showing)
         is_quick = filters.is_quick and query.project_id and order.is_by_id(query.sort)
         patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
-        began_at = self._clock.monotonic()
         asked = await self._indexes.ask(PAGE, request, patience) if sites else None
+        answered_at = self._clock.monotonic()
         if asked and asked.answer.is_outdated:
             raise Unavailable(
                 f"Cannot list servers: {asked.answer.index} is catching up with the other listing "
@@ -283,9 +293,12 @@ class SiteListing:
         servers, next_marker = merge.cut_page(servers, sources, query)
         if is_patched and asked and next_marker and len(servers) < query.limit:
             return await ask_again()
-        dating.move_to(self._clock.monotonic())
-        age_of = partial(dating.age_of, notes, exact_site)
-        return Page(servers, dating.freshness(sites, self._topology), next_marker, age_of)
+        dating.move_to(now := self._clock.monotonic())
+        freshness = dating.freshness(sites, self._topology)
+        has_aged = asked and first_asked_at is None and now - answered_at > AGED_AFTER_S
+        if has_aged and freshness.unavailable_sites:
+            return await ask_again(is_patched)
+        return Page(servers, freshness, next_marker, partial(dating.age_of, notes, exact_site))
 
     async def _applied_after(self, revision: int | None, query: ListQuery) -> list[Note]:
         if revision is None:
@@ -350,6 +363,6 @@ class SiteListing:
             await self._publisher.has_subscribers.wait()
             is_fresh = False
             with suppress(Overloaded):
-                is_fresh = await self._refresh(since=-math.inf)
+                is_fresh = await self._refresh(since=self._clock.monotonic() - SHARE_READ_FOR_S)
             self._publisher.publish([self._mirror.copy] if is_fresh else [])
             await asyncio.sleep(rounds.until_next(self._beat_at, self._clock.monotonic()))

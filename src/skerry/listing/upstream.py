@@ -47,9 +47,8 @@ class Intake:
         self.arrears = Arrears(index)
         # For each site that is being pulled: from whom, and when each was last asked for a part.
         self.pulling: dict[int, dict[Upstream, float]] = {}
-        # When a site that this node has no copy of, or only a saved one, was last on offer,
-        # and when a peer last answered.
-        self.offered_at = self.peer_answered_at = -math.inf
+        # When a site that this node has no copy of, or only a saved one, was last on offer.
+        self.offered_at = -math.inf
         # Sites heard from directly since this node last published.
         self.collected: dict[int, None] = {}
 
@@ -72,6 +71,8 @@ class Upstream:
         self.began_at = self._runtime.clock.monotonic()
         # When it first answered, and when it last sent anything.
         self.introduced_at = self.heard_at = -math.inf
+        # When it was last asked what this node lacks, and answered.
+        self.compared_at = -math.inf
         self._shortest_trip_s = LONGEST_NEAR_TRIP_S
         self._clock: PeerClock | None = None
         self._renew_at = -math.inf
@@ -90,10 +91,13 @@ class Upstream:
             self._requests += 1
             self._runtime.spawn(self._subscribe(), "subscribe to listing updates")
 
+    def renew_now(self) -> None:
+        self._renew_at = -math.inf
+
     def notice_run(self, run: int) -> None:
         """A publisher that has restarted has forgotten its subscribers."""
         if self._clock is None or self._clock.run != run:
-            self._renew_at = -math.inf
+            self.renew_now()
 
     def receive(self, push: Push) -> None:
         self.heard_at = now = self._runtime.clock.monotonic()
@@ -129,8 +133,7 @@ class Upstream:
                 self.introduced_at = clock.monotonic()
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
-            if is_peer:
-                intake.peer_answered_at = asked_at
+            self.compared_at = asked_at
             self._renew_at = asked_at + RENEW_S * self._runtime.random.uniform(0.8, 1)
         except SkerryError:
             self._renew_at = clock.monotonic() + RETRY_S
