@@ -8,9 +8,13 @@ was lost or exceeded, every VM's history was linearizable, and every healthy nod
 - 8,357 calls failed or named a site in the first 9 s, before any fault, while three neighbouring machines were short of CPU.
 - 97 failed later. 93 of them were refusals for quota in two spells when the region's machines had CPU to spare. Their cause was not found.
 
+**No later commit has a result**, so nothing here shows that the changes since then mend these failures at the peak. A run at `752b320` was
+begun and lost when its machine was shut down, with no result. For `03970b1` the twenty machines could not be started, and it has only
+[a review](#the-changes-since-this-run).
+
 ## The promises, and what checks each
 
-From the README, the changelog and `docs/` at `4d52bb5`. "None" means that this run does not cover it; a test may.
+From the README, the changelog and `docs/` at `03970b1`. "None" means that the check does not cover it; a test may.
 
 | promise | page | check |
 |---|---|---|
@@ -22,7 +26,8 @@ From the README, the changelog and `docs/` at `4d52bb5`. "None" means that this 
 | No host is exceeded, no address is shared, and a moving VM runs once | guarantees, lifecycle | *no host is exceeded*. Addresses only in sampled pages |
 | No quota is exceeded, and a lower limit binds from its 200 | guarantees, quota | *no quota is exceeded*, for instances and cores. Every flavor has the same RAM a core, so RAM never binds alone |
 | A 403 means that the quota is used up, and counts no site for more than it used at once | guarantees, quota | *403 only when the quota is used up*, for the first half. The second is left to the simulator and the model |
-| A launch's wait outlasts one election at its ledger | changelog | *a site with a majority keeps serving* |
+| A launch's wait usually outlasts an election at its ledger | changelog | *a site with a majority keeps serving* |
+| A stalled link between two regions' leaders refuses no launch | changelog | The same, but only if the 1% loss happens to stall one |
 | A leader that is short of CPU hands over to a follower that is not | store, changelog | None. [Counted below](#hand-overs) |
 | A launch waits 7.5 s at most for rights | quota | None; only the 10 s of every call |
 | A 404 frees room and quota | guarantees | *nothing leaks* at the end, and the 403 check meanwhile. None for room at that moment |
@@ -31,7 +36,9 @@ From the README, the changelog and `docs/` at `4d52bb5`. "None" means that this 
 | Reads at home are linearizable, the quick 404 of a deleted VM too, and steps follow the life cycle | guarantees, lifecycle | *each VM's history is linearizable*, *a VM's home never shows it with an age*. None for pause, suspend, lock and tags |
 | A listing is true as of its age, at most 5 s; late sites are named and stay listed; `complete=true` | guarantees, listings | *each listing is true as of its age* |
 | A node lists its own site's VMs, and the writes that it forwarded, at once | listings | The same |
-| An index over 10 s behind lists nothing, so a listed VM is missing elsewhere for about 25 s at worst | guarantees, listings | The same, which allows 30 s. **Broken once** |
+| An index over 10 s behind lists nothing, so a listed VM is missing elsewhere for about 25 s at worst | guarantees, listings | The same, which allows 30 s. **Broken once** at `4d52bb5` |
+| After a heal, a page lacks VMs launched elsewhere during the cut only if it names every other site | changelog, listings | The same, for VMs that an index listed 30 s before. None for a split fleet, or an index frozen for that long |
+| A listing at a site without quorum waits up to 4 s, and then names that site | listings | None: no site loses its majority |
 | A listing shows no other tenant's VM | api | The same. None for other refusals of access |
 | Listings are fresh within 10 s of a heal | guarantees | *a site with a majority keeps serving*, in the 30 s without faults that follow the heal |
 | An answer within 10 s, and never 500 | guarantees, api | *every request gets a proper answer within 10 s* |
@@ -44,6 +51,7 @@ From the README, the changelog and `docs/` at `4d52bb5`. "None" means that this 
 | Drain, fence, evacuate, replace, back up, restore, retire, upgrade and rotate | repair | None in the command; tests run most of them under its recorded load |
 | Backups are encrypted, and a release's data opens in later versions | repair | None |
 | Limits on input and pipelining; a flooding project is paced; a node short of CPU sheds with 429 and recovers | api | None: every 429 is excused |
+| A storm of HTTPS connections does not stall a node's other work | changelog | None directly. The load's start is such a storm, and counts under *a site with a majority keeps serving* |
 | A node keeps an idle connection for 300 s | api | None: the load drops its own at 276 s |
 | A node refuses to run as root on another user's data; 0.1.0 upgrades one node at a time | changelog | None |
 | Stock clients, the audit trail, metrics, and no secrets in logs | compatibility, monitoring, operations | None |
@@ -194,6 +202,22 @@ killed during the hand-over. No increment was lost or repeated. With no kill, th
 
 Earlier reviews, from the release to `9c237d8`, found these gentler. The load drops a connection that has been idle for 276 s. One test waits
 5 s, as promised, before it uses a new account at a site that it then cuts. A late launch voids its own project's and site's counts until the next round.
+
+## The changes since this run
+
+A review of `4d52bb5..03970b1` found no way to a lost write or a wrong answer. **No test or check became less strict:** `tests/` has only
+additions, and `simulation/`, `verification/` and the chaos checker are unchanged. Of the 12 new cases that were tried on the code of `4d52bb5`,
+10 fail there. The other two are the slow site at 2.5 s, and the index that does not wait for a site that no peer has heard from.
+
+Two listings became less useful, though both still name what they lack. Each was reproduced in the simulator:
+
+| case | at `4d52bb5` | at `03970b1` |
+|---|---|---|
+| Of two sites, one has no quorum, and a client lists there | Names only that site | Also names the healthy site, and shows its VMs as `UNKNOWN`. An index that lacks all sites but one takes itself for cut off. |
+| A page waits 1.3 s for its own site while another is cut, and then its own link is cut | Has the other sites' rows and names one site, after 1.3 s | Has only its own rows and names all five others, after 4.9 s. It asks again and discards the first answer. |
+
+When a split fleet heals, a page can still lack the other side's VMs without naming every other site. That lasted under 0.3 s in one
+simulated run. `docs/listings.md` excepts a split, but the changelog does not.
 
 ## Not covered
 
