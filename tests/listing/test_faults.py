@@ -387,7 +387,8 @@ def test_index_that_was_cut_off_does_not_wait_for_a_site_that_no_peer_has_heard_
     assert listed(fleet, "site-002") == all_active_but(fleet, "site-003")
 
 
-def test_page_that_waits_seconds_for_its_own_site_names_no_site(make_fleet):
+@pytest.mark.parametrize("is_cut_meanwhile", [False, True])
+def test_page_that_waits_seconds_for_its_own_site_is_fetched_again(make_fleet, is_cut_meanwhile):
     fleet = make_fleet(sites=4)
     fleet.tenant.at("site-001").boot(name="far")
     leader = fleet.leader("site-004")
@@ -403,8 +404,21 @@ def test_page_that_waits_seconds_for_its_own_site_names_no_site(make_fleet):
     page = fleet.tenant.at(leader.name).begin("GET", "/compute/v2.1/servers?freshness=true")
     for site, wait_s in (("site-001", 0.2), ("site-004", 2.0)):
         fleet.world.run_for(wait_s)
+        if is_cut_meanwhile:
+            fleet.cut("site-004")
         for node in fleet.nodes(site):
             node.resume()
     body = page.result().json
     assert {server["name"] for server in body["servers"]} == {"far", "own"}
-    assert body["freshness"]["unavailable_sites"] == []
+    assert bool(body["freshness"]["unavailable_sites"]) == is_cut_meanwhile
+
+
+def test_site_without_a_quorum_still_sees_the_only_other_site_as_available(make_fleet):
+    fleet = make_fleet(sites=2)
+    for site in fleet.sites:
+        fleet.tenant.at(site).boot(name=site)
+    fleet.world.run_for(2)
+    for node in fleet.nodes("site-002")[:2]:
+        node.kill()
+    fleet.world.run_for(20)
+    assert listed(fleet, "site-002/node-3") == all_active_but(fleet, "site-002")

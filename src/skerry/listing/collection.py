@@ -230,7 +230,8 @@ class Collection:
 
     def _review_absence(self, now: float) -> None:
         if self._is_cut_off():
-            self._cut_off_at, self._was_away = now, True
+            # Of two sites, a page that names the other one already names all that it can lack.
+            self._cut_off_at, self._was_away = now, len(self.intake.live_sites) > 2
         elif self._was_away:
             held, arrears = self._index.watermarks, self.intake.arrears
             awaits_peers = now - self._cut_off_at < REBUILD_PATIENCE_S and any(self._silences(now))

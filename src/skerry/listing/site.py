@@ -45,7 +45,7 @@ from skerry.runtime.errors import Elsewhere, Invalid, Overloaded, Unavailable
 # Long enough for an election on machines that are short of CPU. A replica that has been without a
 # leader for longer refuses at once.
 SYNC_TIMEOUT_S = 4.0
-# A page that names sites after waiting this long for its own may name none if asked for afresh.
+# A page is fetched again if waiting this long for its own site has put others past the bound.
 AGED_AFTER_S = 1.0
 # The feed uses a client's read that is this recent.
 SHARE_READ_FOR_S = 0.06
@@ -56,6 +56,10 @@ MAX_SITES_IN_AN_ERROR = 10
 SPARE_ROWS = 3
 
 MixedPage = Page[Server | Rendered]
+
+
+def _named(page: MixedPage) -> int:
+    return len(page.freshness.unavailable_sites)
 
 
 class SiteListing:
@@ -293,12 +297,20 @@ class SiteListing:
         servers, next_marker = merge.cut_page(servers, sources, query)
         if is_patched and asked and next_marker and len(servers) < query.limit:
             return await ask_again()
-        dating.move_to(now := self._clock.monotonic())
-        freshness = dating.freshness(sites, self._topology)
-        has_aged = asked and first_asked_at is None and now - answered_at > AGED_AFTER_S
-        if has_aged and freshness.unavailable_sites:
-            return await ask_again(is_patched)
-        return Page(servers, freshness, next_marker, partial(dating.age_of, notes, exact_site))
+        age_of = partial(dating.age_of, notes, exact_site)
+
+        def page_at(now: float) -> MixedPage:
+            dating.move_to(now)
+            return Page(servers, dating.freshness(sites, self._topology), next_marker, age_of)
+
+        now = self._clock.monotonic()
+        has_waited = first_asked_at is None and now - answered_at > AGED_AFTER_S
+        if has_waited and _named(page_at(answered_at)) < _named(page_at(now)):
+            fresher = None
+            with suppress(Unavailable):
+                fresher = await ask_again(is_patched)
+            return min(filter(None, (fresher, page_at(self._clock.monotonic()))), key=_named)
+        return page_at(now)
 
     async def _applied_after(self, revision: int | None, query: ListQuery) -> list[Note]:
         if revision is None:
