@@ -173,3 +173,12 @@ to another member is sent back to the same leader. On a link of 250 ms, four los
 In the simulator, a stall of that connection for 4.5 s turned nine 403s into 503s, and one of 3.2 s did not. That the real connection
 stalled is inferred. Now a call between regions that is a second old is copied through another node of the region, as asks of a pool
 always are, and so is whatever queues behind it. At most three copies are in flight from a node, which bounds what they add to a slow peer.
+
+## An ask that bounces during an election
+
+The same check had two launches told that their ledger did not answer, each across one freeze of its leader. One still had 3.6 s left. An ask that
+a region could not pass on came back to its site, which then refused at once, although it would have asked again half a second later.
+
+One freeze at 2% loss did **not** reproduce it, in 40,000 simulated launches. An election held up for 3.6, 4.5 or 5 s did. Now a launch whose ask
+bounces after more than 1.25 s waits another 2.5 s for a later ask. A quicker bounce means a link that is known to be down, so a cut site still
+refuses at once. The price is that the first refusals of a cut come up to 2.5 s later.

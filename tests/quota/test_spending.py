@@ -293,6 +293,15 @@ def test_tenant_at_its_limit_gets_403_though_a_region_and_then_its_site_lose_the
     assert_refused_as_over_quota_despite(full_tenant, faults)
 
 
+@pytest.mark.parametrize("stalled_s", [3.0, 3.6, 4.5, 5.0])
+def test_tenant_at_its_limit_gets_403_though_the_ledgers_election_is_slow(full_tenant, stalled_s):
+    fleet, ledger = full_tenant.fleet, ledger_of(full_tenant)
+    internet = fleet.world.internet
+    internet.partition(*([node.name] for node in fleet.followers(ledger)))
+    fleet.world.timeline.after(stalled_s, internet.heal)
+    assert_refused_as_over_quota_despite(full_tenant, [(0.0, ledger, "pause")])
+
+
 def test_tenant_at_its_limit_gets_403_though_the_link_between_two_regions_leaders_stalls(
     full_tenant,
 ):
