@@ -92,3 +92,32 @@ Goodput at two cores is 66-70% of normal, short of the 80% that we wanted, and t
 gives each process an equal share, about 0.013 cores here. An index node or a hot site's leader needs five times that, so they are
 far more overloaded than the fleet, and the light nodes are not late enough to yield. Recovery takes 8-10 s, on cores that the
 usual load nearly fills. None of this has been run at 300 sites.
+
+## A storm of clients' handshakes
+
+The check at the full peak had 8,357 failed calls in its first 9 s, nearly all naming one site of ordinary size. To reproduce it, 70 sites on twelve
+cores got the recorded load from nine processes with five pools of HTTPS connections each, from a standing start, for 22 s. A call is bad
+if it failed, other than with 429, or named a site.
+
+The sites that fell out were not the hottest. Their nodes gained over 100 connections in 5 s, against about 35 at the hottest site, and spent more time in
+OpenSSL than in Python. A client that finds its connections busy opens another, and the API's listener answered every greeting in one turn. The
+peers' listener had been paced for that very reason. Now they share the queue, and the API's begins two handshakes a turn.
+
+| bad calls of about 160,000, run in turn | seed 7 | seed 12 | seed 13 |
+|---|---|---|---|
+| Before | 145 | 95 | 48 |
+| The collector's change below, alone | 949 | 253 | 5 |
+| With pacing | 13 | 42 | 6 |
+| Before, a quarter of an hour later | 984 | 3,253 | 11,936 |
+| With pacing and a longer wait for the page's own site, in turn with that | 181 | 5,057 | 135 |
+
+Pacing won five pairs of six. The host's speed drifted by more than any change gave, so only runs made in turn compare. Our first three runs with pacing
+had 0 to 3 bad calls against thousands a few minutes before, and we nearly took that for the gain. Three more, of a version that fetched every slow
+page twice, had 181 to 2,316. On nine cores, which the steady load exceeds, both versions had about 14,000: **pacing does not stand in for CPU.**
+
+We first blamed the index's collector, which dropped a replica after 1.2 s of silence and then ignored its pushes. That was real but small. In the
+simulator, with every replica's push delayed by 3 s, a site's age reached 4.4-5.5 s, and now 3.6-3.8. Starving a site there for 0.45 s at a time
+never passed the bound, since the simulator charges nothing for a handshake.
+
+A handshake cost the server 1.4-1.5 ms with two session tickets or none. These machines' OpenSSL settings prefer P-384, and big-number arithmetic
+leads the profile. We did not pin a cheaper group: the choice is the administrator's, and one fixed group would shut out some clients and later defaults.

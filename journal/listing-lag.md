@@ -61,3 +61,18 @@ That run's own figures (`benchmarks/results/failures.csv`) show over 1% of launc
 heal, whenever they were sent. So more than listings was blocked, probably by the handshakes
 ([full-peak.md](full-peak.md)). Causes 1 to 3 would have added to it. That is an inference: the run was not repeated here.
 On those 100 sites the new code took 5 s, and 8 s in a run whose cores were saturated.
+
+## An index that was itself away
+
+In a later check, a page left out nine VMs 0.6 s after its site's heal. The index there had heard from ten sites again, and lacked the last minute of the
+rest. The rule above gave it 10 s from when it *learned* that it was behind. We first wrote that down as a limit, which mended nothing.
+
+| option | why not |
+|---|---|
+| Refuse until it has caught up, as after a restart | Its own site would lose the rows that it had listed all through the cut. |
+| Wait for one peer's answer | That peer may have been cut too. |
+| Wait 10 s whenever some site is still old | One dead site would then delay every return. |
+| **Report every site as past the bound, as during the cut, until every peer has answered and nothing is owed** | Chosen. Endpoints prefer any other node, and an age may be overstated. |
+
+It gives up on silent peers after 10 s. The four new cases, cut or frozen and asked from its own site or another, all failed before. The first version also aged the
+healthy site in a fleet of two, which a review caught. A fleet that *splits* still lists on both sides, each without the other's new VMs, and names their sites.
