@@ -27,3 +27,14 @@ Each replica can forget on its own schedule, as long as it raises its own floor,
 
 Snapshots need no outcomes at all, only the highest stamp. At a busy site the outcomes are larger than the keys. The price
 is that a retry which reaches a leader that has just loaded a snapshot gets 504 instead of its answer.
+
+## A request that was 39 s late
+
+Chaos seed 55009 reported an exceeded quota. An admin had raised a limit through a cut site, whose node was killed before it answered. Its
+connection delivered the request 8 s after the heal, and 2 s after a lower limit had been acknowledged. That is inferred from the history: refusals
+quoted the higher limit again with no other change that could explain it.
+
+The manual allowed that, since an unanswered call may land at any time, and the checker assumed 30 s. We could have widened the checker. But an
+admin whose lowered limit is silently undone has a wrong answer, whatever the manual says. We had thought that the floor refused anything 30 s old. It
+moves only when a write is recorded, so at a quiet home it lags without bound. A home now also refuses a stamp that is 15 s behind its own
+clock. Callers already had to expect that of the floor. This bound does rest on clocks, and running at most once still does not.

@@ -15,6 +15,9 @@ GENERATION_BYTES = 32 << 20
 OUTCOME_OVERHEAD_BYTES = 200
 # Without this limit, one fast clock would raise the floor above everybody else's stamps.
 MAX_STAMP_AHEAD_MS = 3000
+# A request that a healed link delivers long after its caller gave up must not undo a later one. At
+# a quiet home the floor can be far older than this.
+MAX_STAMP_BEHIND_MS = 15_000
 
 
 class Outcome(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -43,10 +46,11 @@ class Outcomes:
 
     def check_stamp(self, stamp_ms: int, wall_ms: int) -> None:
         present_ms = max(wall_ms, self.highest_ms + 1)
-        if not self.floor_ms < stamp_ms <= present_ms + MAX_STAMP_AHEAD_MS:
+        oldest_ms = max(self.floor_ms, wall_ms - MAX_STAMP_BEHIND_MS)
+        if not oldest_ms < stamp_ms <= present_ms + MAX_STAMP_AHEAD_MS:
             raise Overloaded(
-                "The request is too old for its home to tell whether it ran, or the two clocks"
-                " disagree. It was not run this time.",
+                "The request is too old for its home to run, or the two clocks disagree."
+                " It was not run this time.",
                 stamp_ms=present_ms,
             )
 
