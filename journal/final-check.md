@@ -165,7 +165,7 @@ The last fault ended at 313.5 s. Machine 16 was 0-1% idle from 330 to 343 s, and
 ### Hand-overs
 
 A hand-over has no line in the log, so these are inferred. Of 482 changes of leader, 4 had no fault at the old leader. Two left machine 16 in the
-closing deletes, at 337.8 and 342.5 s, after the old leader had answered 429. The other two look like elections, as the old leader learned of them
+closing deletes, at 337.8 and 342.5 s, from nodes that answered 429 around then. The other two look like elections, as the old leader learned of them
 0.4 to 0.6 s after its followers: `site-126` at 2.0 s, on machine 16, and `site-110` at 263.5 s, on machine 9. Neither caused a violation.
 
 ## Not judged: listings that name healthy sites
@@ -235,7 +235,7 @@ Nothing was lost or exceeded. Writes resumed within 0.66 s of a leader's death, 
 - 8,357 came in the first 9 s, before any fault, while two machines were 1-3% idle and a third 4-17%. 8,251 of them named `site-016`, whose three
   replicas were on those machines. 25 named a site whose leader was moving, and 81 were not traced.
 - 93 launches were refused for quota, 38 at 215-225 s and 55 at 228-236 s. 86 named sites that had their majorities, in two regions whose machines
-  were 16-46% idle. That check found no cause. [A stalled link between two regions' leaders](quota-escrow.md) was inferred later.
+  were 16-46% idle. That check found no cause. [A stalled link between two regions' leaders](quota-escrow.md#one-stalled-connection-between-two-leaders) was inferred later.
 - 2 launches gave up on their ledger after 3.9 and 7.4 s, each across one freeze of its leader.
 - 2 listings with `complete=true` got 503 in the closing deletes, when two machines fell to 5% idle.
 
