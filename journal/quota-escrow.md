@@ -180,5 +180,6 @@ The same check had two launches told that their ledger did not answer, each acro
 a region could not pass on came back to its site, which then refused at once, although it would have asked again half a second later.
 
 One freeze at 2% loss did **not** reproduce it, in 40,000 simulated launches. An election held up for 3.6, 4.5 or 5 s did. Now a launch whose ask
-bounces after more than 1.25 s waits another 2.5 s for a later ask. A quicker bounce means a link that is known to be down, so a cut site still
-refuses at once. The price is that the first refusals of a cut come up to 2.5 s later.
+bounces after more than 1.25 s waits another 2.5 s for a later ask. A quicker bounce means a link that is known to be down, and is refused at once.
+We put the price at 2.5 s on a cut's first refusals. A review measured up to 3.9 s, and not only on the first: 20 s into a cut, two took 5.1 and 4.6 s
+against 2.6 and 1.6. The limit of 7.5 s holds. Granting the chance only to a bounce from a relay would spare a cut site, and was not built.
