@@ -31,8 +31,8 @@ is that a retry which reaches a leader that has just loaded a snapshot gets 504 
 ## A request that was 39 s late
 
 Chaos seed 55009 reported an exceeded quota. An admin had raised a limit through a cut site, whose node was killed before it answered. Its
-connection delivered the request 8 s after the heal, and 2 s after a lower limit had been acknowledged. That is inferred from the history: refusals
-quoted the higher limit again with no other change that could explain it.
+connection delivered the request 8 s after the heal, and 2 s after a lower limit had been acknowledged. The region's audit trail shows it: a change from
+that node at 159.3 s, when no client was sending one. The launches that followed fitted the higher limit.
 
 The manual allowed that, since an unanswered call may land at any time, and the checker assumed 30 s. We could have widened the checker. But an
 admin whose lowered limit is silently undone has a wrong answer, whatever the manual says. We had thought that the floor refused anything 30 s old. It
