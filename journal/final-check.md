@@ -1,17 +1,19 @@
 # The final check: faults under the full peak
 
-One run, at `cd26069`, with seed 662041, by a checker that wrote none of Skerry. The seed, load and schedule are those of
-[the two runs before](#the-earlier-runs). **It failed, with 40 violations of service**, against 8,463 violations at `4d52bb5`. In 12,323,737 calls
+One run, at `4acd5b0`, with seed 662041, by a checker that wrote none of Skerry. The seed, load and schedule are those of
+[the three runs before](#the-earlier-runs). **It failed, with 7 violations of service**, against 40 at `cd26069`. In 12,359,401 calls
 and 1,036 faults, nothing was lost or exceeded, every VM's history was linearizable, no listing left out a row, and every healthy node
 answered within 10 s. But:
 
-- **28 calls failed around one site that stalled for about 4 s with two of its three replicas up.** 26 were launches refused for quota.
-  Why it stalled was not found.
-- 12 reads failed in the closing deletes, while one machine had no idle CPU. 11 of them named a site whose leader stayed on that machine.
+- **6 calls of one tenant were refused because its ledger did not answer in time**, although the ledger's region had no fault.
+- 1 forwarded show got 503 from a site that had its majority.
+
+The machines had idle CPU both times. The only change to the code since `cd26069` concerns late writes, so the fall from 40 is almost surely variation between runs.
+The review of that change found that **[an abandoned change can still undo a later one](#the-change-since-the-run-before)**, after any delay at the node that it enters.
 
 ## The promises, and what checks each
 
-From the README, the changelog and `docs/` at `cd26069`. "None" means that the check does not cover it; a test may.
+From the README, the changelog and `docs/` at `4acd5b0`. "None" means that the check does not cover it; a test may.
 
 | promise | page | check |
 |---|---|---|
@@ -19,11 +21,12 @@ From the README, the changelog and `docs/` at `cd26069`. "None" means that the c
 | It survives a power cut of all replicas | guarantees | The same, but only on [machines that lose power](separate-machines.md) |
 | A refusal did nothing, and never will | guarantees, api | *nothing refused appears*; for a change, the VM's history |
 | After a 504, it happens at most once; a key has one effect and one answer | guarantees, api | *one key has one effect*. None for the key's 10 minutes |
+| A change that reaches its home over 15 s after it was sent is refused | guarantees, store, changelog | None: a change of limit gets 30 s to land, and any other for ever. [It holds only from the entry node on](#the-change-since-the-run-before) |
 | A multiple create makes `min_count` or none, at one site | api | *nothing acknowledged is lost*, *one key has one effect* |
 | No host is exceeded, no address is shared, and a moving VM runs once | guarantees, lifecycle | *no host is exceeded*. Addresses only in sampled pages |
 | No quota is exceeded, and a lower limit binds from its 200 | guarantees, quota | *no quota is exceeded*, for instances and cores. Every flavor has the same RAM a core, so RAM never binds alone |
 | A 403 means that the quota is used up, and counts no site for more than it used at once | guarantees, quota | *403 only when the quota is used up*, for the first half. The second is left to the simulator and the model |
-| A launch's wait usually outlasts an election at its ledger | changelog | *a site with a majority keeps serving*. [It did not, once](#28-at-69-to-79-s-a-site-stalled-with-two-of-its-three-replicas-up) |
+| A launch's wait usually outlasts an election at its ledger | changelog | *a site with a majority keeps serving*. [Six calls ran out of time](#6-at-84-to-92-s-a-healthy-ledger-did-not-answer-in-time) with no election there |
 | A stalled link between two regions' leaders refuses no launch | changelog | The same, but only if the 1% loss happens to stall one |
 | A leader that is short of CPU hands over to a follower that is not | store, changelog | None. [Counted below](#hand-overs) |
 | A launch waits 7.5 s at most for rights | quota | None; only the 10 s of every call |
@@ -32,6 +35,7 @@ From the README, the changelog and `docs/` at `cd26069`. "None" means that the c
 | A lost minority gives no error elsewhere | guarantees | The same. **Broken** in this run |
 | A cut site launches within its rights | guarantees, quota | None: such launches are counted, and any 503 is excused |
 | Reads at home are linearizable, the quick 404 of a deleted VM too, and steps follow the life cycle | guarantees, lifecycle | *each VM's history is linearizable*, *a VM's home never shows it with an age*. None for pause, suspend, lock and tags |
+| A VM whose home is out of reach is shown from its last known row, if there is one | guarantees, api | The row's age and contents are checked. None for whether it is shown |
 | A listing is true as of its age, at most 5 s; late sites are named and stay listed; `complete=true` | guarantees, listings | *each listing is true as of its age* |
 | A node lists its own site's VMs, and the writes that it forwarded, at once | listings | The same |
 | An index over 10 s behind lists nothing, so a listed VM is missing elsewhere for about 25 s at worst | guarantees, listings | The same, which allows 30 s |
@@ -75,17 +79,17 @@ checker's rivals: about 2,600 launches, as many deletes, 22,500 shows and 2,500 
 ### The machines
 
 Times are seconds into the load. Machines are numbered from 0. A probe on each machine slept for 50 ms at a time, synced a file five times a
-second, and read `/proc/stat`. No sleep was over 23 ms late and no sync took over 25 ms. **No machine saturated as the load began, unlike in the
-two runs before.** One run cannot tell whether paced handshakes or other machines made that difference, so the two totals do not measure the changes.
+second, and read `/proc/stat`. No sleep was over 44 ms late and no sync took over 23 ms. Machine 0 was nearly saturated as the load began,
+which cost three 429s and no violation.
 
-| | this run | at `4d52bb5` |
+| | this run | at `cd26069` |
 |---|---|---|
-| Idle, mean | 17% on machine 9, 26-37% on the rest | 19-39% |
-| Idle in the worst 10 s of the load | 10-29% | 4% and 7% on two, 10-30% on the rest |
-| Idle in the first 7 s | 7% and 8% on two, 12-30% on the rest | 2% on two, and 8-10% on five more |
-| Idle in the closing deletes | 0-1% on machine 16 for 13 s; 2-19% in the others' worst second | Down to 5% on two |
-| CPU taken by the host, in the worst 10 s | Up to 3% | Up to 5% |
-| The load's lateness at p99; over 20 ms means too few cores | 10-74 ms, and over 20 on 15 | 10-72 ms, and over 20 on 14 |
+| Idle, mean | 20-38% | 17-37% |
+| Idle in the worst 10 s of the load | 7% on machine 0, 11-29% on the rest | 10-29% |
+| Idle in the first 7 s | 4% on machine 0, 11-35% on the rest | 7% and 8% on two, 12-30% on the rest |
+| Idle in the closing deletes | 1-3% on machine 16 for 12 s; 2-19% in the others' worst second | 0-1% on machine 16 for 13 s; 2-19% |
+| CPU taken by the host, in the worst 10 s | Up to 5% | Up to 3% |
+| The load's lateness at p99; over 20 ms means too few cores | 11-221 ms, and over 20 on 13 | 10-74 ms, and over 20 on 15 |
 
 The promises of time are stated for machines with idle cores. This run does not show that they hold there.
 
@@ -93,117 +97,121 @@ The promises of time are stated for machines with idle cores. This run does not 
 
 | check | checked | broken |
 |---|---|---|
-| nothing acknowledged is lost | 3,537,436 | 0 |
-| nothing refused appears | 99,333 | 0 |
-| one key has one effect | 47,993 | 0 |
-| no quota is exceeded | 4,473,289 | 0 |
-| 403 only when the quota is used up | 98,009 | 0 |
-| no host is exceeded | 3,389,175 | 0 |
+| nothing acknowledged is lost | 3,559,640 | 0 |
+| nothing refused appears | 99,215 | 0 |
+| one key has one effect | 47,281 | 0 |
+| no quota is exceeded | 4,490,465 | 0 |
+| 403 only when the quota is used up | 97,365 | 0 |
+| no host is exceeded | 3,405,434 | 0 |
 | nothing leaks | 34,164 | 0 |
-| each VM's history is linearizable | 1,397,314 | 0 |
-| a VM's home never shows it with an age | 4,505,111 | 0 |
-| each listing is true as of its age | 808,117 | 0 |
-| a site with a majority keeps serving | 11,525,295 | **40** |
+| each VM's history is linearizable | 1,400,836 | 0 |
+| a VM's home never shows it with an age | 4,512,297 | 0 |
+| each listing is true as of its age | 807,917 | 0 |
+| a site with a majority keeps serving | 11,560,410 | **7** |
 | writes resume within 1 s of a leader's death | 189 | 0 |
-| every request gets a proper answer within 10 s | 12,323,737 | 0 |
+| every request gets a proper answer within 10 s | 12,359,401 | 0 |
 | everything mends once the faults end | 13,721 | 0 |
 
-- A site's writes resumed 0.14 s after its leader's death at the median, and 0.57 s at worst. After a freeze, which is not judged,
-  they took 0.70 s, and **1.04 s** at worst. Both include the wait for a client to write.
-- The last listing to name a site was sent 1.8 s after the heal. None of the 49,125 from 10 to 30 s named any.
-- The cut sites served 3,911 launches, 5,096 changes and 37,526 reads.
-- In all, 175 calls got 429, 38,555 got 503 and 2,694 got 504. The 8,200 that took over 10 s were all excused by faults.
+- A site's writes resumed 0.15 s after its leader's death at the median, and 0.52 s at worst. After a freeze, which is not judged,
+  they took 0.70 s, and 0.87 s at worst. Both include the wait for a client to write.
+- The last listing to name a site was sent 2.3 s after the heal. None of the 49,301 from 10 to 30 s named any.
+- The cut sites served 3,913 launches, 5,160 changes and 37,478 reads.
+- In all, 36 calls got 429, 40,021 got 503 and 2,733 got 504. The 8,314 that took over 10 s were all excused by faults.
+- No answer or log line says that a request was too old. A refusal sent to a caller that has gone is not logged, so the new rule may have acted unseen.
 
 ## The violations
 
-### 28 at 69 to 79 s: a site stalled with two of its three replicas up
+### 6 at 84 to 92 s: a healthy ledger did not answer in time
 
-`site-137/node-1`, a follower, was killed at 68.8 s. It returned with an empty disk at 72.6 s and had recovered at 74.0 s. The leader, `node-2`,
-kept its place throughout, and no other process of the site was struck.
+Five launches and a resize of one tenant at its limit were sent from 84.0 to 85.1 s, for six sites in five regions. After 7.0 to 7.5 s, all of their wait,
+each got 503: its ledger in `region-12` did not answer in time. A seventh, sent at 87.0 s, got the same and was excused.
 
-| calls | sent at | answered at | answer |
-|---|---|---|---|
-| 25 launches of two tenants at their limits, at 25 sites | 68.8-72.9 s | 75.2-75.5 s | 503: the rest of the quota may be held by `site-137` |
-| 1 launch at `site-142` | 70.2 s | 77.5 s | 503: its ledger in `region-07` did not answer |
-| 1 show, forwarded from `site-102` | 71.7 s | 75.8 s | 503: `site-137/node-3` did not answer in time |
-| 1 delete, forwarded from `site-199` | 71.1 s | 79.1 s | 504: `site-137/node-3` fell silent |
+**No node of `region-12` was struck, and its leader did not change.** Its machines were 19-49% idle, no probe there was 4 ms late, and no sync took 4 ms.
+But a refusal for quota needs a poll of every holder, and other leaders failed one after another:
 
-**The site was slow, which the loss of a follower should not cause.** Both live replicas finished calls that had taken over 2 s, between 71 and
-74 s. The leader held 109 calls that were sent from 70.1 to 73.5 s, and answered them with 429 at 73.3 to 73.8 s. The judge excuses those.
-Its process was not frozen, as it wrote to its log at 71.2, 71.8 and 72.1 s.
+| leader of | fault | successor |
+|---|---|---|
+| `region-04` | Killed at 84.1 s | 84.4 s |
+| `region-10` | Frozen at 86.4 s | 88.4 s |
+| 12 sites | 5 frozen and 7 killed, from 82.1 to 91.5 s | |
 
-The cause is not known. The leader was on machine 9, the busiest, which was 11-22% idle in those seconds; the probe there was never 4 ms late and no
-sync took over 6 ms. The other replica's machine was 20-30% idle. Some 50 links from other sites and regions ended with `node-1`. The likeliest
-cause is that the leader fell behind on that machine as it took over the dead node's clients and links, but no process's CPU was recorded.
+Quota was slow across the fleet. Of the 403s that were given at 89 s, 204 had taken over 2 s, against 7 to 20 a second at 84 to 86 s.
+The likeliest cause is that these calls waited out one slow poll, and then needed a second that the frozen leader of `region-10` held up. That is inferred, as polls are not logged.
+A lost packet on the ledger's links would fit too. `docs/guarantees.md` warns that a tenant at its limit sometimes gets 503 under many faults.
+The judge does not accept that excuse.
 
-A second fault overlapped. The leader of `region-07`, the site's region, froze at 73.4 s, as the stall ended, and had a successor at 75.0 s.
-A poll passes through that leader. So the 25 probably needed both faults, and polls are not logged to confirm it. The launch at `site-142` met the same
-election at its ledger, and its own site's leader was killed at 75.0 s. It was refused after 7.3 s, so it had used up its wait.
-`docs/guarantees.md` warns that a tenant at its limit sometimes gets 503 under many faults. That does not cover the show or the delete.
+### 1 at 294 s: a forwarded show
 
-### 12 in the closing deletes: a saturated machine
+A show sent to `site-269/node-2` at 293.5 s got 503 after 4.0 s: `site-047/node-2` did not answer in time. **Both sites had their majorities.**
 
-The last fault ended at 313.5 s. Machine 16 was 0-1% idle from 330 to 343 s, and its nodes gave all 66 of the run's other 429s.
+- The leader of `site-047` had been killed at 289.4 s, and `node-2` had led since 289.5 s. No other call for that site got a 503 or 504 then.
+- `site-269/node-1` had frozen at 293.0 s, half a second before the call.
+- The two sites' machines were 20-45% idle.
 
-- 11 listings with `complete=true`, sent from 338.9 to 341.8 s, got 503 and named `site-073`. Its leader was on machine 16, and its followers'
-  machines were 10-25% idle. All three replicas finished calls that had taken over 2 s. **The leader did not hand over.** No client got a 429
-  from it, and only a leader that sheds hands over, which is the likely reason.
-- One show at `site-186/node-2`, also on machine 16, was sent at 333.5 s and got 503 after 5 s: `site-285/node-3` did not answer in time.
-  That site's machines were at least 14% idle, so the delay was probably at the node that asked.
+A site's nodes share their links to other sites. The likeliest cause is that the attempts went through the frozen neighbour, but routes are not logged.
+No last known row was shown instead. The VM had been launched 0.17 s before its leader's death, and why no row was found was not traced.
 
 ### Did the earlier kinds recur?
 
-| kind | at `4d52bb5` | now |
-|---|---|---|
-| Rows missing from a listing just after the heal | 9, in one page | None. The run at `9c237d8` had the defect and none either, so the new tests are the better evidence. |
-| Saturated machines as the load begins | 8,357 | None, and no call failed in the first 10 s |
-| Refusals for quota that name healthy sites, at 215-236 s | 93 | None then. **25** at 69-75 s, naming a site that was slow. |
-| A launch gives up in an election at its ledger | 2 | None at those times. **1** at 70-78 s. |
-| A forwarded call to a site with a majority fails | Not counted apart | **2** at 71-79 s |
-| Failures in the closing deletes | 2 | **12** |
+| kind | at `4d52bb5` | at `cd26069` | now |
+|---|---|---|---|
+| Rows missing from a listing just after the heal | 9 | 0 | 0 |
+| Saturated machines as the load begins | 8,357 | 0 | 0 |
+| Refusals for quota that name sites with a majority | 93 | 25 | 0 |
+| A call gives up on its ledger | 2, in elections there | 1, in an election there | **6**, with none |
+| A forwarded call to a site with a majority fails | Not counted apart | 2 | **1** |
+| Failures in the closing deletes | 2 | 12 | 0, and 33 excused 429s |
+
+`site-137` did not stall under the same fault. Nothing was changed for it, so that stall is unexplained and not mended.
 
 ### Hand-overs
 
-A hand-over has no line in the log, so these are inferred. Of 482 changes of leader, 4 had no fault at the old leader. Two left machine 16 in the
-closing deletes, at 337.8 and 342.5 s, from nodes that answered 429 around then. The other two look like elections, as the old leader learned of them
-0.4 to 0.6 s after its followers: `site-126` at 2.0 s, on machine 16, and `site-110` at 263.5 s, on machine 9. Neither caused a violation.
+A hand-over has no line in the log, so these are inferred. Of 482 changes of leader, 11 had no fault at the old leader. None caused a violation.
+
+- 8 came in the closing deletes, from 333 to 342 s, and left the two busiest machines, 16 and 6. Half were regions' leaders. They look like hand-overs, and
+  `site-073`, which kept its leader and failed 11 listings in the run before, was among them.
+- 3 sites' leaders left machine 11 at 168.7 s, and learned of it 0.1 to 0.2 s after their followers. Those look like elections. The machine's probe was on time,
+  so its network may have stalled.
 
 ## Not judged: listings that name healthy sites
 
-Outside the cut and the 10 s after it, 422 listings named unavailable sites and were excused, because some fault was in force somewhere.
-The run at `4d52bb5` had 1,394. The worst second had 116, about 5% of its listings. The spells were at 39, 79, 106, 287 and 300 s, each within
-7 s of a fault at an index node.
+Outside the cut and the 10 s after it, 715 listings named unavailable sites and were excused, because some fault was in force somewhere.
+The run at `cd26069` had 422. The worst second had 110, about 4% of its listings. The larger spells were at 37, 76, 96 to 105 and 298 s, each within
+10 s of a fault at an index node. One of 29 listings, at 59 s, followed no such fault.
 
-## The changes since the run before
+## The change since the run before
 
-A review of `4d52bb5..cd26069`, in two parts, found no way to a lost write or an exceeded limit. **No test or check became less strict.** `simulation/`,
-`verification/` and the chaos checker are unchanged. `tests/` has only additions, but for one test that keeps its case and gains another.
+`4acd5b0` is the only change to code or tests. A home now refuses a write that is stamped over 15 s behind its clock. No test or check became less strict,
+and the new test fails without the rule.
 
-| changes | new cases | fail on the code before | pass there too |
-|---|---|---|---|
-| `4d52bb5..03970b1` | 12 | 10 | The slow site at 2.5 s; the index that does not wait for a site that no peer has heard from |
-| `03970b1..cd26069` | 6 | 5 | The election that is held up for 3 s |
+**[The journal's account](store-request-ids.md#a-request-that-was-39-s-late) of chaos seed 55009 is right, and no other fits.** The region's own log has a change of the limit to 10 VMs,
+stamped 119.95 s, committed after the change to 4 that was stamped 156.76 s. The audit trail dates it 159.30 s, and the first of the 14 violations is at 159.32 s.
+With 38 s for a change to land, in place of 30, that history breaks no check. So the ledger's limit was never overspent. An acknowledged limit was undone.
 
-The first part found two listings that had become less useful. Both are mended, as the same simulated cases show:
+**No way was found for the rule to lose a write, repeat one, or refuse one that landed.** A home looks for a request's outcome before it reads the stamp, and
+a caller with an unanswered attempt reports any refusal as 504. In 60 simulated runs with freezes, cuts, and clocks that jumped by up to an hour, each of 12,000 writes
+matched its answer, and every node could write afterwards.
 
-| case | at `03970b1` | at `cd26069` |
-|---|---|---|
-| Of two sites, one has no quorum, and a client lists there | Also names the healthy site | Names only that site |
-| A page waits 1.3 s for its own site while another is cut, and then its own link is cut | Has only its own rows and names all five others, after 4.9 s | Has the other sites' rows and names one site, after 1.3 s |
+**It does less than the manual and the changelog say:**
 
-The second part found two things, both reproduced in the simulator:
+- **The 15 s begin when the entry node stamps the write, not when the client sends it.** On a three-site lab, a raise to 10 VMs was sent to a frozen node, and the client
+  gave up and closed its connection. A limit of 4 was then acknowledged elsewhere. The node woke after 22 s, and the limit was 10 again. That happened in
+  both tries, and in a third with the connection left open. A cut between a client and its node should do the same, and was not tried.
+- A write that is under 15 s late still undoes a later one, as simulated cuts of 5 and 12 s showed. `docs/guarantees.md` says so. `docs/store.md` and the changelog say that it cannot.
+- A caller whose clock was 30 s fast got a write through a cut of 40 s. `docs/store.md` allows that.
 
-- **A page that falls back on its first answer gives its own site's rows an age of 0, though it read them before it asked again.** In one case a
-  row lacked a rename that was acknowledged 0.2 s before the reply, which `03970b1` showed. The rename came after the request was sent, so the read is
-  linearizable, and the page's own `age_ms` of 3,605 covered it. The checker counts ages from the request, and the manual from the reply.
-- **A launch's second chance costs more than [its journal](quota-escrow.md#an-ask-that-bounces-during-an-election) says**, which is 2.5 s on a cut's
-  first refusals. With one launch a second at a cut site, refusals came up to 3.9 s later than at `03970b1`. Some 20 s into the cut, two more took
-  5.1 and 4.6 s, against 2.6 and 1.6 s. The limit of 7.5 s held. No new test bounds the time of these refusals.
-
-When a split fleet heals, a page can still lack the other side's VMs without naming every other site. That lasted under 0.3 s in one
-simulated run, and `docs/listings.md` excepts it.
+Wrong clocks now cost more than the one round trip that `docs/store.md` states. When a frozen leader's successor was 60 s fast, a write got 504 that succeeded without the rule.
+The 60 runs had 1,274 unknown outcomes, against 770 without it.
 
 ### Earlier reviews
+
+A review of `4d52bb5..cd26069` found no way to a lost write or an exceeded limit, and no test or check that became less strict. Of 18 new cases, 15 failed on the
+code before. Two listings that had become less useful at `03970b1` were mended by `cd26069`. These remained:
+
+- A page that falls back on its first answer gives its own site's rows an age of 0, though it read them before it asked again. One row lacked a rename that was
+  acknowledged 0.2 s before the reply. The read is linearizable, and the page's own `age_ms` covered it. The checker counts ages from the request, and the manual from the reply.
+- [A launch's second chance](quota-escrow.md#an-ask-that-bounces-during-an-election) delays refusals at a cut site by up to 3.9 s. No test bounds that, but the limit of 7.5 s held.
+- When a split fleet heals, a page can lack the other side's VMs without naming every other site. That lasted under 0.3 s in one simulated run, and `docs/listings.md` excepts it.
 
 **The hand-over is safe.** It only adds a reason to use the one that a failing disk uses. The leader stops taking writes, waits until the
 successor has its whole committed log, and the successor then wins an ordinary election. In 80 simulated runs of a starved leader, 20 with a kill
@@ -220,12 +228,21 @@ From the release, `3558bf8`, to `4d52bb5`, these became gentler. The load drops 
 ## Not covered
 
 Power cuts, five-replica sites, the loss of a majority, refilling the hosts, the peak's full ten minutes, every "None" above, and any
-commit after `cd26069`. During the cut, any 503 or 504 of a launch or a forwarded call anywhere in the fleet is excused.
+commit after `4acd5b0`. During the cut, any 503 or 504 of a launch or a forwarded call anywhere in the fleet is excused.
 
 ## The earlier runs
 
 A run at `752b320` was begun and lost when its machine was shut down. One at `03970b1` never started, as the twenty machines could not be started.
 Neither has a result.
+
+**At `cd26069`, with seed 662041**, 12,323,737 calls and 1,036 faults gave no wrong answer and 40 violations of service. Writes resumed within 0.57 s
+of a leader's death, and within 1.04 s of a freeze. Listings were whole 1.8 s after the heal.
+
+- 28 came at 69-79 s. `site-137` lost a follower and stalled for about 4 s, and its leader held 109 calls and then shed them. The cause was not found. Likeliest, that leader fell
+  behind as it took over the dead node's clients and links, on a machine that was 11-22% idle. Its region's leader froze as the stall ended. 25 launches were refused
+  for quota and named the site, 1 gave up on its ledger in that election, and a forwarded show and a delete timed out.
+- 12 came in the closing deletes, while one machine was 0-1% idle. 11 listings with `complete=true` named `site-073`, whose leader was there and did not hand over,
+  probably because it shed nothing. One show that was forwarded from that machine timed out.
 
 **At `4d52bb5`, with seed 662041**, 12,298,119 calls and 1,036 faults gave 8,463 violations: 9 rows missing from a listing, and 8,454 of service.
 Nothing was lost or exceeded. Writes resumed within 0.66 s of a leader's death, and within 0.93 s of a freeze.
