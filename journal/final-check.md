@@ -162,7 +162,7 @@ No last known row was shown instead. The VM had been launched 0.17 s before its 
 | A forwarded call to a site with a majority fails | Not counted apart | 2 | **1** |
 | Failures in the closing deletes | 2 | 12 | 0, and 33 excused 429s |
 
-`site-137` did not stall under the same fault. Nothing was changed for it, so that stall is unexplained and not mended.
+`site-137` did not stall, but the node that it lost was its leader this time. That stall remains unexplained, and nothing was changed for it.
 
 ### Hand-overs
 
