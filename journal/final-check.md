@@ -192,15 +192,15 @@ With 38 s for a change to land, in place of 30, that history breaks no check. So
 a caller with an unanswered attempt reports any refusal as 504. In 60 simulated runs with freezes, cuts, and clocks that jumped by up to an hour, each of 12,000 writes
 matched its answer, and every node could write afterwards.
 
-**It does less than the manual and the changelog say:**
+**It does less than the manual and the changelog said at that commit.** They have since been corrected.
 
 - **The 15 s begin when the entry node stamps the write, not when the client sends it.** On a three-site lab, a raise to 10 VMs was sent to a frozen node, and the client
   gave up and closed its connection. A limit of 4 was then acknowledged elsewhere. The node woke after 22 s, and the limit was 10 again. That happened in
   both tries, and in a third with the connection left open. A cut between a client and its node should do the same, and was not tried.
-- A write that is under 15 s late still undoes a later one, as simulated cuts of 5 and 12 s showed. `docs/guarantees.md` says so. `docs/store.md` and the changelog say that it cannot.
+- A write that is under 15 s late still undoes a later one, as simulated cuts of 5 and 12 s showed.
 - A caller whose clock was 30 s fast got a write through a cut of 40 s. `docs/store.md` allows that.
 
-Wrong clocks now cost more than the one round trip that `docs/store.md` states. When a frozen leader's successor was 60 s fast, a write got 504 that succeeded without the rule.
+Wrong clocks now cost more than one round trip. When a frozen leader's successor was 60 s fast, a write got 504 that succeeded without the rule.
 The 60 runs had 1,274 unknown outcomes, against 770 without it.
 
 ### Earlier reviews

@@ -28,11 +28,19 @@ is. We chose the one whose cost is the fleet's, and the manual says so.
 | A lone site's last cores in its pool, and direct links to pools | 1.08% | 97 ms |
 | Asks leave before the commit, and over two connections. Three runs of ten minutes | 0.98, 1.14, 1.04% | 48, 123, 59 ms |
 | The same on other machines and seeds, after two changes for faults | 0.94, 0.97, 0.94% | 48, 49, 48 ms |
+| The same after more changes for faults, at `cd26069`. One run | 1.06% | 65 ms |
 
-The last two rows are the same design. In the first, waits for rights made only 0.83-0.87 points. The rest came in two to seven single
+The last three rows are the same design. In the first, waits for rights made only 0.83-0.87 points. The rest came in two to seven single
 seconds of each run, in which 4-10% of all launches stalled for 0.2-1.3 s, and reads too. That is the share of one machine in twenty.
 We suspected garbage collection and compaction, which a run of two minutes never reaches, but those would stall one site, and the second
 three runs had no such second. The stalls were not measured on the machines themselves.
+
+In the last run they were, and **that guess did not hold there**. No machine's probe was over 10 ms late or under 28% idle, and no sync took over 17 ms. Yet 0.22% of launches
+took over 50 ms with rights in hand, on top of 0.84% that waited for them, and a status call's p99.9 was 215 ms. That is about one retransmission, so we suspect
+losses in the tunnel between a site's replicas. We did not count them, and a stall inside the nodes or an effect of the later changes is not ruled out. With a site's
+replicas on one machine, the final code's p99.9 with rights in hand was 29-41 ms, though only at 100 sites and for 45 s.
+
+Three runs that passed by 2 ms were luck as much as design. The target needs the far waits well under 0.8%, so that it has room for a bad second.
 
 ## One machine
 

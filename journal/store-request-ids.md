@@ -38,3 +38,8 @@ The manual allowed that, since an unanswered call may land at any time, and the 
 admin whose lowered limit is silently undone has a wrong answer, whatever the manual says. We had thought that the floor refused anything 30 s old. It
 moves only when a write is recorded, so at a quiet home it lags without bound. A home now also refuses a stamp that is 15 s behind its own
 clock. Callers already had to expect that of the floor. This bound does rest on clocks, and running at most once still does not.
+
+We first wrote that a late change could no longer undo a later one. [A review](final-check.md#the-change-since-the-run-before) showed otherwise: the stamp is made when a
+node reads the request, so a frozen node still runs what waited in its socket, and a change that is under 15 s late still lands. No server can date
+a request that its client did not date. Closing that needs a conditional write, which Nova's quota API lacks. The rule also turned more writes into
+504s when clocks jumped: 1,274 against 770, in 60 simulated runs.
