@@ -57,6 +57,8 @@ def test_only_a_launch_of_unknown_outcome_may_land_after_the_census(
     async def land_first(driver):
         if not made:
             account, recorder = driver._steady, driver._recorder
+            # The load can end with this quota used up, or with the crowd filling the site.
+            await driver._ending.delete_all([account, driver._crowd])
             with monkeypatch.context() as unrecorded:
                 unrecorded.setattr(recorder.events, "add", made.append)
                 await recorder.launch(account, Order("straggler", 1, 0), 0)
