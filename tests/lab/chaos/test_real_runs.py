@@ -76,6 +76,7 @@ def test_only_a_launch_of_unknown_outcome_may_land_after_the_census(
     plan = Plan(seed=1, seconds=1, load=0.1, fullness=0.2, faults=None)
     verdict = run_chaos(make_real_fleet(**SMALL).lab.folder.path, tmp_path, plan)
     assert set(verdict.findings.broken) == broken, str(verdict)
+    assert ("a complete listing left out" in str(verdict)) == (step == "audit"), str(verdict)
 
 
 @pytest.mark.slow
