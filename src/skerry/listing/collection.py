@@ -8,6 +8,7 @@ fleet and skips nodes that are lost, but only its first few live nodes ever try 
 
 import asyncio
 import math
+from collections.abc import Iterator
 
 from skerry.listing.archive import UNKNOWN_AGE_S, Archive
 from skerry.listing.arrears import OUTDATED_AFTER_S
@@ -241,17 +242,16 @@ class Collection:
                 if held.get(site, -math.inf) < now - OUTDATED_AFTER_S
             )
 
-    def _silences(self, now: float) -> list[bool]:
+    def _silences(self, now: float) -> Iterator[bool]:
         """For each peer, whether it has failed to say lately what this node lacks."""
-        return [now - peer.compared_at > OFFER_STANDS_S for peer in self._peers.values()]
+        return (now - peer.compared_at > OFFER_STANDS_S for peer in self._peers.values())
 
     def may_lack_known_rows(self) -> bool:
         """Whether another node may hold rows that this one does not."""
         now = self._clock.monotonic()
-        if self.intake.lacking() and (
-            now - self._cut_off_at < REBUILD_PATIENCE_S
-            or (self._peers and all(self._silences(now)))
-        ):
+        is_just_back = now - self._cut_off_at < REBUILD_PATIENCE_S
+        is_alone = bool(self._peers) and all(self._silences(now))
+        if (is_just_back or is_alone) and self.intake.lacking():
             return True
         is_offered = now - self.intake.offered_at < OFFER_STANDS_S
         return is_offered and self._has_unheard_or_recalled(now)

@@ -15,8 +15,8 @@ GENERATION_BYTES = 32 << 20
 OUTCOME_OVERHEAD_BYTES = 200
 # Without this limit, one fast clock would raise the floor above everybody else's stamps.
 MAX_STAMP_AHEAD_MS = 3000
-# A request that a healed link delivers long after its caller gave up must not undo a later one. At
-# a quiet home the floor can be far older than this.
+# Bounds how late a healed link can deliver a request, which may then undo a later one. At a quiet
+# home the floor can be far older than this.
 MAX_STAMP_BEHIND_MS = 15_000
 
 
