@@ -352,7 +352,10 @@ def test_index_that_restarted_at_a_cut_site_drops_no_row_as_the_link_returns(fle
 @pytest.mark.parametrize("at", ["site-001", "site-003"])
 def test_index_that_was_away_vouches_for_no_site_until_it_has_caught_up(fleet, outage, at):
     internet, node = fleet.world.internet, fleet["region-01/node-1"]
-    fleet.cut("site-001") if outage == "cut" else node.pause()
+    if outage == "cut":
+        fleet.cut("site-001")
+    else:
+        node.pause()
     fleet.world.run_for(20)
     fleet.tenant.at("site-006").boot(name="made meanwhile")
     fleet.world.run_for(40)

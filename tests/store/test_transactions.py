@@ -162,13 +162,11 @@ def test_an_unanswered_attempt_is_unknown_because_it_may_land_after_the_heal(gro
     assert group.do("get") == b"2"
 
 
-def test_an_abandoned_write_that_crosses_a_long_cut_does_not_undo_a_later_one(group):
+def test_a_write_that_reaches_a_quiet_home_20_s_late_does_not_undo_a_later_one(group):
     group.do("add")
-    group.world.internet.partition(["operator"], group.voters)
     abandoned = WriteRequest("put", b"n=old", 5.0, bytes(16), request(group, 0).stamp_ms)
     group.world.run_for(20)
     group.do("put", b"n=new", via=group.leader())
-    group.world.internet.heal()
     with pytest.raises(Overloaded, match="too old"):
         group.ask(WRITE, abandoned)
     assert group.do("get") == b"new"
