@@ -107,17 +107,27 @@ peers' listener had been paced for that very reason. Now they share the queue, a
 |---|---|---|---|
 | Before | 145 | 95 | 48 |
 | The collector's change below, alone | 949 | 253 | 5 |
-| With pacing | 13 | 42 | 6 |
+| That and pacing | 13 | 42 | 6 |
 | Before, a quarter of an hour later | 984 | 3,253 | 11,936 |
 | With pacing and a longer wait for the page's own site, in turn with that | 181 | 5,057 | 135 |
 
-Pacing won five pairs of six. The host's speed drifted by more than any change gave, so only runs made in turn compare. Our first three runs with pacing
+The changes together won five pairs of six, and pacing beat the collector's change alone in two of three. The host's speed drifted by more than any change gave, so only runs made in turn compare. Our first three runs with pacing
 had 0 to 3 bad calls against thousands a few minutes before, and we nearly took that for the gain. Three more, of a version that fetched every slow
 page twice, had 181 to 2,316. On nine cores, which the steady load exceeds, both versions had about 14,000: **pacing does not stand in for CPU.**
 
 We first blamed the index's collector, which dropped a replica after 1.2 s of silence and then ignored its pushes. That was real but small. In the
 simulator, with every replica's push delayed by 3 s, a site's age reached 4.4-5.5 s, and now 3.6-3.8. Starving a site there for 0.45 s at a time
-never passed the bound, since the simulator charges nothing for a handshake.
+never passed the bound, probably since the simulator charges nothing for a handshake.
 
-A handshake cost the server 1.4-1.5 ms with two session tickets or none. These machines' OpenSSL settings prefer P-384, and big-number arithmetic
+With pacing, most bad calls were pages that gave up on their own site after 2 s, and came back in 2.2 to 5 s.
+
+| option | |
+|---|---|
+| One handshake a turn, or four | 1 and 3 bad calls, and 0, in runs that do not compare. Two is a guess between them. |
+| Wait 4 s for the page's own site, and no more | The index's answer ages meanwhile, and the page names other sites instead. |
+| Also fetch every slow page again | It doubles the work of a node that is already slow. |
+| Fetch again whenever a slow page names a site | A review showed that it repeats for a site that is really cut, and can trade a good answer for none. |
+| **Fetch again only if the wait added names, and keep the better page** | Chosen. It is held by simulated tests, and was not timed under the storm. |
+
+A handshake cost the server 1.4-1.5 ms with two session tickets or none. That machine's OpenSSL settings prefer P-384, and big-number arithmetic
 leads the profile. We did not pin a cheaper group: the choice is the administrator's, and one fixed group would shut out some clients and later defaults.

@@ -54,7 +54,7 @@ From the README, the changelog and `docs/` at `4acd5b0`. "None" means that the c
 | Drain, fence, evacuate, replace, back up, restore, retire, upgrade and rotate | repair | None in the command; tests run most of them under its recorded load |
 | Backups are encrypted, and a release's data opens in later versions | repair | None |
 | Limits on input and pipelining; a flooding project is paced; a node short of CPU sheds with 429 and recovers | api | None: every 429 is excused |
-| A storm of HTTPS connections does not stall a node's other work | changelog | None directly. The load's start is such a storm, and counts under *a site with a majority keeps serving* |
+| A storm of HTTPS connections disturbs a node's other work less | changelog | None directly. The load's start is such a storm, and counts under *a site with a majority keeps serving* |
 | A node keeps an idle connection for 300 s | api | None: the load drops its own at 276 s |
 | A node refuses to run as root on another user's data; 0.1.0 upgrades one node at a time | changelog | None |
 | Stock clients, the audit trail, metrics, and no secrets in logs | compatibility, monitoring, operations | None |
