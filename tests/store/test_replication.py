@@ -242,6 +242,20 @@ def test_a_leader_that_is_short_of_cpu_hands_over_to_a_follower_that_is_not(worl
     assert group.leader() is prompt
 
 
+def hand_overs(caplog):
+    return [(line.successor, line.cause) for line in caplog.records if hasattr(line, "successor")]
+
+
+def test_a_hand_over_is_logged_with_its_cause(world, caplog):
+    caplog.set_level("INFO")
+    group = SimulatedGroup(world, kind="region")
+    leader, slow, prompt = group.roles()
+    starve(world, [leader, slow], 10)
+    world.run_for(5)
+    assert prompt.run(group.replica(prompt).hand_over(leader.name))
+    assert hand_overs(caplog) == [(prompt.name, "short_of_cpu"), (leader.name, "asked")]
+
+
 def test_a_leader_keeps_its_place_when_every_replica_is_short_of_cpu(world):
     group = SimulatedGroup(world, kind="region")
     leader = group.leader()

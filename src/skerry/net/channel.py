@@ -82,6 +82,10 @@ class Call(Generic[Reply]):
         self.alert: asyncio.Future[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
 
+    @property
+    def is_carried(self) -> bool:
+        return self.next_hop != self.target
+
     def arm_timeout(self) -> None:
         self._timer = self.answer.get_loop().call_later(self.timeout_s, self.give_up)
 
@@ -125,8 +129,7 @@ class Channel:
         self.closed = self.is_set_aside = False
         self._clock = clock
         self._on_request, self._on_change = on_request, on_change
-        self._heard = False
-        self._quiet_since = clock.monotonic()
+        self._heard_at = self._quiet_since = clock.monotonic()
         self._probe_at = math.inf
         self._dead_at = math.inf
 
@@ -165,8 +168,8 @@ class Channel:
 
         `excused_s` of its silence may be this process's own fault.
         """
-        if self._heard:
-            self._heard, self._quiet_since = False, now
+        if self._heard_at > self._quiet_since:
+            self._quiet_since = now
         if excused_s and self.is_silent and not self.is_set_aside:
             self._dead_at = min(self._dead_at + excused_s, now + PROBE_TIMEOUT_S)
         if now >= self._dead_at + SET_ASIDE_FOR_S or now - self._quiet_since > IDLE_CLOSE_S:
@@ -186,6 +189,9 @@ class Channel:
         """Whether a probe is waiting for its answer."""
         return self._dead_at != math.inf
 
+    def has_heard_within(self, period_s: float) -> bool:
+        return self._clock.monotonic() - self._heard_at < period_s
+
     def is_probe_due_within(self, margin_s: float) -> bool:
         """Whether nothing has been heard for nearly as long as it takes to start a probe."""
         return self._clock.monotonic() + margin_s >= self._probe_at
@@ -202,7 +208,7 @@ class Channel:
             call.give_up(reason)
 
     def _receive(self, frame: bytes) -> None:
-        self._heard = True
+        self._heard_at = self._clock.monotonic()
         self._probe_at = self._dead_at = math.inf
         if self.is_set_aside:
             self.is_set_aside = False

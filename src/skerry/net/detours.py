@@ -8,6 +8,7 @@ fleet every node has its own link to each site.
 """
 
 from collections import Counter
+from collections.abc import Container
 from typing import Annotated
 
 import msgspec
@@ -67,17 +68,23 @@ class Detours:
         self._hubs: dict[str, list[str]] = {}
         topology.watch(lambda _: self._hubs.clear())
 
-    def hub_for(self, member: str) -> str | None:
-        """The neighbour or region member to send this call through, or None to dial its target."""
+    def hub_for(self, member: str, avoid: Container[str]) -> str | None:
+        """The neighbour or region member to send this call through, or None to dial its target.
+
+        `avoid` names those that the call's earlier attempts may be stuck in.
+        """
         site = self._topology.find(group_of(member))
         if site is None or site.kind != "site" or site.name == self._site:
             return None
         is_small_fleet = len(self._topology.sites()) <= SMALL_FLEET_SITES
-        holder = self.links.holder_of(member)
-        hubs = self._hubs_of(site.region)
+        holder = self.links.holder_of(member, avoid)
+        all_hubs = self._hubs_of(site.region)
+        hubs = [name for name in all_hubs if name not in avoid] or all_hubs
         # Everything looks slow to a node that is short of CPU, and handshakes would not help it.
-        if self._strain.late_s and (hop := holder or self._first_open(hubs)):
-            return hop
+        if self._strain.late_s:
+            hop = holder or self._first_open(hubs + all_hubs) or self.links.holder_of(member)
+            if hop:
+                return hop
         if (self._is_busy(member) and self._may_dial(member)) or (
             is_small_fleet and not self._has_link_to(site)
         ):

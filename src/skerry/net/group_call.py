@@ -6,11 +6,14 @@ unanswered it may still land, so giving up is then OutcomeUnknown, and never Una
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any, TypeVar
 
+from skerry.net.attempts import MAX_PERMITS_SAVED, PERMITS_PER_S, Attempts
 from skerry.net.channel import Call
-from skerry.runtime import Runtime
+from skerry.net.failure_log import FailureLog
+from skerry.runtime import Clock, Runtime
+from skerry.runtime.budget import Budget
 from skerry.runtime.errors import (
     Elsewhere,
     OutcomeUnknown,
@@ -35,6 +38,8 @@ EARLY_HEDGES_PER_S = 0.2
 MAX_EARLY_HEDGES_SAVED = 4.0
 # A process that runs late sees every answer late, by several times its own lateness.
 HEDGE_STRETCH = 4
+# A call can meet a frozen neighbour, hub and member in turn, so after a silent carrier it hurries.
+HURRIED_SHARE = 0.5
 
 
 class HedgeBudget:
@@ -54,20 +59,32 @@ class HedgeBudget:
         return True
 
 
+class Rations:
+    """What all the group calls of one process share."""
+
+    def __init__(self, clock: Clock) -> None:
+        self.early_hedges = HedgeBudget()
+        self.other_ways = Budget(clock, PERMITS_PER_S, MAX_PERMITS_SAVED)
+        self.failure_log = FailureLog(clock)
+
+
 async def call_any(
     runtime: Runtime,
     group: str,
     members: list[str],
-    attempt: Callable[[str, float], Call[Reply]],
+    attempt: Callable[[str, float, Collection[str]], Call[Reply]],
     timeout_s: float,
     hedge_after_s: float | None,
     has_effects: bool,
-    hedges: HedgeBudget,
+    rations: Rations,
 ) -> tuple[str, Reply]:
-    """Try the members in order, following hints. Returns who answered, and the answer."""
-    clock = runtime.clock
+    """Try the members in order, following hints. Returns who answered, and the answer.
+
+    `attempt` is given a member, the time left, and the carriers to avoid.
+    """
+    clock, hedges = runtime.clock, rations.early_hedges
     deadline = clock.monotonic() + timeout_s
-    untried = list(members)
+    attempts = Attempts(members, rations.other_ways)
     if hedge_after_s is not None:
         if hedge_after_s < EARLY_HEDGE_S:
             hedges.earn(clock.monotonic())
@@ -79,11 +96,17 @@ async def call_any(
     try:
         while (left_s := deadline - clock.monotonic()) > 0 or running:
             wait_s = hedge_after_s or SLOW_CONNECT_S
+            if attempts.began_s:
+                attempts.look_at_carriers(running, timeout_s - left_s)
+            untried = attempts.untried
             if untried and left_s > 0 and (not running or _may_start(running, hedge_after_s)):
                 if running and is_hedge_early and not hedges.spend():
                     wait_s, hedge_after_s = EARLY_HEDGE_S - wait_s, EARLY_HEDGE_S
                 else:
-                    running.append(attempt(untried.pop(0), left_s))
+                    running.append(attempt(untried.pop(0), left_s, attempts.silent_carriers))
+                    attempts.began_s[running[-1]] = timeout_s - left_s
+            if attempts.has_permit and attempts.silent_carriers and wait_s >= EARLY_HEDGE_S:
+                wait_s *= HURRIED_SHARE
             if left_s <= 0:
                 for call in running:
                     call.give_up()
@@ -99,17 +122,18 @@ async def call_any(
                         failure, has_answer = error, call.is_sent
                     may_land |= isinstance(error, OutcomeUnknown)
                     worth_another_round |= isinstance(error, Elsewhere | OutcomeUnknown)
-                    if isinstance(error, Elsewhere) and error.hint in untried:
-                        untried.remove(error.hint)
-                        untried.insert(0, error.hint)
+                    if isinstance(error, Elsewhere):
+                        attempts.follow(error.hint)
                     elif isinstance(error, Overloaded):
-                        untried.clear()
+                        attempts.try_no_more()
                         worth_another_round = False
+                    elif call.is_carried and not call.is_sent:
+                        attempts.try_another_way(call.target)
                 except Refused as error:
                     if has_effects and (may_land or any(other.is_sent for other in running)):
                         raise OutcomeUnknown(f"An earlier attempt may land: {error}") from None
                     raise
-            if not untried and worth_another_round:
+            if not attempts.untried and worth_another_round:
                 left_s = max(0.0, deadline - clock.monotonic())
                 pause_s = _pause_s(timeout_s - left_s) * runtime.random.uniform(0.5, 1.5)
                 pause_s = min(pause_s, left_s)
@@ -117,15 +141,15 @@ async def call_any(
                     await asyncio.sleep(pause_s)
                 elif await _first_done(running, pause_s):
                     continue
-                busy = [call.target for call in running]
-                untried = [member for member in members if member not in busy]
+                attempts.start_round(running)
                 worth_another_round = False
-            elif not untried and not running:
+            elif not attempts.untried and not running:
                 break
     finally:
         for call in running:
             call.forget()
             call.answer.cancel()
+    rations.failure_log.write(group, attempts.began_s, clock.monotonic() - deadline + timeout_s)
     if may_land:
         raise OutcomeUnknown(f"{group} did not answer, so the outcome is unknown: {failure}")
     if isinstance(failure, Overloaded):

@@ -6,7 +6,7 @@ or was turned away; OutcomeUnknown means that it was sent and not answered.
 
 import asyncio
 import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -25,7 +25,7 @@ from skerry.net.channel import (
 )
 from skerry.net.detours import DELIVER, PASS_ON, RELAY, Delivered, Detours, Relayed
 from skerry.net.dialer import Dialer
-from skerry.net.group_call import HedgeBudget, call_any
+from skerry.net.group_call import Rations, call_any
 from skerry.net.link import Network
 from skerry.net.site_links import LINKS, unread
 from skerry.net.topology import Identity, Topology, group_of
@@ -89,7 +89,7 @@ class Rpc:
         self._last_answered: dict[tuple[str, str], str] = {}
         self._last_call_id = 0
         self._direct_methods: set[str] = set()
-        self._hedges = HedgeBudget()
+        self._rations = Rations(runtime.clock)
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
@@ -194,11 +194,11 @@ class Rpc:
             self.runtime,
             group,
             order,
-            lambda member, left_s: self._start(member, method, request, left_s),
+            lambda member, left_s, avoid: self._start(member, method, request, left_s, avoid),
             timeout_s,
             hedge_after_s,
             has_effects,
-            self._hedges,
+            self._rations,
         )
         self._last_answered[group, method.name] = answerer
         return reply
@@ -224,7 +224,12 @@ class Rpc:
         return (0 if is_ready else 2 if is_shared else 4) + (member != last_answered)
 
     def _start(
-        self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
+        self,
+        member: str,
+        method: Method[Request, Reply],
+        request: Request,
+        timeout_s: float,
+        avoid: Collection[str] = (),
     ) -> Call[Reply]:
         self._last_call_id += 1
         call = Call(self._last_call_id, member, method, request, timeout_s)
@@ -234,7 +239,7 @@ class Rpc:
         is_cold = member not in self._dialer.open
         if is_cold and method.name in self._direct_methods:
             self._dialer.dial(member)
-        if is_cold and self._detours and (hub := self._detours.hub_for(member)):
+        if is_cold and self._detours and (hub := self._detours.hub_for(member, avoid)):
             carrier = PASS_ON if hub.startswith(self._group_prefix) else RELAY
             call.name, call.next_hop = carrier.name, hub
             call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s)

@@ -6,6 +6,7 @@ of date, which costs the call another round and never a wrong answer.
 """
 
 import asyncio
+from collections.abc import Container
 from functools import lru_cache
 from typing import Annotated
 
@@ -55,10 +56,10 @@ class SiteLinks:
             self._tell([neighbour])
             raise Elsewhere(f"{self._name} has no link to {member}. Try again.")
 
-    def holder_of(self, member: str) -> str | None:
+    def holder_of(self, member: str, avoid: Container[str] = ()) -> str | None:
         """Another node of this site that is answering, and has a link to that member."""
         for neighbour, members in self._of_neighbours.items():
-            if member in members and self._dialer.is_sound(neighbour):
+            if member in members and neighbour not in avoid and self._dialer.is_sound(neighbour):
                 return neighbour
         return None
 

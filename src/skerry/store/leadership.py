@@ -58,6 +58,8 @@ class Leadership:
         self.term = stable.state.term
         self.followers: dict[str, Follower] = {}
         self.successor: Follower | None = None
+        # The successor and the cause of a hand-over that has begun; the caller logs and clears it.
+        self.hand_over_news: tuple[str, str] | None = None
         self.needs_flush = True
         self.beat_at = now + timing.heartbeat_s
         self.hedge_at = self._hand_over_until = math.inf
@@ -95,7 +97,8 @@ class Leadership:
         if not self._others_needed:
             self._count_echoes(now)
 
-    def hand_over(self, successor: Follower, now: float) -> None:
+    def hand_over(self, successor: Follower, cause: str, now: float) -> None:
+        self.hand_over_news = successor.name, cause
         self.successor, self._told_successor = successor, False
         self.needs_flush = True
         self._hand_over_until = now + 2 * self._timing.election_s[1]

@@ -308,13 +308,14 @@ class Raft:
         for follower in leadership.successors():
             # When every disk is slow, as on one busy machine, moving would not help.
             if self.disk_is_failing or follower.match > self.log.durable:
-                return leadership.hand_over(follower, now)
+                cause = "failing_disk" if self.disk_is_failing else "slow_disk"
+                return leadership.hand_over(follower, cause, now)
 
     def _escape_starvation(self, leadership: Leadership, now: float) -> None:
         prompt = [follower for follower in leadership.successors() if not follower.is_late]
         if prompt and now >= self._starved_hand_over_at:
             self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
-            leadership.hand_over(prompt[0], now)
+            leadership.hand_over(prompt[0], "short_of_cpu", now)
 
     def _campaign(self, now: float, is_pre_vote: bool) -> None:
         state, voters = self.state, self.log.config.voters

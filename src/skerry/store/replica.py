@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
+from skerry.runtime.budget import Budget
 from skerry.runtime.errors import Overloaded, Refused, Unavailable
 from skerry.store.compaction import Compaction
 from skerry.store.feeds import Notify
@@ -39,6 +40,8 @@ MAX_WAITING_READS = 16_384
 LOCAL_PATIENCE_S = 8.0
 REVIEW_EVERY_S = 0.2
 HAND_OVER_POLL_S = 0.01
+HAND_OVER_LINES_PER_S = 0.1
+MAX_HAND_OVER_LINE_BURST = 5
 logger = logging.getLogger(__name__)
 
 
@@ -68,6 +71,9 @@ class Replica:
         self._writer = LogWriter(runtime, files, self._synced)
         self._alarm, self._hedge_alarm = Alarm(self._tick), Alarm(self._tick)
         self._review_at = now
+        self._hand_over_lines = Budget(
+            runtime.clock, HAND_OVER_LINES_PER_S, MAX_HAND_OVER_LINE_BURST
+        )
         self._is_woken = self._is_stopped = False
         self._apply(now)
         rpc.receive(RAFT, self._receive, rpc.own_group)
@@ -205,7 +211,8 @@ class Replica:
                 if has_begun or self._now() > choose_by or len(self.raft.log.config.voters) == 1:
                     return False
                 if fit := [f for f in leadership.successors() if to in (None, f.name)]:
-                    leadership.hand_over(fit[0], self._now())
+                    leadership.hand_over(fit[0], "asked", self._now())
+                    self._log_hand_over()
                     has_begun = True
                     self.wake()
             await asyncio.sleep(HAND_OVER_POLL_S)
@@ -295,6 +302,7 @@ class Replica:
         raft.has_news, self._review_at = False, now + REVIEW_EVERY_S
         strain = self._runtime.strain
         raft.is_late, raft.is_starved = strain.was_late_lately, strain.shed_share > 0
+        self._log_hand_over()
         self._change_role(now)
         self.compaction.check(now)
         self.is_unfit = not raft.leadership and (
@@ -308,6 +316,16 @@ class Replica:
         due, set_for = raft.deadline, self._alarm.due
         if due < set_for or (due > set_for and set_for < now + 1.5 * timing.heartbeat_s):
             self._alarm.set(due, now)
+
+    def _log_hand_over(self) -> None:
+        leadership = self.raft.leadership
+        if leadership is None or leadership.hand_over_news is None:
+            return
+        (successor, cause), leadership.hand_over_news = leadership.hand_over_news, None
+        if self._hand_over_lines.take():
+            late_ms = round(self._runtime.strain.late_s * 1000)
+            fields = {"successor": successor, "cause": cause, "late_ms": late_ms}
+            logger.info("term %d: handing over to %s", leadership.term, successor, extra=fields)
 
     def _change_role(self, now: float) -> None:
         raft, leadership = self.raft, self.raft.leadership
