@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.listing import own_changes
-from skerry.listing.site import SPARE_ROWS
+from skerry.listing.assembly import SPARE_ROWS
 
 NODE = "site-001/node-2"
 
@@ -85,3 +85,51 @@ def test_site_on_an_old_disk_does_not_list_its_lost_history(make_fleet):
     node.program.listing._publisher.publish = lambda copies: None
     fleet.world.run_for(own_changes.REST_S + 1)
     assert names(tenant) == ["kept"]
+
+
+def test_page_that_falls_back_on_its_first_answer_reads_its_own_rows_again(make_fleet):
+    fleet = make_fleet(sites=4)
+    fleet.tenant.at("site-001").boot(name="far")
+    tenant = fleet.tenant.at(fleet.leader("site-004").name)
+    own = tenant.boot(name="old")
+    fleet.world.run_for(3)
+    # The index's first answer passes the bound for site-001 while site-004 waits for its quorum.
+    for node in fleet.nodes("site-001"):
+        node.pause()
+    fleet.world.run_for(3)
+    followers = fleet.followers("site-004")
+    for node in followers:
+        node.pause()
+    page = tenant.begin("GET", "/compute/v2.1/servers/detail?freshness=true")
+    fleet.world.run_for(2.2)
+    fleet.cut("site-004")
+    for node in followers:
+        node.resume()
+    fleet.world.run_for(0.5)
+    tenant.put(f"/compute/v2.1/servers/{own}", {"server": {"name": "new"}}).expect(200)
+    renamed_at = fleet.world.now
+    ages = {row["name"]: row["skerry:age_ms"] for row in page.result().json["servers"]}
+    assert page.ended_at > renamed_at + 0.2
+    assert (ages.keys(), ages.get("new")) == ({"far", "new"}, 0)
+
+
+def test_page_that_waited_for_an_index_shares_no_read_from_before_the_wait(make_fleet):
+    fleet = make_fleet(sites=4)
+    follower, leader = fleet.followers("site-004")[0], fleet.leader("site-004")
+    reader, writer = fleet.tenant.at(follower.name), fleet.tenant.at(leader.name)
+    own = writer.boot(name="old")
+    names(reader)
+    indexes = fleet.nodes("region-01")[:2]
+    for node in indexes:
+        node.pause()
+    page = reader.begin("GET", "/compute/v2.1/servers")
+    fleet.world.run_for(0.1)
+    reader.show(own).expect(200)
+    fleet.world.internet.partition([follower.name], [leader.name])
+    writer.put(f"/compute/v2.1/servers/{own}", {"server": {"name": "new"}}).expect(200)
+    fleet.world.run_for(0.2)
+    for node in indexes:
+        node.resume()
+    fleet.world.run_for(0.1)
+    fleet.world.internet.heal()
+    assert [row["name"] for row in page.result().json["servers"]] == ["new"]

@@ -123,11 +123,11 @@ def test_slow_fleet_keeps_to_few_subscriptions(fleet):
 @pytest.mark.parametrize("delay_s", [1.0, 1.5, 2.5])
 def test_slow_site_ages_by_little_more_than_its_own_delay(fleet, delay_s):
     for node in fleet.nodes(SITE):
-        listing = node.program.listing
+        mirror = node.program.listing._mirror
 
-        async def refresh_slowly(since=math.inf, refresh=listing._refresh):
+        async def refresh_slowly(since=math.inf, refresh=mirror.refresh):
             await asyncio.sleep(delay_s)
             return await refresh(since)
 
-        listing._refresh = refresh_slowly
+        mirror.refresh = refresh_slowly
     assert worst_age_s(fleet, in_line(fleet), 15) < delay_s + 1.4

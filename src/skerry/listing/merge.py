@@ -31,6 +31,11 @@ class Batch(NamedTuple):
     is_all: bool
 
 
+def site_in(server_id: str) -> int:
+    """A listed id's fourth group is its site, and slicing it out is cheaper than parsing the id."""
+    return int(server_id[19:23], 16) - 0x8000
+
+
 def overlay(
     indexed: Sequence[Server | Rendered],
     notes: list[Note],
@@ -116,8 +121,7 @@ class Dating:
 
     def age_of(self, notes: list[Note], exact_site: int, server_id: str) -> tuple[int, bool]:
         """A listed server's age, and whether its site is unavailable."""
-        # An id's fourth group is its site, and slicing it out is cheaper than parsing the id.
-        site = int(server_id[19:23], 16) - 0x8000
+        site = site_in(server_id)
         age_ms = 0 if site == exact_site else self.site_age_ms(site)
         if age_ms == NEVER_MS:
             noted_at = next(note.noted_at for note in notes if note.server_id == server_id)

@@ -8,8 +8,11 @@ import asyncio
 import math
 
 from skerry.listing import rows
+from skerry.listing.filters import Filters
 from skerry.listing.index import Index, SiteCopy, Update
 from skerry.listing.own_changes import sync
+from skerry.listing.query import ListQuery
+from skerry.listing.search import Found, Searcher
 from skerry.mapper import Homes
 from skerry.models.servers import Server
 from skerry.runtime.errors import Unavailable
@@ -24,16 +27,30 @@ class Mirror:
         self.index = Index(homes.runtime.clock)
         self.copy = SiteCopy(site_number)
         self._homes, self._clock = homes, homes.runtime.clock
+        self._searcher = Searcher(homes.runtime, self.index)
         self._is_loaded = False
         self._loading = asyncio.Lock()
         # The store keeps a table's feed once it has been asked.
         homes.changes(Server, homes.local.revision)
 
-    async def refresh(self, timeout_s: float, since: float = math.inf) -> None:
-        """Make it hold all that was acknowledged before `since` or now, or raise Unavailable."""
-        began_at = await sync(self._homes, timeout_s, since)
-        await self.catch_up()
+    async def refresh(self, since: float = math.inf) -> bool:
+        """Make it hold all that was acknowledged before `since` or now. False without a quorum."""
+        try:
+            began_at = await sync(self._homes, since)
+            await self.catch_up()
+        except Unavailable:
+            return False
         self.index.hold(self.copy, max(self.copy.as_of, began_at))
+        return True
+
+    async def search(
+        self, query: ListQuery, filters: Filters, after: bytes | None, since: float = math.inf
+    ) -> Found | None:
+        """This site's linearizable rows, or None if it has no quorum."""
+        if not await self.refresh(since):
+            return None
+        search = await self._searcher.prepare(query, filters)
+        return await search.run(after, query.limit)
 
     async def catch_up(self) -> None:
         """Make it hold what this replica has applied, which may be stale."""

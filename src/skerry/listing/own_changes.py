@@ -14,17 +14,22 @@ MAX_REVISIONS = 500
 REST_S = 10.0
 # By then an index has usually heard from the site since this process began.
 FIRST_REST_S = 2.0
+# Long enough for an election on machines that are short of CPU. A replica that has been without a
+# leader for longer refuses at once.
+SYNC_TIMEOUT_S = 4.0
+# A reader shares no read that is older, however long ago its own request came.
+SHARE_READ_FOR_S = 0.06
 
 
-async def sync(homes: Homes, timeout_s: float, since: float) -> float:
+async def sync(homes: Homes, since: float) -> float:
     """Returns a time before which all that was acknowledged is now applied here.
 
-    A read that somebody else began after `since` serves as well as a new one.
+    A recent read that somebody else began after `since` serves as well as a new one.
     """
     now, shared = homes.runtime.clock.monotonic(), homes.replica.synced_from
-    if shared > since:
+    if shared > max(since, now - SHARE_READ_FOR_S):
         return shared
-    await homes.sync(timeout_s)
+    await homes.sync(SYNC_TIMEOUT_S)
     return now
 
 

@@ -1,0 +1,205 @@
+"""A page made from an index's answer and from what this node knows better.
+
+This site's own rows are read last, after every wait for an index, so that their age of 0 is true.
+"""
+
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple, cast
+
+from skerry.directory import Caller
+from skerry.listing import merge, order, rows
+from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, Asked, Indexes
+from skerry.listing.filters import Filters
+from skerry.listing.forwarded import Forwarded, Note
+from skerry.listing.merge import Batch, Dating
+from skerry.listing.mirror import Mirror
+from skerry.listing.own_changes import OwnChanges, sync
+from skerry.listing.protocol import LOOK_UP, NO_AGES, PAGE, Codec, LookUp, PageRequest
+from skerry.listing.query import Listed, ListQuery, Page, Rendered, Showing
+from skerry.listing.search import NO_SITE
+from skerry.mapper import Homes
+from skerry.models.servers import Server
+from skerry.runtime.errors import Unavailable
+
+# A page is fetched again if waiting this long for its own site has put others past the bound.
+AGED_AFTER_S = 1.0
+# For rows of this site that turn out to have been deleted since the index heard from it.
+SPARE_ROWS = 3
+
+MixedPage = Page[Server | Rendered]
+
+
+class Wanted(NamedTuple):
+    caller: Caller
+    query: ListQuery
+    filters: Filters
+    after: bytes | None
+    showing: Showing
+
+
+class _Fetched(NamedTuple):
+    """An index's rows, their ages, and those of the notes that it has not overtaken."""
+
+    indexed: Batch
+    dating: Dating
+    notes: list[Note]
+    answered_at: float
+    is_answered: bool
+
+    def servers(self, wanted: Wanted, own: list[Note]) -> list[Server | Rendered]:
+        notes, revisions = self.notes + own, self.dating.revisions
+        return merge.overlay(
+            self.indexed.servers, notes, revisions, wanted.query, wanted.filters, wanted.after
+        )
+
+
+class Assembly:
+    def __init__(
+        self, homes: Homes, mirror: Mirror, indexes: Indexes, forwarded: Forwarded, codec: Codec
+    ) -> None:
+        self._homes, self._clock, self._number = homes, homes.runtime.clock, mirror.copy.number
+        self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
+        self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
+
+    async def with_own_rows(self, wanted: Wanted, sites: int) -> MixedPage | None:
+        """A page of the sites whose bits are set, with this one exact. None if it has no quorum."""
+        began_at, others = self._clock.monotonic(), sites & ~(1 << self._number)
+        may_patch = wanted.query.project_id is not None and self._own_changes.is_worth_trying()
+        fetch = partial(self._fetch, wanted, others, self._number)
+        first = await (fetch(NO_SITE, SPARE_ROWS) if may_patch else fetch(self._number))
+        try:
+            await sync(self._homes, began_at)
+        except Unavailable:
+            return None
+        has_aged = self._has_aged(first, others)
+        if not has_aged:
+            if not (may_patch and first.is_answered):
+                return await self._with_mirror(wanted, first, others, began_at)
+            if page := self._patched(wanted, first, others):
+                return page
+        self._homes.runtime.counts["listing_pages_asked_twice"] += 1
+        if not has_aged:
+            return await self._with_mirror(wanted, await fetch(self._number), others, began_at)
+        answers = [first]
+        with suppress(Unavailable):
+            answers.insert(0, await fetch(self._number))
+        best = min(answers, key=lambda each: self._named(each, others, self._clock.monotonic()))
+        return await self._with_mirror(wanted, best, others, began_at)
+
+    async def from_index_alone(self, wanted: Wanted, sites: int) -> MixedPage | None:
+        """For when a site cannot answer for itself. None if no index answers either."""
+        about = sites.bit_length() - 1 if sites.bit_count() == 1 else self._number
+        fetched = await self._fetch(wanted, sites, about, NO_SITE)
+        if not fetched.is_answered:
+            return None
+        if sites >> self._number & 1:
+            # A client counts on seeing at its own site what it just did there. Without a quorum
+            # that cannot be promised, so the site is named, and this replica adds what it can.
+            fetched.dating.doubted_site = self._number
+            revision = fetched.dating.revisions.get(self._number)
+            fetched.notes.extend(await self._applied_after(revision, wanted.query))
+        servers = fetched.servers(wanted, [])
+        return self._page(wanted, fetched, servers, [fetched.indexed], sites, NO_SITE)
+
+    async def look_up(self, caller: Caller, server_id: str) -> Listed | None:
+        query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
+        notes = [
+            n for n in self._forwarded.of_project(query.project_id) if n.server_id == server_id
+        ]
+        asked = await self._indexes.ask(LOOK_UP, LookUp(caller.token, server_id), FOR_A_PAGE)
+        fetched = self._read(asked, notes)
+        servers = fetched.servers(Wanted(caller, query, Filters(query), None, Showing()), [])
+        if not servers:
+            return None
+        age = fetched.dating.age_of(fetched.notes, NO_SITE, server_id)
+        return Listed(cast(Server, servers[0]), *age)
+
+    async def _fetch(
+        self, wanted: Wanted, sites: int, about_site: int, without_site: int, spare_rows: int = 0
+    ) -> _Fetched:
+        caller, query, filters, after, showing = wanted
+        notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
+        about = sorted({about_site, *(note.site for note in notes)})
+        # A note can take a row out of the page, so the index is asked for one more for each.
+        count = query.limit + len(notes) + spare_rows
+        request = PageRequest(caller.token, query, after, count, without_site, about, *showing)
+        is_quick = filters.is_quick and query.project_id and order.is_by_id(query.sort)
+        patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
+        asked = await self._indexes.ask(PAGE, request, patience) if sites else None
+        if asked and asked.answer.is_outdated:
+            raise Unavailable(
+                f"Cannot list servers: {asked.answer.index} is catching up with the other listing "
+                "indexes, and would leave some out. Try again shortly, or at another site."
+            )
+        return self._read(asked, notes)
+
+    def _read(self, asked: Asked | None, notes: list[Note]) -> _Fetched:
+        now = self._clock.monotonic()
+        if asked is None:
+            return _Fetched(Batch([], True), Dating(NO_AGES, now, now), notes, now, False)
+        dating, standing = Dating(asked.answer.ages, asked.asked_at, now), []
+        for note in notes:
+            if dating.has_passed(note):
+                self._forwarded.drop(note)
+            else:
+                standing.append(note)
+        answer, codec = asked.answer, self._codec
+        unpack = codec.unpack_rendered if answer.is_rendered else codec.unpack_servers
+        return _Fetched(Batch(unpack(answer.servers), answer.is_all), dating, standing, now, True)
+
+    def _patched(self, wanted: Wanted, fetched: _Fetched, others: int) -> MixedPage | None:
+        """With this site's latest changes. None if they are unknown, or leave the page short."""
+        own = self._own_changes.since(fetched.dating, wanted.query.project_id or "")
+        if own is None:
+            return None
+        servers = fetched.servers(wanted, own)
+        page = self._page(wanted, fetched, servers, [fetched.indexed], others, self._number)
+        return None if page.next_marker and len(page.servers) < wanted.query.limit else page
+
+    async def _with_mirror(
+        self, wanted: Wanted, fetched: _Fetched, others: int, since: float
+    ) -> MixedPage | None:
+        found = await self._mirror.search(wanted.query, wanted.filters, wanted.after, since)
+        if found is None:
+            return None
+        own = merge.unpack_within(found, fetched.indexed, wanted.query)
+        servers = [s for s in fetched.servers(wanted, []) if merge.site_in(s.id) != self._number]
+        servers += own.servers
+        return self._page(wanted, fetched, servers, [fetched.indexed, own], others, self._number)
+
+    def _page(
+        self,
+        wanted: Wanted,
+        fetched: _Fetched,
+        servers: list[Server | Rendered],
+        sources: list[Batch],
+        dated_sites: int,
+        exact_site: int,
+    ) -> MixedPage:
+        servers, next_marker = merge.cut_page(servers, sources, wanted.query)
+        dating = fetched.dating
+        dating.move_to(self._clock.monotonic())
+        freshness = dating.freshness(dated_sites, self._homes.topology)
+        age_of = partial(dating.age_of, fetched.notes, exact_site)
+        return Page(servers, freshness, next_marker, age_of)
+
+    def _has_aged(self, fetched: _Fetched, sites: int) -> bool:
+        then, now = fetched.answered_at, self._clock.monotonic()
+        named = partial(self._named, fetched, sites)
+        return now - then > AGED_AFTER_S and named(then) < named(now)
+
+    def _named(self, fetched: _Fetched, sites: int, at: float) -> int:
+        fetched.dating.move_to(at)
+        return len(fetched.dating.freshness(sites, self._homes.topology).unavailable_sites)
+
+    async def _applied_after(self, revision: int | None, query: ListQuery) -> list[Note]:
+        if revision is None:
+            return []
+        await self._mirror.catch_up()
+        now = self._clock.monotonic()
+        return [
+            Note(server.id, self._number, server.project_id, server, now)
+            for server in map(rows.unpack, self._mirror.copy.since(revision).rows)
+            if query.project_id in (None, server.project_id)
+        ]

@@ -1,0 +1,38 @@
+"""A site's pushes to the index nodes that follow it.
+
+Any replica can feed them, as its watermark is a linearizable read's.
+"""
+
+import asyncio
+import math
+from contextlib import suppress
+
+from skerry.listing import rounds
+from skerry.listing.mirror import Mirror
+from skerry.listing.protocol import SUBSCRIBE, Subscribe, Subscribed
+from skerry.listing.publisher import Publisher, index_nodes
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Overloaded
+
+
+class Feed:
+    def __init__(self, rpc: Rpc, mirror: Mirror, publisher: Publisher) -> None:
+        self._clock, self._mirror, self._publisher = rpc.runtime.clock, mirror, publisher
+        self._beat_at = self._clock.monotonic()
+        rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
+        rpc.runtime.spawn(self._run(), "feed the listing index")
+
+    async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
+        if request.push_in_s is not None and math.isfinite(request.push_in_s):
+            self._beat_at = self._clock.monotonic() + request.push_in_s
+        return self._publisher.subscribe(peer, request)
+
+    async def _run(self) -> None:
+        while True:
+            await self._publisher.has_subscribers.wait()
+            is_fresh = False
+            with suppress(Overloaded):
+                is_fresh = await self._mirror.refresh(since=-math.inf)
+            self._publisher.publish([self._mirror.copy] if is_fresh else [])
+            await asyncio.sleep(rounds.until_next(self._beat_at, self._clock.monotonic()))
