@@ -56,7 +56,9 @@ class Collection:
         # Since when this node has run without a stall, and when another site last pushed to it.
         self._awake_since, self._in_touch_at = self._started_at, -math.inf
         self._map_changed = False
-        self._cut_off_at, self._was_away = -math.inf, False
+        # When this node was last cut off, and the sites that it has yet to catch up on.
+        self._cut_off_at = -math.inf
+        self._missed_sites: list[str] = []
         self._read_fleet_map()
         rpc.topology.watch(self._note_map_change)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
@@ -220,27 +222,30 @@ class Collection:
     def unheard_sites(self) -> int:
         return len(self.intake.live_sites) - len(self._index.copies)
 
-    def is_away(self) -> bool:
+    def is_away(self, asking_site: str) -> bool:
         """From when it hears no other site, until it has caught up with its peers.
 
         Just after a cut it has some sites afresh and lacks what was launched at the others, and
-        its answer would pass for that of a node which had heard all along.
+        its answer would pass for that of a node which had heard all along. An asker has its own
+        site's rows, so lacking those misleads nobody.
         """
         self._review_absence(self._clock.monotonic())
-        return self._was_away
+        return any(name != asking_site for name in self._missed_sites)
 
     def _review_absence(self, now: float) -> None:
-        if self._is_cut_off():
-            # Of two sites, a page that names the other one already names all that it can lack.
-            self._cut_off_at, self._was_away = now, len(self.intake.live_sites) > 2
-        elif self._was_away:
-            held, arrears = self._index.watermarks, self.intake.arrears
+        intake = self.intake
+        if self.is_ready and not intake.hears_two_sites():
+            self._cut_off_at = now
+            self._missed_sites = [intake.live_sites[site] for site in intake.lacking()]
+        elif self._missed_sites:
+            held = self._index.watermarks
             awaits_peers = now - self._cut_off_at < REBUILD_PATIENCE_S and any(self._silences(now))
-            self._was_away = any(
-                awaits_peers or arrears.owes(site, now)
-                for site in self.intake.live_sites
+            self._missed_sites = [
+                name
+                for site, name in intake.live_sites.items()
                 if held.get(site, -math.inf) < now - OUTDATED_AFTER_S
-            )
+                and (awaits_peers or intake.arrears.owes(site, now))
+            ]
 
     def _silences(self, now: float) -> Iterator[bool]:
         """For each peer, whether it has failed to say lately what this node lacks."""
@@ -255,9 +260,6 @@ class Collection:
             return True
         is_offered = now - self.intake.offered_at < OFFER_STANDS_S
         return is_offered and self._has_unheard_or_recalled(now)
-
-    def _is_cut_off(self) -> bool:
-        return self.is_ready and 0 < len(self.intake.live_sites) - 1 <= len(self.intake.lacking())
 
     def _has_unheard_or_recalled(self, now: float) -> bool:
         copies = self._index.copies.values()

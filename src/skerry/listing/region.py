@@ -64,7 +64,7 @@ class RegionListing:
         gauges["listing_unavailable_sites"] = lambda: len(self.collection.intake.lacking())
         gauges["listing_age_ms"] = self._age_of_available_ms
 
-    async def _serve_page(self, _peer: Identity, request: PageRequest) -> Answer:
+    async def _serve_page(self, peer: Identity, request: PageRequest) -> Answer:
         arrived_at = self._clock.monotonic()
         self._require_ready()
         require_reader(await self._tokens.authenticate(request.token), request.query.project_id)
@@ -74,7 +74,7 @@ class RegionListing:
             return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True)
         search = await self._searcher.prepare(request.query, check_query(request.query))
         # Read before the search's first turn, as that is the state which it lists.
-        standing = self._standing(request.about_sites)
+        standing = self._standing(peer, request.about_sites)
         found = await search.run(request.after, request.count, request.without_site)
         standing.watermarks.pop(request.without_site, None)
         self._runtime.counts["listing_pages_served"] += 1
@@ -91,7 +91,7 @@ class RegionListing:
             servers = self._codec.pack_servers(found.rows)
         return Answer(self._rpc.name, is_behind, ages, servers, found.is_all, False, is_rendered)
 
-    async def _serve_look_up(self, _peer: Identity, request: LookUp) -> Answer:
+    async def _serve_look_up(self, peer: Identity, request: LookUp) -> Answer:
         arrived_at = self._clock.monotonic()
         self._require_ready()
         caller = await self._tokens.authenticate(request.token)
@@ -100,7 +100,7 @@ class RegionListing:
             raise Invalid(f"{request.server_id[:100]!r} is not a server's id.")
         row = self.index.get(rows.id_bytes(request.server_id))
         found = [row] if row and caller.has("reader", rows.project_of(row).decode()) else []
-        is_behind, ages = self._date(set(), arrived_at, self._standing([site]))
+        is_behind, ages = self._date(set(), arrived_at, self._standing(peer, [site]))
         return Answer(self._rpc.name, is_behind, ages, self._codec.pack_servers(found), True)
 
     async def _serve_summaries(self, peer: Identity, token: str) -> list[SiteSummary]:
@@ -121,9 +121,9 @@ class RegionListing:
     def _lateness(self) -> Lateness:
         return self.collection.intake.arrears.lateness(self._clock.monotonic())
 
-    def _standing(self, about_sites: list[int]) -> _Standing:
+    def _standing(self, asker: Identity, about_sites: list[int]) -> _Standing:
         copies, held, watermarks = self.index.copies, self.index.held, self.index.watermarks.copy()
-        if self.collection.is_away():
+        if self.collection.is_away(asker.site):
             # An age may be overstated. The asker then names every site, or asks another node.
             past_bound = self._clock.monotonic() - AWAY_AGE_S
             watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}

@@ -59,6 +59,12 @@ class Intake:
             return []
         return [n for n in self.live_sites if held.get(n, -math.inf) < oldest]
 
+    def hears_two_sites(self) -> bool:
+        """A node that is cut off still hears the site where it stands."""
+        oldest = self.rpc.runtime.clock.monotonic() - BOUND_MS / 1000
+        fresh = (True for at in self.index.watermarks.values() if at >= oldest)
+        return next(fresh, False) and next(fresh, False)
+
 
 class Upstream:
     def __init__(self, intake: Intake, publisher: str, only_site: int | None = None) -> None:
