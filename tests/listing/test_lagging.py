@@ -140,3 +140,33 @@ def test_collector_that_moves_to_another_replica_fetches_only_what_changed(make_
     fleet.world.run_for(4)
     assert names(fleet, "site-001") == {"kept"}
     assert whole_pulls(indexes) == before
+
+
+@pytest.mark.parametrize("are_all_behind", [False, True])
+def test_server_whose_home_is_silent_is_shown_by_an_index_that_has_it(fleet, are_all_behind):
+    for node in ("region-01/node-1", COLLECTOR):
+        withhold_rows(fleet, node, FAR_NODES)
+        fleet[node].program.listing.collection.may_lack_known_rows = lambda: are_all_behind
+    server_id = fleet.tenant.at("site-003").boot(name="new")
+    fleet.world.run_for(1)
+    fleet.cut("site-003")
+    shown = fleet.tenant.at("site-006").show(server_id).expect(200).server
+    assert (shown["name"], shown["status"]) == ("new", "UNKNOWN")
+
+
+@pytest.mark.parametrize("feeder_leads", [False, True])
+def test_server_launched_just_before_its_leader_died_has_a_last_known_row(make_fleet, feeder_leads):
+    fleet = make_fleet(sites=6, regions=2)
+    home = next(s for s in fleet.sites[:5] if fleet.leader(s).name.endswith("1") == feeder_leads)
+    leader = fleet.leader(home)
+    server_id = fleet.tenant.at(leader.name).launch().expect(202).server["id"]
+    fleet.world.run_for(0.17)
+    leader.kill()
+    fleet.world.run_for(3.5)
+    fleet["site-006/node-1"].pause()
+    fleet.world.internet.partition(["site-006/node-2"], [n.name for n in fleet.nodes(home)])
+    for node in fleet.nodes(home):
+        if node is not leader:
+            node.pause()
+    shown = fleet.tenant.at("site-006/node-2").show(server_id).expect(200).server
+    assert shown["status"] == "UNKNOWN"

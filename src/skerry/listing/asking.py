@@ -5,7 +5,7 @@ from collections import Counter
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
-from skerry.listing.protocol import CONFIRM, Answer
+from skerry.listing.protocol import CONFIRM, LOOK_UP, Answer
 from skerry.listing.query import BOUND_MS
 from skerry.listing.routes import NEAR_REGIONS, index_line
 from skerry.net.rpc import Method, Rpc
@@ -148,7 +148,7 @@ class Indexes:
                     break
                 if not answer.is_behind:
                     return Asked(answer, asked_at)
-                is_better = best is None or _merit(answer) > _merit(best.answer)
+                is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
                 # A cut site must list its own servers, whatever state its own index node is in.
                 if is_better and not (answer.is_outdated and self._stands_here(answer.index)):
                     best = Asked(answer, asked_at)
@@ -179,7 +179,12 @@ class Indexes:
         return self._lines
 
 
-def _merit(answer: Answer) -> tuple[int, int]:
-    """More sites held, and then fewer of them past the bound. An outdated node holds none."""
+def _merit(method: Method[Request, Answer], answer: Answer) -> tuple[int, ...]:
+    """More sites held, and then fewer of them past the bound. An outdated node holds none.
+
+    For one server, only the revision of its site counts.
+    """
+    if method is LOOK_UP:
+        return tuple(answer.ages.revisions.values())
     stale = sum(age_ms > BOUND_MS for age_ms in answer.ages.by_site.values())
     return int.from_bytes(answer.ages.held).bit_count(), -stale

@@ -1,5 +1,6 @@
 """An index node: a copy of every site's rows, from which it answers one page at a time."""
 
+import math
 from typing import NamedTuple
 
 from skerry.directory import Tokens
@@ -101,6 +102,8 @@ class RegionListing:
         row = self.index.get(rows.id_bytes(request.server_id))
         found = [row] if row and caller.has("reader", rows.project_of(row).decode()) else []
         is_behind, ages = self._date(set(), arrived_at, self._standing(peer, [site]))
+        # A peer's copy of the site may be newer, and have the row.
+        is_behind |= not found and ages.by_site.get(site, math.inf) > LAGGING_S * 1000
         return Answer(self._rpc.name, is_behind, ages, self._codec.pack_servers(found), True)
 
     async def _serve_summaries(self, peer: Identity, token: str) -> list[SiteSummary]:
