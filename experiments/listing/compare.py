@@ -31,12 +31,12 @@ DETAILED = Showing(style_name(is_detailed=True, version=79, is_admin=False))
 
 
 class Trial:
-    def __init__(self, design: str, sites: int, loss: float, seed: int) -> None:
+    def __init__(self, design: str, sites: int, loss: float, seed: int, replicas: int = 1) -> None:
         self.design, self.scale = design, sites / 300
         self.world = world = World(seed)
         self.wan = Wan(world, loss)
         self.load = Load(seed, sites, int(TENANTS * self.scale), int(SERVERS * self.scale))
-        layout = Layout(sites, -(-sites // SITES_PER_REGION), 1, 2, geography=seed)
+        layout = Layout(sites, -(-sites // SITES_PER_REGION), replicas, 2, geography=seed)
         groups = {group.name: group for group in layout.groups()}
         world.internet.round_trip_s = lambda a, b: (
             round_trip_ms(groups[a].position, groups[b].position) / 1000
@@ -159,8 +159,14 @@ class Trial:
     def idle(self) -> None:
         before = self.wan.bytes_by_process.copy()
         self.report("idle", 10)
-        used = [self.wan.bytes_by_process[p.name] - before[p.name] for p in self.endpoints.values()]
-        print(f"idle site's WAN, both ways with headers and acks: {max(used) * 8e-4:.1f} kbit/s")
+        used = [
+            sum(self.wan.bytes_by_process[m.name] - before[m.name] for m in site.members) * 8e-4
+            for site in self.topology.sites()
+        ]
+        print(
+            "idle site's WAN, both ways with headers and acks: "
+            f"mean {sum(used) / len(used):.2f}, at most {max(used):.1f} kbit/s"
+        )
 
     def peak(self, for_s: float, launches: float, pages: float) -> None:
         outcomes = []

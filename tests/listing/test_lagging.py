@@ -170,3 +170,24 @@ def test_server_launched_just_before_its_leader_died_has_a_last_known_row(make_f
             node.pause()
     shown = fleet.tenant.at("site-006/node-2").show(server_id).expect(200).server
     assert shown["status"] == "UNKNOWN"
+
+
+@pytest.mark.parametrize("outage", ["restart", "freeze"])
+def test_index_that_is_just_back_names_no_site_that_its_neighbour_has(fleet, outage):
+    node = fleet[FAR_NODES[0]]
+    fleet.world.run_for(15)
+    assert names(fleet, "site-006") == {"old"}
+    if outage == "restart":
+        node.kill()
+        node.start()
+    else:
+        node.pause()
+    fleet.world.run_for(2.5)
+    node.resume()
+    for peer in ("region-01/node-1", COLLECTOR):
+        withhold_rows(fleet, peer, [node.name])
+    withhold_rows(fleet, FAR_NODES[1], [node.name])
+    for _ in range(16):
+        fleet.tenant.at("site-003").launch().expect(202)
+        fleet.world.run_for(0.5)
+        fleet.tenant.at("site-006").list("complete=true").expect(200)

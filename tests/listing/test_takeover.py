@@ -9,6 +9,8 @@ import math
 import pytest
 
 from simulation.world.network import Weather
+from skerry.listing.protocol import PUSH
+from skerry.listing.rounds import ROUND_S
 from skerry.listing.routes import index_line
 
 SITE = "site-003"
@@ -131,3 +133,26 @@ def test_slow_site_ages_by_little_more_than_its_own_delay(fleet, delay_s):
 
         mirror.refresh = refresh_slowly
     assert worst_age_s(fleet, in_line(fleet), 15) < delay_s + 1.4
+
+
+def hold_back_pushes(node, delay_s):
+    """As a lost packet does to its connection."""
+    rpc = node.program.homes.rpc
+    send = rpc.send
+
+    def send_late(member, method, message):
+        wait_s = delay_s if method is PUSH else 0
+        asyncio.get_running_loop().call_later(wait_s, send, member, method, message)
+
+    rpc.send = send_late
+
+
+def test_site_whose_connection_stalls_is_fed_by_another_replica_within_the_round(fleet):
+    fleet.world.internet.weather = Weather()
+    for node in fleet.nodes(SITE):
+        fleet.tenant.at(node.name).list().expect(200)
+    collector = in_line(fleet)[0]
+    (feeder,) = [n for n in fleet.nodes(SITE) if n.program.listing._publisher._leases]
+    hold_back_pushes(feeder, 1.6)
+    assert worst_age_s(fleet, [collector], 3) < 2 * ROUND_S + 0.1
+    assert subscriptions(fleet) == len(fleet.sites)

@@ -108,4 +108,5 @@ RIGHTS = {
     "listing.confirm": NODES,
     "listing.pull": REGIONS,
     "listing.subscribe": REGIONS,
+    "listing.unsubscribe": REGIONS,
 }

@@ -16,7 +16,7 @@ from skerry.listing.duty import SILENT_S, Duty
 from skerry.listing.index import Index
 from skerry.listing.protocol import CONFIRM, PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
-from skerry.listing.rounds import RESEND_S, ROUND_S, until_next
+from skerry.listing.rounds import OTHER_REPLICA_S, RESEND_S, ROUND_S, until_next
 from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
 from skerry.listing.upstream import RENEW_S, Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
@@ -35,6 +35,9 @@ FAR_ATTEMPTS_PER_S = 3.0
 MAX_FAR_ATTEMPTS_AT_ONCE = 60
 # A slow link can hold pushes back for seconds, and a far collector would only load it more.
 FAR_SLACK_S = 6.0
+# Of turning to a second replica of a late site, which then has to load its rows.
+HEDGES_PER_S = 0.1
+MAX_HEDGES_AT_ONCE = 2
 # A node that runs late sees everything late, by several times its own lateness.
 SLACK_TIMES = 4
 # A node that still lacks sites this long after it started, and can pull nothing, answers anyway.
@@ -48,11 +51,12 @@ class Collection:
         self._rpc, self._clock, self._index = rpc, rpc.runtime.clock, index
         self._publisher = Publisher(rpc, index, codec)
         self.intake = Intake(rpc, index, codec, self._publisher.run)
-        self.is_ready = False
+        self._ready_at = math.inf
         self._started_at = self._clock.monotonic()
         self._peers: dict[str, Upstream] = {}
         self._duties: dict[str, Duty] = {}
         self._far_attempts = Budget(self._clock, FAR_ATTEMPTS_PER_S, MAX_FAR_ATTEMPTS_AT_ONCE)
+        self._hedges = Budget(self._clock, HEDGES_PER_S, MAX_HEDGES_AT_ONCE)
         # Since when this node has run without a stall, and when another site last pushed to it.
         self._awake_since, self._in_touch_at = self._started_at, -math.inf
         self._map_changed = False
@@ -66,6 +70,10 @@ class Collection:
         rpc.receive(PUSH, self._receive, any_node)
         rpc.runtime.spawn(self._run(), "collect and publish listing updates")
         rpc.runtime.spawn(self._rebuild(disk), "rebuild and archive the listing index")
+
+    @property
+    def is_ready(self) -> bool:
+        return self._ready_at < math.inf
 
     def _note_map_change(self, _group: Group) -> None:
         self._map_changed = True
@@ -117,34 +125,48 @@ class Collection:
             if now - last_round_at > LOST_AFTER_S:
                 self._awake_since = now
             self._review_absence(now)
-            is_any_late = self._is_any_late(now)
+            next_round_at = now + until_next(self.intake.beat_at, now)
+            late = self._late_duties(now)
             self._publish()
             for upstream in self._peers.values():
                 upstream.tend(now)
             for duty in self._pressing_duties(now):
                 self._tend(duty, now)
-            if is_any_late:
-                await asyncio.sleep(RESEND_S)
-                self._publish()
-            await asyncio.sleep(until_next(self.intake.beat_at, self._clock.monotonic()))
+            if late and (late := await self._publish_late(late, RESEND_S)):
+                self._ask_other_replicas(late)
+                await self._publish_late(late, OTHER_REPLICA_S)
+            await asyncio.sleep(next_round_at - self._clock.monotonic())
 
     async def _rebuild(self, disk: Disk | None) -> None:
         while not self._is_rebuilt(self._clock.monotonic()):
             await asyncio.sleep(ROUND_S)
-        if disk is None:
-            self.is_ready = True
-            return
-        archive = Archive(self.intake, disk)
-        await archive.recall()
-        self.is_ready = True
-        await archive.keep()
+        archive = Archive(self.intake, disk) if disk else None
+        if archive:
+            await archive.recall()
+        self._ready_at = self._clock.monotonic()
+        if archive:
+            await archive.keep()
 
-    def _is_any_late(self, now: float) -> bool:
-        """Whether a site that this node collects has missed the round."""
-        return any(
-            now - duty.pushed_at < SILENT_S and duty.site.number not in self.intake.collected
+    def _late_duties(self, now: float) -> list[Duty]:
+        """The sites that this node collects, and that have missed the round."""
+        return [
+            duty
             for duty in self._duties.values()
-        )
+            if now - duty.pushed_at < SILENT_S and duty.site.number not in self.intake.collected
+        ]
+
+    async def _publish_late(self, late: list[Duty], wait_s: float) -> list[Duty]:
+        """As soon as all have pushed, or else after the wait. Returns those that have not."""
+        missing = await self.intake.wait_for({duty.site.number for duty in late}, wait_s)
+        self._publish()
+        return [duty for duty in late if duty.site.number in missing]
+
+    def _ask_other_replicas(self, late: list[Duty]) -> None:
+        """A packet that was lost twice holds up its connection for 0.7 s, and thrice for 1.6."""
+        for duty in late:
+            if (name := duty.spare_replica()) and self._hedges.take():
+                self._rpc.runtime.counts["listing_feeds_hedged"] += 1
+                duty.follow(name).tend(self._clock.monotonic())
 
     def _publish(self) -> None:
         copies, collected = self._index.copies, self.intake.collected
@@ -254,7 +276,8 @@ class Collection:
     def may_lack_known_rows(self) -> bool:
         """Whether another node may hold rows that this one does not."""
         now = self._clock.monotonic()
-        is_just_back = now - self._cut_off_at < REBUILD_PATIENCE_S
+        back_at = max(self._cut_off_at, self._awake_since, self._ready_at)
+        is_just_back = now - back_at < REBUILD_PATIENCE_S
         is_alone = bool(self._peers) and all(self._silences(now))
         if (is_just_back or is_alone) and self.intake.lacking():
             return True

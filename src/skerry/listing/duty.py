@@ -6,7 +6,7 @@ round, and a site whose replicas are all slow is still reached.
 
 import math
 
-from skerry.listing.protocol import Push
+from skerry.listing.protocol import UNSUBSCRIBE, Push
 from skerry.listing.upstream import Intake, Upstream
 from skerry.net.topology import Group
 
@@ -31,6 +31,8 @@ class Duty:
             upstream.receive(push)
             if (pushed_at := upstream.pushed_at.get(self.site.number, -math.inf)) > self.pushed_at:
                 self.pushed_at, self.upstreams = pushed_at, {sender: upstream}
+        else:
+            self._intake.rpc.send(sender, UNSUBSCRIBE, None)
 
     def needs_a_replica(self, now: float, slack_s: float) -> bool:
         return not any(self._is_awaited(each, now - slack_s) for each in self.upstreams.values())
@@ -42,9 +44,19 @@ class Duty:
             if upstream := self.upstreams.get(name):
                 upstream.renew_now()
             else:
-                self.upstreams[name] = Upstream(self._intake, name, only_site=self.site.number)
+                self.follow(name)
             if not (self._intake.rpc.is_down(name) or (upstream and upstream.is_being_introduced)):
                 return
+
+    def spare_replica(self) -> str | None:
+        """One that can be asked with no handshake, unless two are followed already."""
+        rpc, names = self._intake.rpc, (member.name for member in self.site.members)
+        spares = (name for name in names if name not in self.upstreams and rpc.is_connected(name))
+        return next(spares, None) if len(self.upstreams) == 1 else None
+
+    def follow(self, name: str) -> Upstream:
+        self.upstreams[name] = Upstream(self._intake, name, only_site=self.site.number)
+        return self.upstreams[name]
 
     def give_up(self) -> None:
         """The next attempt starts with the replica that the site's own collector tries first."""

@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from skerry.listing import rounds
 from skerry.listing.mirror import Mirror
-from skerry.listing.protocol import SUBSCRIBE, Subscribe, Subscribed
+from skerry.listing.protocol import SUBSCRIBE, UNSUBSCRIBE, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity
@@ -21,6 +21,7 @@ class Feed:
         self._clock, self._mirror, self._publisher = rpc.runtime.clock, mirror, publisher
         self._beat_at = self._clock.monotonic()
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
+        rpc.receive(UNSUBSCRIBE, publisher.unsubscribe, index_nodes(rpc.topology))
         rpc.runtime.spawn(self._run(), "feed the listing index")
 
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:

@@ -105,6 +105,8 @@ class SitePage(msgspec.Struct, array_like=True):
 
 
 SUBSCRIBE: Method[Subscribe, Subscribed] = Method("listing.subscribe", Subscribe, Subscribed)
+# To a site's replica that another has replaced. If it is lost, the subscription soon lapses.
+UNSUBSCRIBE: Method[None, None] = Method("listing.unsubscribe", None, None)
 PUSH: Method[Push, None] = Method("listing.push", Push, None)
 # Its reply shows that the subscriber has worked through every earlier push.
 CONFIRM: Method[None, None] = Method("listing.confirm", None, None)

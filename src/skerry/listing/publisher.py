@@ -92,6 +92,9 @@ class Publisher:
         copies = (self._index.copies.get(site) for site in request.lacking)
         return Subscribed(self.run, now, [c.watermark() for c in copies if c])
 
+    def unsubscribe(self, peer: Identity, _message: None) -> None:
+        self._leases.pop(peer.name, None)
+
     def publish(self, copies: Iterable[SiteCopy]) -> None:
         """Push what has changed in these copies since they were last published."""
         now = self._clock.monotonic()

@@ -9,6 +9,8 @@ ROUND_S = 0.4
 MARGIN_S = 0.03
 # A push that lost a packet comes about this much later, and is then published by itself.
 RESEND_S = 0.25
+# If it has not, another replica is given most of what is left of the round.
+OTHER_REPLICA_S = 0.1
 
 
 def until_next(beat_at: float, now: float) -> float:

@@ -4,8 +4,10 @@ Another index node is trusted for any site. A site is believed only about its ow
 them is checked once, here, so that the other index nodes need never decode it.
 """
 
+import asyncio
 import logging
 import math
+from contextlib import suppress
 
 from skerry.listing import rounds, rows
 from skerry.listing.arrears import Arrears
@@ -51,6 +53,24 @@ class Intake:
         self.offered_at = -math.inf
         # Sites heard from directly since this node last published.
         self.collected: dict[int, None] = {}
+        self._awaited: set[int] = set()
+        self._all_collected = asyncio.Event()
+
+    def collect(self, site: int) -> None:
+        self.collected[site] = None
+        if site in self._awaited:
+            self._awaited.remove(site)
+            if not self._awaited:
+                self._all_collected.set()
+
+    async def wait_for(self, sites: set[int], timeout_s: float) -> set[int]:
+        """Until each of these is next heard from directly. Returns those that were not."""
+        self._awaited = sites
+        self._all_collected.clear()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._all_collected.wait()
+        return self._awaited
 
     def lacking(self) -> list[int]:
         """The sites that this node has no copy of, or only one that is past the bound."""
@@ -181,7 +201,7 @@ class Upstream:
             return Fit.OUTDATED
         fit = self._intake.index.apply(update)
         if fit is Fit.APPLIED and self._only_site is not None:
-            self._intake.collected[update.site] = None
+            self._intake.collect(update.site)
         return fit
 
     async def _fill_gaps(self) -> None:
