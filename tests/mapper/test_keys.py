@@ -20,3 +20,9 @@ def test_a_prefix_range_holds_exactly_the_keys_that_extend_it(a, b, shared, leng
     b = a[:shared] + b[shared:]
     prefix = pack(a[:length])
     assert (prefix <= pack(b) < range_end(prefix)) == (b[:length] == a[:length])
+
+
+def test_plain_and_unusual_text_keep_their_stored_form():
+    assert pack(("vm", "", "é", "a\0", "\ud800")) == (
+        b"svm\0\0s\0\0s\xc3\xa9\0\0sa\0\1\0\0s\xed\xa0\x80\0\0"
+    )

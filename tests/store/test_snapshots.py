@@ -161,3 +161,15 @@ def test_a_watcher_can_mirror_a_table_across_a_snapshot(group):
     group.do("add")
     group.settle()
     assert reloads and mirror == group.values(leader)
+
+
+def test_a_view_shows_the_state_that_a_snapshot_brings(group):
+    leader, _, follower = group.roles()
+    follower.kill()
+    group.fill(600)
+    group.world.run_for(5)
+    start_installing(group, follower)
+    view = group.replica(follower).view
+    group.settle()
+    assert installs(follower) == 1
+    assert dict(view.scan(TABLE, b"u")) == group.values(leader)

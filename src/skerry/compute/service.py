@@ -103,14 +103,9 @@ class Compute:
             raise no_such_server(server_id)
         return True
 
-    def show_applied(self, caller: Caller, server_id: str) -> Server:
-        """As this replica has it, which is linearizable just after a sync."""
-        return actions.visible_server(self._homes.local, caller, server_id)
-
     async def show(self, caller: Caller, server_id: str) -> Server:
         if self.may_be_here(server_id):
-            await self._homes.sync()
-            return self.show_applied(caller, server_id)
+            return actions.visible_server(await self._homes.sync(), caller, server_id)
         home = await self._home_of(server_id)
         about = About(caller.token, server_id)
         try:

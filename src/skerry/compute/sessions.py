@@ -75,7 +75,7 @@ class Sessions:
         homes.rpc.serve(EXCHANGE, self._exchange, self._is_own_agent)
         homes.rpc.serve(SETUP, self._setup, self._is_own_agent)
         homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
-        homes.watch(Claim, self._wake)
+        self._is_watching = False
         homes.while_leading(self._watch_liveness)
 
     def reattach(self, host: str) -> None:
@@ -93,6 +93,10 @@ class Sessions:
         site = homes.topology.group(homes.site)
         await homes.write_now(lambda tx: hosts.register(tx, site, specs))
         self._require_leader()
+        if not self._is_watching:
+            # Only now, so that a replica that has never led keeps no feed of claims.
+            self._is_watching = True
+            homes.watch(Claim, self._wake)
         self._end([s for s in self._sessions.values() if not s.hosts.isdisjoint(names)])
         number, revision = homes.runtime.random.getrandbits(62), homes.local.revision
         self._sessions[number] = Session(number, peer.name, revision, names, set(names))

@@ -117,7 +117,7 @@ class Homes:
     def is_recovering(self) -> bool:
         return self.replica.is_recovering
 
-    @property
+    @cached_property
     def local(self) -> Reader:
         """This replica's applied state: committed, but possibly stale."""
         return Reader(self.replica.view, self.rpc.identity)

@@ -12,15 +12,11 @@ _INT_OFFSET = 1 << 63
 
 
 def pack(parts: Sequence[KeyPart]) -> bytes:
-    # A launch packs some twenty keys, and all of them are one or two plain strings.
-    match parts:
-        case (str() as only,) if "\0" not in only:
-            return f"s{only}\0\0".encode("utf-8", "surrogatepass")
-        case (str() as first, str() as second) if "\0" not in first + second:
-            return f"s{first}\0\0s{second}\0\0".encode("utf-8", "surrogatepass")
     packed = b""
     for part in parts:
-        if isinstance(part, int):
+        if type(part) is str and part.isascii() and "\0" not in part:
+            packed += b"s" + part.encode() + b"\0\0"
+        elif isinstance(part, int):
             packed += b"i" + (part + _INT_OFFSET).to_bytes(8)
         else:
             raw = part if isinstance(part, bytes) else part.encode("utf-8", "surrogatepass")

@@ -22,7 +22,7 @@ class Disk(Protocol):
 
     def read(self, name: str, offset: int = 0, length: int | None = None) -> Awaitable[bytes]: ...
 
-    def write_synced(self, name: str, offset: int, data: bytes) -> Awaitable[None]:
+    def write_synced(self, name: str, offset: int, data: bytes) -> asyncio.Future[None]:
         """Write into an existing file and sync it. A crash before the end may tear the write.
 
         What an earlier process wrote to the file is synced first. Otherwise a power cut could keep
@@ -62,7 +62,7 @@ class DirectoryDisk:
     async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
         return await asyncio.to_thread(self._read, name, offset, length)
 
-    def write_synced(self, name: str, offset: int, data: bytes) -> Awaitable[None]:
+    def write_synced(self, name: str, offset: int, data: bytes) -> asyncio.Future[None]:
         if self._writer is None:
             self._writer = threading.Thread(target=self._keep_writing, name="disk", daemon=True)
             self._writer.start()

@@ -7,12 +7,14 @@ a revision that this replica has not reached, is told to take a snapshot.
 from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from skerry.store.interface import Change
 from skerry.store.tables import KeyWrites
 
 MIN_KEPT_CHANGES = 2048
 MAX_KEPT_CHANGES = 100_000
+_REVISION = attrgetter("revision")
 
 Notify = Callable[[list[Change] | None], None]
 
@@ -27,7 +29,7 @@ class _Feed:
     deleted: set[bytes] = field(default_factory=set)
 
     def start_after(self, revision: int) -> int:
-        return bisect_right(self.changes, revision, key=lambda change: change.revision)
+        return bisect_right(self.changes, revision, key=_REVISION)
 
 
 class Feeds:

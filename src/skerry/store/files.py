@@ -10,10 +10,11 @@ promise. Any other disk may have been rolled back, however valid its checksums a
 holds the count of the write that is under way, so that no two writes of one boot share a count.
 """
 
+import asyncio
 import logging
 import re
 import struct
-from collections.abc import Awaitable, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -116,7 +117,7 @@ class ReplicaFiles:
         await self.begin_append(write)
         self.finish_append(write)
 
-    def begin_append(self, write: Write) -> Awaitable[None]:
+    def begin_append(self, write: Write) -> asyncio.Future[None]:
         file = self._prepared if write.base else self._current
         assert file is not None
         if self._unfinished is None:

@@ -31,7 +31,7 @@ class Machine:
             self.load(snapshot, now)
 
     def load(self, snapshot: Snapshot, now: float) -> None:
-        self.tables = Tables(snapshot.values, snapshot.head.base.index)
+        self.tables.load(snapshot.values, snapshot.head.base.index)
         self.outcomes = Outcomes(snapshot.head.stamp_floor_ms, now)
         self.feeds.restart(self.tables.revision)
 

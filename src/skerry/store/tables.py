@@ -41,9 +41,12 @@ class KeyIndex:
 
 
 class Tables:
-    """Serves as the view of applied state."""
+    """Serves as the view of applied state, for the replica's whole life."""
 
     def __init__(self, values: dict[bytes, bytes], revision: int) -> None:
+        self.load(values, revision)
+
+    def load(self, values: dict[bytes, bytes], revision: int) -> None:
         self.values, self.revision = values, revision
         self.index = KeyIndex(values)
         self.in_flight: dict[bytes, tuple[int, bytes | None]] = {}

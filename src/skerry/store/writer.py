@@ -28,7 +28,7 @@ class LogWriter:
     def start(self, write: Write) -> None:
         self._write = write
         if self._file_exists:
-            asyncio.ensure_future(self._files.begin_append(write)).add_done_callback(self._finish)
+            self._files.begin_append(write).add_done_callback(self._finish)
         else:
             self._runtime.spawn(self._persist(), "start the log")
 

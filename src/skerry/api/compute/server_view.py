@@ -114,7 +114,7 @@ class ServerView:
 
     def __init__(self, base_url: str, version: int, is_admin: bool) -> None:
         self._base_url, self._version, self._is_admin = base_url, version, is_admin
-        self._link_head = _link_head(base_url)
+        self._link_head = f'[{{"rel":"self","href":"{in_json(base_url)}{_SERVERS}'
 
     def links(self, server_id: str) -> tuple[Link, ...]:
         return (Link("self", self._base_url + _SERVERS + server_id),)
@@ -211,6 +211,9 @@ class ServerView:
             row.launch_index = server.launch_index
 
 
+shared_view = lru_cache(MAX_SHARED_PARTS)(ServerView)
+
+
 def age_headers(freshness: Freshness) -> dict[str, str]:
     return {
         "Skerry-Age-Ms": str(freshness.age_ms),
@@ -230,11 +233,6 @@ def _pointer(base_url: str, collection: str, item_id: str) -> Raw:
     href = f'"{in_json(base_url)}{collection}{quote(item_id)}"'
     links = [{"rel": "bookmark", "href": Raw(href)}]
     return Raw(msgspec.json.encode({"id": item_id, "links": links}))
-
-
-@lru_cache(MAX_SHARED_PARTS)
-def _link_head(base_url: str) -> str:
-    return f'[{{"rel":"self","href":"{in_json(base_url)}{_SERVERS}'
 
 
 @lru_cache(MAX_SHARED_PARTS)

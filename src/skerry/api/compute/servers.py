@@ -6,10 +6,11 @@ from msgspec import UNSET, UnsetType, field
 
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import DiskConfig, Fields, Name, Text, ip_address, switch
-from skerry.api.compute.server_view import Address, Detail, ServerView, age_headers
+from skerry.api.compute.server_view import Address, Detail, ServerView, age_headers, shared_view
 from skerry.api.messages import Response, json_response
 from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id
 from skerry.api.routing import Access
+from skerry.compute.actions import visible_server
 from skerry.compute.orders import Action, Delete, Edit
 from skerry.listing.query import BOUND_MS, Freshness
 from skerry.models.servers import Server, site_number_of
@@ -54,7 +55,7 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 
 def view_for(call: Call) -> ServerView:
-    return ServerView(call.request.base_url, call.version, call.request.caller.is_admin)
+    return shared_view(call.request.base_url, call.version, call.request.caller.is_admin)
 
 
 async def fetch(call: Call) -> Server:
@@ -79,11 +80,13 @@ def glance(call: Call) -> Callable[[], Response] | None:
     caller, server_id = request.caller, request.params["id"]
     if request.query or caller.is_admin or not compute.may_be_here(server_id):
         return None
-    return lambda: _plainly(call, compute.show_applied(caller, server_id))
 
+    def answer() -> Response:
+        server = visible_server(call.services.homes.local, caller, server_id)
+        row = shared_view(request.base_url, call.version, False).single(server)
+        return json_response({"server": row}, 200, _CURRENT.copy())
 
-def _plainly(call: Call, server: Server) -> Response:
-    return json_response({"server": view_for(call).single(server)}, 200, _CURRENT.copy())
+    return answer
 
 
 async def show(call: Call) -> Response:
@@ -93,7 +96,7 @@ async def show(call: Call) -> Response:
         server = await call.services.compute.show(caller, request.params["id"])
     except Unavailable as error:
         return await _show_last_known(call, error)
-    row = ServerView(request.base_url, call.version, caller.is_admin).single(server)
+    row = view_for(call).single(server)
     if caller.is_admin and call.version >= 3:
         row.admin_user_data = await user_data_of(call, server)
     if request.query:
