@@ -65,6 +65,41 @@ published by itself 0.25 s on. Simulated at 300 sites, one run each, with 30% of
 
 The figures in the sections above are from before this change.
 
+## What sets the p99
+
+Real runs gave 1,313 to 1,790 ms against a target of 1,500. With no loss the farthest site reaches about 750: a round of 400, the
+round trip to its collector's region (half to carry the push, half as doubt about that clock), and the first hop. Of the samples past the p99, 39-64% had been late
+on the short first hop. A packet that is lost twice there holds its connection for 0.7 s, and among 750 pushes a second that is common.
+I had expected the long links to be all of it.
+
+A collector now publishes a late site as it arrives, and after 0.25 s turns to another replica, which has its own connection.
+`python -m experiments.listing.age_tail`, simulated at 300 sites for 150 s, with seeds 1 to 4, which were also used while making the change:
+
+| | before | after |
+|---|---|---|
+| The oldest site at an index node, p50 | 751, 733, 749, 745 ms | 723, 715, 721, 725 ms |
+| p99 | 1,325, 1,286, 1,244, 1,213 ms | 1,167, 1,127, 1,165, 1,140 ms |
+| p99.9 | 1,547-1,613 ms | 1,528-1,621 ms |
+| Frames a second | 4,300-4,327 | 4,264-4,288 |
+| An idle site: the mean, and the most in 10 s | 5.39 and 5.8 kbit/s | 5.39 and 6.7 kbit/s |
+
+The gain is about 120 ms, where 200 was the aim. One run of 60 s with one replica a site had a p99 of 1,767 ms, 87% of it from the first hop, so bad runs may gain more.
+It has not been run on real processes at 300 sites. The first version let the replaced replica push until its subscription lapsed, which took
+that site to 10.2 kbit/s for 12 s and failed the test of a slow fleet. It is now told to stop.
+
+What is left is loss between index nodes. Neither cure is free, and neither was built:
+
+| option | cost, estimated |
+|---|---|
+| Pull an overdue collector's sites from the region's other index node | About 6% more frames at every index node |
+| Send a page to the other node when this one is over 1 s old | A second request for a few pages in a hundred, and for most when CPU is short |
+
+## The age of a site's own rows
+
+A page that fell back on its first answer kept the own rows that it had read before asking again, at an age of 0. A page that waited seconds for an index could
+also share a read from the start of that wait. Stating their true age would have put a healthy cut site past the bound at its own endpoint. So the own rows are now read
+last, and only a read of the last 60 ms is shared. The fallback searches the mirror, since the first answer may by then be too old to patch.
+
 ## Bugs found
 
 - Fuzzing the row check: a row under 34 bytes raised `IndexError`, so a broken site could have

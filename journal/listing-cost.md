@@ -51,7 +51,8 @@ Timers around each step in a lab, in µs a page. The kernel's wake-ups and HTTP'
 | Joining the rows, and writing them | 92 | All else | 108 |
 | All else | 238 | | |
 
-No step stands out. Compressing a page takes 48 µs in a loop, so most of this is cold caches.
+No step stands out. Compressing a page takes 48 µs in a loop, so most of this is cold caches. A later profile of 60 simulated sites under changes and pages
+agreed: the costliest function of the package was 3% of the work on pages, and nothing was changed for it.
 
 Every index node still takes every change, so the streams' cost for each site grows with the fleet. From 0.8 of a
 core at 300 sites, it would be about 9 at 1,000 (extrapolated).

@@ -76,3 +76,23 @@ rest. The rule above gave it 10 s from when it *learned* that it was behind. We 
 
 It gives up on silent peers after 10 s. The four new cases, cut or frozen and asked from its own site or another, all failed before. The first version also aged the
 healthy site in a fleet of two, which a review caught. A fleet that *splits* still lists on both sides, each without the other's new VMs, and names their sites.
+
+The case for two sites later became a general rule: an index is away only for an asker that it could mislead, and lacking the asker's own site misleads nobody.
+Whether it is cut off is settled by the first two fresh sites that it finds, so a page no longer scans them all.
+
+## A last known row that was not shown
+
+In [the final check](final-check.md#1-at-294-s-a-forwarded-show), a show got 503 for a VM launched 0.17 s before its leader's death. The fallback has its own time, and in the simulator
+the same faults give the row, whether or not the dead leader fed the index. That run's history was not examined again, so two causes remain:
+
+- **The VM had been deleted.** The look-up came 8.2 s after the launch, and most of the load's VMs live less long. Only a home may answer 404, so 503 is then right.
+- **The index lagged.** It can trail a peer for 8 s before it calls itself behind, and its "no row" was final. Listings did name healthy sites at about that time.
+
+The second is mended. An index with no row, whose copy of the site is over 2 s old, sends the asker on, and the latest copy wins. The price is up to four requests for a missing server of a silent site.
+
+## Healthy sites named after a fault at an index node
+
+That check had up to 4% of a second's listings name healthy sites. `python -m experiments.listing.naming` gives far fewer: 0 of 30,000 pages at 300 sites (seed 5), and 0 and 20 of
+60,000 at 100 (seeds 1 and 2). Those that were traced came from a node that had restarted 5 or 6 s before. It was ready, but one site that it had loaded early had passed the bound.
+A node that has just become ready, or woken, is now passed over while it lacks a site, as one that was cut off already was. Seeds 1 and 2 then gave none, though any change shifts their timing; a test holds the rule.
+The simulator's computing takes no time, so the rest of the 4% may be a node that is short of CPU as it rebuilds or wakes. That is not shown.
