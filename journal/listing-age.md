@@ -87,6 +87,9 @@ The gain is about 120 ms, where 200 was the aim. One run of 60 s with one replic
 It has not been run on real processes at 300 sites. The first version let the replaced replica push until its subscription lapsed, which took
 that site to 10.2 kbit/s for 12 s and failed the test of a slow fleet. It is now told to stop.
 
+CPU did not rise. With both versions sharing one core (`compare full --seconds 10 --no-probes --base 0.05 --pages 0.5`, seeds 23 and 24), the fleet took 2.47 and 2.35 cores
+before and 2.44 and 2.31 after. Runs on separate cores of the busy machine had read up to a third higher after the change.
+
 What is left is loss between index nodes. Neither cure is free, and neither was built:
 
 | option | cost, estimated |
