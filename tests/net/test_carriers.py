@@ -8,6 +8,7 @@ from skerry.runtime.errors import OutcomeUnknown, Unavailable
 from skerry.store.routing import HEDGE_AFTER_S
 from tests.net.sweep import sweep
 from tests.net.test_detours import WHO, start_nodes
+from tests.store.test_replication import starve
 
 TIMEOUT_S = 4.0
 HOMES, HUBS = ["b/1", "b/2", "b/3"], ["r/1", "r/2", "r/3", "r/4", "r/5"]
@@ -93,6 +94,14 @@ def test_when_every_carrier_is_silent_few_calls_make_more_attempts(world, nodes)
     permits = attempts.MAX_PERMITS_SAVED + attempts.PERMITS_PER_S * TIMEOUT_S
     relayed = sum(nodes[hub].runtime.counts["calls_relayed"] for hub in HUBS)
     assert relayed <= len(HOMES) * (len(calls) + permits)
+
+
+def test_a_node_that_is_short_of_cpu_makes_no_second_attempt_at_a_member(world, nodes):
+    nodes["b/1"].pause()
+    starve(world, [nodes["a/1"]], 3)
+    begin(nodes, ["b/1"])
+    starve(world, [nodes["a/1"]], TIMEOUT_S)
+    assert sum(nodes[hub].runtime.counts["calls_relayed"] for hub in HUBS) == 1
 
 
 def test_a_failed_call_logs_the_way_and_the_ending_of_each_attempt(nodes, caplog):

@@ -1,8 +1,8 @@
 """The attempts of one group call, and what they show about the nodes that carry them.
 
 An attempt that its carrier may have lost says nothing about its member. So that member gets one
-more, by another way. A carrier that is slow but keeps talking is never gone around, and
-a node has only so many permits for it, as overloaded carriers fall silent too.
+more, by another way. Overloaded carriers fall silent too, so a node has only so many permits for
+this, and none while it runs late itself. A carrier that keeps talking is never gone around.
 """
 
 from collections.abc import Collection
@@ -10,6 +10,7 @@ from typing import Any
 
 from skerry.net.channel import Call
 from skerry.runtime.budget import Budget
+from skerry.runtime.strain import Strain
 
 # Longer than the slowest round trip, and shorter than the time between two hedges.
 CARRIER_SILENCE_S = 0.4
@@ -21,15 +22,18 @@ MAX_PERMITS_SAVED = 16
 class Attempts:
     """Times are seconds since the group call began."""
 
-    def __init__(self, members: list[str], permits: Budget) -> None:
+    def __init__(self, members: list[str], permits: Budget, strain: Strain) -> None:
         self.untried = list(members)
         self.began_s: dict[Call[Any], float] = {}
         self.silent_carriers: Collection[str] = ()
         self.has_permit = False
-        self._members, self._permits = members, permits
+        self._members, self._permits, self._strain = members, permits, strain
         self._no_second_way: tuple[str, ...] = ()
 
     def look_at_carriers(self, running: list[Call[Any]], now_s: float) -> None:
+        if self._strain.was_late_lately:
+            self.silent_carriers = ()
+            return
         stuck = [
             call
             for call in running
@@ -42,6 +46,8 @@ class Attempts:
             self.try_another_way(call.target)
 
     def try_another_way(self, member: str) -> None:
+        if self._strain.was_late_lately:
+            return
         self.has_permit = self.has_permit or self._permits.take()
         if self.has_permit and member not in self._no_second_way and member not in self.untried:
             self._no_second_way += (member,)

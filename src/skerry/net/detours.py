@@ -78,13 +78,11 @@ class Detours:
             return None
         is_small_fleet = len(self._topology.sites()) <= SMALL_FLEET_SITES
         holder = self.links.holder_of(member, avoid)
-        all_hubs = self._hubs_of(site.region)
-        hubs = [name for name in all_hubs if name not in avoid] or all_hubs
+        hubs = self._hubs_of(site.region)
+        hubs = [name for name in hubs if name not in avoid] or hubs
         # Everything looks slow to a node that is short of CPU, and handshakes would not help it.
-        if self._strain.late_s:
-            hop = holder or self._first_open(hubs + all_hubs) or self.links.holder_of(member)
-            if hop:
-                return hop
+        if self._strain.late_s and (hop := holder or self._first_open(hubs)):
+            return hop
         if (self._is_busy(member) and self._may_dial(member)) or (
             is_small_fleet and not self._has_link_to(site)
         ):

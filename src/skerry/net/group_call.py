@@ -84,7 +84,7 @@ async def call_any(
     """
     clock, hedges = runtime.clock, rations.early_hedges
     deadline = clock.monotonic() + timeout_s
-    attempts = Attempts(members, rations.other_ways)
+    attempts = Attempts(members, rations.other_ways, runtime.strain)
     if hedge_after_s is not None:
         if hedge_after_s < EARLY_HEDGE_S:
             hedges.earn(clock.monotonic())
