@@ -131,3 +131,38 @@ With pacing, most bad calls were pages that gave up on their own site after 2 s,
 
 A handshake cost the server 1.4-1.5 ms with two session tickets or none. That machine's OpenSSL settings prefer P-384, and big-number arithmetic
 leads the profile. We did not pin a cheaper group: the choice is the administrator's, and one fixed group would shut out some clients and later defaults.
+
+## Second attempts
+
+[Going around a silent carrier](forwarding.md#an-attempt-that-is-stuck-in-its-carrier) can double a call's attempts, so it is a fallback that adds load. A node has 16 permits
+for it and earns one in 2 s. That alone does not bind below the peak, where a node forwards about as seldom, so a node whose timers run late gets none.
+
+`benchmarks/collapse.py --seed 52801`, on a machine whose other work came and went:
+
+| sites, load, cores left | runs | `4053bc7`: goodput before, during; normal after | with second attempts |
+|---|---|---|---|
+| 70, 0.3, 2; late nodes not exempt | in turn | 1,274, 339; never | 998, 259; never |
+| 70, 0.15, 1; late nodes not exempt | in turn | 817, 102; 10 s | 834, 78; 22 s |
+| 70, 0.15, 1 | in turn | 817, 126; 12 s | 864, 49; not in 24 s |
+| 30, 0.2, 1 shared; `SMALL_FLEET_SITES = 0` | at once, on the same cores | 469, 63; 6 s | 486, 96; 2 s |
+
+**The new code lost all three pairs that ran in turn.** Those compare badly: in the third, its site nodes took 3.1 cores before the overload, against 1.9.
+Run at once, the two versions' site nodes took 0.93 and 0.92 cores. That is one run of a smaller fleet, and the comparison should be repeated on a quiet machine.
+The first row's new run had one resize that did not finish in time.
+
+## A site that stalled after losing a follower
+
+One stall of 4 s [at the peak](final-check.md#the-earlier-runs) is still unexplained. We found no wait of seconds in the paths that a follower's death takes: a write asks every follower
+after 5 ms, a read by the next heartbeat, and the dead node is dialled with a backoff.
+
+To reproduce it, 40 sites with HTTPS ran on six cores under the recorded load at 0.25 and up to three busy loops. Followers were killed 34 times, and started again after 3.5 s with their disks.
+At half of the kills, 120 new clients also called the leader at once. A probe read and wrote at the leader meanwhile.
+
+| | kills | the probe's slowest call |
+|---|---|---|
+| The kill alone | 17 | 1.33 s |
+| With 120 new clients | 16 | 1.23 s |
+| The same, with no idle CPU while the whole fleet was shedding | 1 | 8.6 s, with 429s and 504s |
+
+The 120 handshakes cost a leader about 0.3 s of CPU. In the last row it got 0.05 cores and gained 234 connections. So handshakes on a starved leader can stall a site for seconds, but
+the machine at the peak was 11-22% idle, and we could not show it there. Nothing was changed.

@@ -106,3 +106,30 @@ fault run. A hub is now passed over after 0.8 s of silence.
 
 A node tells its neighbours of a lost link within 0.1 s. During a rotation of certificates, which closes every link, one call fell into that gap:
 all its attempts went to the neighbour, were refused at once, and ended in a 503 after 2 ms. That refusal now earns the call another round.
+
+## An attempt that is stuck in its carrier
+
+In [the check at the peak](final-check.md), a forwarded show got 503 half a second after a neighbour of its node froze. That run logged no routes,
+so the cause stays inferred, but the simulator gives the same failure. A silent neighbour counted as sound for up to 2 s, so a hedge followed the first
+attempt into it. And a member was never tried again while its attempt ran, although the attempt had not reached it.
+
+`python -m tests.net.sweep 0 149` makes 5,940 calls in 3,000 trials, with 1% loss. Each trial freezes or kills two or three of: the caller's neighbour, a replica
+of the home, hubs, and an index node. A call counts as failed also if an index's rows stood in for the home, which is how all 20 ended here.
+
+| call | deadline s | failed before | p99 / slowest s before | failed now | p99 / slowest s now |
+|---|---|---|---|---|---|
+| show | 4 | 10 of 1,507 | 2.46 / 4.20 | 0 | 1.66 / 2.22 |
+| rename | 8 | 0 of 1,479 | 4.86 / 6.39 | 0 | 1.62 / 2.13 |
+| list one site | 3 | 10 of 1,493 | 2.42 / 3.10 | 0 | 1.85 / 2.30 |
+| list | | 0 of 1,461 | 0.57 / 1.87 | 0 | 0.62 / 1.87 |
+
+Seeds 1000 to 1449, run before late nodes were exempted, had no failure in 17,938 calls. Their slowest show took 2.38 s, and their slowest listing of one site 2.73 s.
+
+| option | |
+|---|---|
+| Pass a neighbour over for every call after 0.8 s of silence, like a hub | Built, and taken out. An announcement of links gets no reply, so by the code a healthy neighbour would look silent for up to 1.2 s after each. |
+| Hedge after 0.5 s, or probe the neighbour with each call | Not built. Both cost a healthy fleet messages or dials. |
+| Count a carrier as alive if it has spoken since the attempt left | One that froze just afterwards cost another second, and the slowest listing of one site took 2.53 s. |
+| **At a hedge, avoid a carrier that has been silent for 0.4 s, try its member once more, and halve the later waits** | Chosen. Nothing changes in a call's first 0.4 s. |
+
+Overloaded carriers are silent too, so second attempts and shorter waits are [rationed](collapse.md#second-attempts).
