@@ -146,7 +146,7 @@ for it and earns one in 2 s. That alone does not bind below the peak, where a no
 | 70, 0.15, 1 | in turn | 817, 126; 12 s | 864, 49; not in 24 s |
 | 30, 0.2, 1 shared; `SMALL_FLEET_SITES = 0` | at once, on the same cores | 469, 63; 6 s | 486, 96; 2 s |
 
-**The new code lost all three pairs that ran in turn.** Those compare badly: in the third, its site nodes took 3.1 cores before the overload, against 1.9.
+**The new code lost all three pairs that ran in turn.** Those compare badly: in the third, its site nodes took 3.1 cores in a 2 s step before the overload, against 1.9.
 Run at once, the two versions' site nodes took 0.93 and 0.92 cores. That is one run of a smaller fleet, and the comparison should be repeated on a quiet machine.
 The first row's new run had one resize that did not finish in time.
 

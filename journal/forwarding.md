@@ -114,14 +114,14 @@ so the cause stays inferred, but the simulator gives the same failure. A silent 
 attempt into it. And a member was never tried again while its attempt ran, although the attempt had not reached it.
 
 `python -m tests.net.sweep 0 149` makes 5,940 calls in 3,000 trials, with 1% loss. Each trial freezes or kills two or three of: the caller's neighbour, a replica
-of the home, hubs, and an index node. A call counts as failed also if an index's rows stood in for the home, which is how all 20 ended here.
+of the home, hubs, and an index node. A call counts as failed also if an index's rows stood in for the home, which gives a 200. The last columns include a later change to the listing feed.
 
 | call | deadline s | failed before | p99 / slowest s before | failed now | p99 / slowest s now |
 |---|---|---|---|---|---|
 | show | 4 | 10 of 1,507 | 2.46 / 4.20 | 0 | 1.66 / 2.22 |
-| rename | 8 | 0 of 1,479 | 4.86 / 6.39 | 0 | 1.62 / 2.13 |
-| list one site | 3 | 10 of 1,493 | 2.42 / 3.10 | 0 | 1.85 / 2.30 |
-| list | | 0 of 1,461 | 0.57 / 1.87 | 0 | 0.62 / 1.87 |
+| rename | 8 | 0 of 1,479 | 4.86 / 6.39 | 0 | 1.69 / 2.33 |
+| list one site | 3 | 10 of 1,493 | 2.42 / 3.10 | 0 | 1.76 / 2.30 |
+| list | | 0 of 1,461 | 0.57 / 1.87 | 0 | 0.57 / 1.65 |
 
 Seeds 1000 to 1449, run before late nodes were exempted, had no failure in 17,938 calls. Their slowest show took 2.38 s, and their slowest listing of one site 2.73 s.
 
