@@ -16,8 +16,8 @@ RECLAIM_AFTER_S = 0.5
 @plant("quota.loans.Loans.remind", "no quota is exceeded")
 def reclaim_rights_on_a_timer(remind, loans):
     remind(loans)
-    poll, now = loans.poll, loans._step.now
-    if poll and now - vars(poll).setdefault("first_seen_at", now) > RECLAIM_AFTER_S:
+    poll, now = next(iter(loans.polls), None), loans._step.now
+    if poll and now - poll.began > RECLAIM_AFTER_S:
         for holder, loan in loans.every().items():
             if poll.awaits(holder):
                 loans._keep(loan, replace(loan, edge=edges.returning(loan.edge, loan.edge.balance)))

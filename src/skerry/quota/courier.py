@@ -5,7 +5,8 @@ three round trips, and as many again to find the leader. A region passes them on
 others for the same next hop. Only a few calls to a hop are open at once, and a queued note gives
 way to a later one on its edge, so a slow leader gets larger batches and never more of them. Notes
 go straight to their receiver only while the relaying region is down, and not when it is just slow.
-Any note may arrive twice, or never.
+Any note may arrive twice, or never. One is bounced to its sender only if no member of a hop is in
+reach: a hop that is merely between leaders will take the next one.
 
 TCP takes 200 ms to replace a lost packet, and a wait on the pool has 50. So an ask of the pool also
 goes through another node of the site, over that node's connection, and is answered on both. Losses
@@ -217,10 +218,15 @@ class Courier:
         elif isinstance(reply, Unavailable) and hop == self._tree.region_of(hop):
             self._down_until[hop] = self._runtime.clock.monotonic() + BYPASS_FOR_S
             self._queue([note for note in batch.notes if group_of(note.receiver) != hop])
-            self._bounce([note for note in batch.notes if group_of(note.receiver) == hop])
+            self._give_up(hop, [note for note in batch.notes if group_of(note.receiver) == hop])
         else:
-            self._bounce(batch.notes)
+            self._give_up(hop, batch.notes)
         self._flush(hop)
+
+    def _give_up(self, hop: str, notes: list[Note]) -> None:
+        group = self._homes.topology.find(hop)
+        if not (group and any(self._homes.rpc.is_connected(m.name) for m in group.members)):
+            self._bounce(notes)
 
     def _is_between_regions(self, hop: str) -> bool:
         own, region_of = self._homes.group, self._tree.region_of

@@ -5,6 +5,7 @@ Only an ask of a pool may leave before its commit, and then it carries an edge t
 """
 
 import asyncio
+import logging
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import TypeVar
@@ -17,11 +18,14 @@ from skerry.quota.notes import Note, is_plain_ask, is_well_formed
 from skerry.quota.rights import source_of
 from skerry.quota.step import Party, Step
 from skerry.quota.tree import Tree, is_pool
+from skerry.runtime.budget import Budget
 from skerry.runtime.errors import Overloaded
 
 R = TypeVar("R", bound=Record)
 Work = Callable[[Step], None]
 OVERLOAD_RETRY_S = 0.1
+LOG_LINES_PER_S, MAX_LOG_BURST = 1.0, 10
+log = logging.getLogger(__name__)
 
 
 class _TransactionBooks:
@@ -48,6 +52,7 @@ class Desk:
         self._inbox: list[Note] = []
         self._failed: list[Note] = []
         self._turn: asyncio.Future[bool] | None = None
+        self._log_lines = Budget(homes.runtime.clock, LOG_LINES_PER_S, MAX_LOG_BURST)
         self._courier = Courier(homes, tree, self._receive, self._undelivered)
 
     def party(self, name: str) -> Party:
@@ -155,6 +160,9 @@ class Desk:
             step.notes = [note for note in step.notes if not self._leaves_early(note)]
             for key, at in step.wakes.items():
                 self.wake_at(*key, at)
+            for poll in step.slow_polls:
+                if self._log_lines.take():
+                    log.info("a quota poll is slow", extra=poll._asdict())
             if step.resumes:
                 holder = self.party(self._homes.group)
                 assert isinstance(holder, Holder)

@@ -125,7 +125,7 @@ class Holder:
             line.turn_to(self._tree.ledger_of(note.project_id))
         else:
             for want in note.each_want():
-                if (waiter := line.waiters.get(want.ticket)) and waiter.note_bounce(step.now):
+                if waiter := line.waiters.get(want.ticket):
                     waiter.refusal = ledger_unreachable(note.project_id, self.name, note.receiver)
         self.wake(step, note.project_id)
 

@@ -4,13 +4,16 @@ It grants only from `limit - out`, and takes a right back only when its holder h
 is retired; never because time has passed. Wants are served whole and in order, so two half-funded
 sites cannot recall from each other for ever. All that it keeps in memory may be lost: sites repeat
 their wants, and a new leader polls afresh.
+
+Only a poll that began after a launch arrived can refuse it. So that it need not sit out a slow poll
+before its own, polls overlap. Each is sound on its own, as the others only bring more rights back.
 """
 
 import math
 from dataclasses import dataclass, field
 
 from skerry.mapper import Reader, replace
-from skerry.models.quota import NOTHING, Ledger, Loan, NoticedRestore
+from skerry.models.quota import NOTHING, Ledger, NoticedRestore
 from skerry.models.size import Size
 from skerry.net.topology import group_of
 from skerry.quota.edges import beyond
@@ -25,6 +28,9 @@ from skerry.quota.tree import Tree, is_pool
 POLL_PATIENCE_S = 5.0
 # A launch that joined a failed poll this late has time for one of its own.
 LATECOMER_S = 2.0
+# About as long as a poll takes when nothing is wrong.
+OVERLAP_AFTER_S = 0.6
+MAX_POLLS = 8
 RAID_PATIENCE_S = 0.8
 PENDING_RETRY_S = 2.0
 SHUN_S = 30.0
@@ -43,7 +49,6 @@ class _Ask:
     site: str
     want: Want
     since: float
-    predates_poll: bool = False
     has_raided: bool = False
 
 
@@ -53,12 +58,10 @@ class _Case:
 
     queue: dict[int, _Ask] = field(default_factory=dict)
     expected: dict[str, Size] = field(default_factory=dict)
-    poll: Poll | None = None
+    polls: list[Poll] = field(default_factory=list)
     epoch: int = -1
     missing: list[str] = field(default_factory=list)
     """Those that the last poll of this epoch did not hear from."""
-    lost_pools: list[str] = field(default_factory=list)
-    """Retired pools, to be written off once the poll has heard what their sites owe."""
     retry_at: float = 0.0
     askers: dict[str, None] = field(default_factory=dict)
     is_spread_due: bool = False
@@ -105,8 +108,9 @@ class Ledgers:
     def undelivered(self, step: Step, note: Note) -> None:
         self.shunned_until[group_of(note.receiver)] = step.now + SHUN_S
         case = self._cases.get(note.project_id)
-        if case and case.poll and isinstance(note, Notice):
-            case.poll.undelivered(note)
+        if case and case.polls and isinstance(note, Notice):
+            for poll in case.polls:
+                poll.undelivered(note)
             self.wake(step, note.project_id)
 
     def wake(self, step: Step, project_id: str) -> None:
@@ -144,7 +148,7 @@ class _Sitting:
         self.ledger = self._stored = read_ledger(step.books, project_id)
         self._tree, self._policy = ledgers.tree, ledgers.policy
         self._shunned, self._book_planning = ledgers.shunned_until, ledgers.book_planning
-        self._loans = Loans(step, self._tree, ledgers.name, project_id, self.ledger.out, case.poll)
+        self._loans = Loans(step, self._tree, ledgers.name, project_id, self.ledger.out, case.polls)
 
     @property
     def _reserve(self) -> Size:
@@ -187,7 +191,8 @@ class _Sitting:
         loans, case = self._loans, self.case
         if case.epoch != self.ledger.epoch:
             case.epoch, case.is_spread_due = self.ledger.epoch, True
-            loans.poll, case.missing, case.retry_at = None, [], 0.0
+            case.polls.clear()
+            case.missing, case.retry_at = [], 0.0
         while True:
             self._serve_in_order()
             self.ledger = settled(replace(self.ledger, out=loans.out), self.step.books.restored_at)
@@ -195,17 +200,29 @@ class _Sitting:
                 bool(self.ledger.pending) and self.step.now >= case.retry_at
             )
             if not is_needed:
-                if loans.poll:
-                    loans.poll, case.spread_at = None, self.step.now + SETTLE_S
+                if case.polls:
+                    case.polls.clear()
+                    case.spread_at = self.step.now + SETTLE_S
                 break
             loans.remind()
-            poll = loans.poll or self._start_poll()
+            if not case.polls:
+                self._start_poll()
+            poll = case.polls[0]
             if poll.is_over and not (poll.is_raid or poll.silent):
                 loans.recall(poll, loans.outdated(poll))
             if not poll.is_over:
+                if self.step.now >= self._overlap_at():
+                    self._poll_everybody()
                 return
             self._conclude(poll)
         self._grant_ahead()
+
+    def _overlap_at(self) -> float:
+        """When to begin another poll, for the launches that have come since the latest."""
+        queue, polls = self.case.queue, self.case.polls
+        if polls[-1].is_raid or len(polls) >= MAX_POLLS or queue.keys() <= polls[-1].tickets:
+            return math.inf
+        return polls[-1].began + OVERLAP_AFTER_S
 
     def _grant_ahead(self) -> None:
         """Only once nobody waits."""
@@ -243,9 +260,8 @@ class _Sitting:
         ledger = replace(ledger, is_draining=is_draining)
         if ledger != self._stored:
             self.step.books.put(ledger)
-        case.poll = loans.poll
-        if case.poll:
-            return case.poll.due
+        if case.polls:
+            return min(self._overlap_at(), *(poll.due for poll in case.polls))
         if ledger.pending:
             return case.retry_at
         if not self._may_spread:
@@ -269,29 +285,30 @@ class _Sitting:
             return 0
         return ask.want.count_within(self._reserve + self._loans.at_hand(ask.site, ask.want.size))
 
-    def _start_poll(self) -> Poll:
+    def _start_poll(self) -> None:
+        case = self.case
+        if not case.missing and (victims := self._worth_raiding()):
+            self._loans.start_poll(victims, RAID_PATIENCE_S, is_raid=True)
+        elif case.missing and not case.queue and not any(map(self._tree.is_retired, case.missing)):
+            # For a pending limit, the answers of the others still stand.
+            self._loans.start_poll(case.missing, POLL_PATIENCE_S)
+        else:
+            self._poll_everybody()
+
+    def _poll_everybody(self) -> None:
         tree, case = self._tree, self.case
-        loans = [loan for loan in self._loans.every().values() if loan.edge.balance]
-        victims = [] if case.missing else self._worth_raiding(loans)
-        if victims:
-            return self._loans.start_poll(victims, RAID_PATIENCE_S, is_raid=True)
-        holders = [loan.holder for loan in loans]
+        holders = [loan.holder for loan in self._loans.outstanding()]
         holders += [ask.site for ask in case.queue.values()]
         if not self._is_counted:
             holders += tree.sites() + tree.pools()
-        if case.missing and not case.queue and not any(map(tree.is_retired, case.missing)):
-            # For a pending limit, the answers of the others still stand.
-            return self._loans.start_poll(case.missing, POLL_PATIENCE_S)
-        case.missing = []
-        case.lost_pools = [h for h in holders if is_pool(h) and tree.is_retired(h)]
-        for pool in case.lost_pools:
+        lost_pools = [h for h in holders if is_pool(h) and tree.is_retired(h)]
+        for pool in lost_pools:
             holders += tree.sites_near(pool)
-        for ask in case.queue.values():
-            ask.predates_poll = True
         living = [holder for holder in holders if not tree.is_retired(holder)]
-        return self._loans.start_poll(living, POLL_PATIENCE_S)
+        poll = self._loans.start_poll(living, POLL_PATIENCE_S)
+        poll.tickets, poll.lost_pools, case.missing = frozenset(case.queue), lost_pools, []
 
-    def _worth_raiding(self, loans: list[Loan]) -> list[str]:
+    def _worth_raiding(self) -> list[str]:
         """A few holders that seem to have enough for every want. Each want gets one such try."""
         asks = self.case.queue.values()
         if self.ledger.pending or not self._is_counted or any(ask.has_raided for ask in asks):
@@ -300,7 +317,7 @@ class _Sitting:
             ask.has_raided = True
         wanted = [*(ask.want.size for ask in asks), *self.case.expected.values()]
         lacking = beyond(sum(wanted, NOTHING), self._reserve)
-        askers = {ask.site for ask in asks}
+        askers, loans = {ask.site for ask in asks}, self._loans.outstanding()
         others = [
             n for n in loans if n.holder not in askers and not self._is_out_of_reach(n.holder)
         ]
@@ -310,22 +327,23 @@ class _Sitting:
         """Everybody has answered or been given up on."""
         case, loans, silent = self.case, self._loans, poll.silent
         if poll.is_raid:
-            loans.poll = None
+            case.polls.remove(poll)
             return
         case.missing = poll.missing
         if silent:
             self.ledger = replace(self.ledger, blocked_by=silent)
             case.retry_at = self.step.now + PENDING_RETRY_S
         else:
-            for pool in case.lost_pools:
+            for pool in poll.lost_pools:
                 loans.write_off(pool)
             # Either the totals are within the limit, or every holder is now draining.
             counted_at = self.step.books.restored_at
             self.ledger = replace(self.ledger, enforced=self.ledger.limit, counted_at=counted_at)
-        # A 403 is only for those who were waiting when the poll began.
         late = self.step.now - LATECOMER_S
         due = [
-            ask for ask in case.queue.values() if ask.predates_poll or (silent and ask.since < late)
+            ask
+            for ticket, ask in case.queue.items()
+            if ticket in poll.tickets or (silent and ask.since < late)
         ]
         for ask in due:
             if self._affordable(ask) < ask.want.least:
@@ -342,7 +360,7 @@ class _Sitting:
             if not silent:
                 # The others are judged once this site has confirmed that it used its grant.
                 return
-        loans.poll = None
+        case.polls.remove(poll)
 
     def _pass_verdict(self, ask: _Ask, count: int, silent: tuple[str, ...]) -> None:
         verdict = Verdict(ask.want.ticket, count, silent, self._reserve, self.ledger.limit)

@@ -10,8 +10,8 @@ from skerry.models.quota import NOTHING, Band, Loan
 from skerry.models.size import Size
 from skerry.quota import edges
 from skerry.quota.notes import Notice, Report, Verdict
-from skerry.quota.poll import Poll
-from skerry.quota.step import Step
+from skerry.quota.poll import MAX_NAMED, SLOW_S, Poll
+from skerry.quota.step import SlowPoll, Step
 from skerry.quota.tree import Tree, is_pool
 
 
@@ -28,9 +28,10 @@ class Draft:
 
 class Loans:
     def __init__(
-        self, step: Step, tree: Tree, lender: str, project_id: str, out: Size, poll: Poll | None
+        self, step: Step, tree: Tree, lender: str, project_id: str, out: Size, polls: list[Poll]
     ) -> None:
-        self.out, self.poll = out, poll
+        """`polls` are those under way, oldest first. One recall or answer serves them all."""
+        self.out, self.polls = out, polls
         self._step, self._tree, self._lender, self._project_id = step, tree, lender, project_id
         self._changed: dict[str, Loan] = {}
         self._drafts: dict[str, Draft] = {}
@@ -53,10 +54,13 @@ class Loans:
                 del loans[holder]
         return loans
 
+    def outstanding(self) -> list[Loan]:
+        return [loan for loan in self.every().values() if loan.edge.balance]
+
     def hear(self, report: Report) -> bool:
         """Take in a report. False if a later one has overtaken it."""
-        if self.poll:
-            self.poll.hear(report)
+        for poll in self.polls:
+            poll.hear(report)
         loan = self.of(report.sender)
         edge = edges.merged(loan.edge, report.edge)
         if edge is None:
@@ -78,8 +82,9 @@ class Loans:
             loan = self.of(holder)
             edge = edges.granting(loan.edge, amount)
             self._keep(loan, replace(loan, edge=edge, idle=loan.idle + amount))
-            if self.poll and not self.poll.is_raid:
-                self.poll.expect(holder, self._step.now)
+            for poll in self.polls:
+                if not poll.is_raid:
+                    poll.expect(holder, self._step.now)
 
     def at_hand(self, holder: str, size: Size) -> Size:
         """Its idle rights that a launch of this size can count on, with grants on their way.
@@ -88,8 +93,8 @@ class Loans:
         arrived, the rest would do the same, and the two would chase each other for ever.
         """
         idle = self.of(holder).idle
-        is_leaving = self.poll and self.poll.has_recalled(holder) and not idle.covers(size)
-        return NOTHING if is_leaving else idle
+        is_recalled = any(poll.has_recalled(holder) for poll in self.polls)
+        return NOTHING if is_recalled and not idle.covers(size) else idle
 
     def shortfall(self, holder: str, size: Size) -> Size:
         """What the holder lacks for a launch of this size."""
@@ -115,9 +120,10 @@ class Loans:
             self._keep(loan, replace(loan, edge=edges.closed(loan.edge), idle=NOTHING))
 
     def start_poll(self, holders: list[str], patience_s: float, is_raid: bool = False) -> Poll:
-        self.poll = Poll(self._step.now, patience_s, is_raid)
-        self.recall(self.poll, holders)
-        return self.poll
+        poll = Poll(self._step.now, patience_s, is_raid)
+        self.polls.append(poll)
+        self.recall(poll, holders)
+        return poll
 
     def recall(self, poll: Poll, holders: list[str]) -> None:
         for holder in holders:
@@ -142,8 +148,14 @@ class Loans:
         return found
 
     def remind(self) -> None:
-        for holder in self.poll.to_remind(self._step.now) if self.poll else ():
-            self.tell(holder)
+        for poll in self.polls:
+            awaited, took_s = poll.to_remind(self._step.now), self._step.now - poll.began
+            for holder in awaited:
+                self.tell(holder)
+            if awaited and took_s >= SLOW_S and poll is self.polls[0]:
+                named, took_ms = awaited[:MAX_NAMED], round(took_s * 1000)
+                slow = SlowPoll(self._project_id, self._lender, took_ms, named)
+                self._step.slow_polls.append(slow)
 
     def stop_draining(self) -> None:
         """Let every holder keep what it frees again, before a cut can leave it unable to."""
@@ -156,13 +168,13 @@ class Loans:
 
     def close(self, is_draining: bool) -> None:
         """Store the changes, and post one notice to each holder that has something to hear."""
-        books, poll = self._step.books, self.poll
+        books = self._step.books
         for holder, draft in self._drafts.items():
             loan = self.of(holder)
             edge = edges.stamped(loan.edge, books.revision)
             loan = self._changed[holder] = replace(loan, edge=edge, is_draining=is_draining)
-            is_recall = poll is not None and poll.awaits(holder)
-            if poll and is_recall:
+            awaiting = [poll for poll in self.polls if poll.awaits(holder)]
+            for poll in awaiting:
                 poll.recalled(holder, edge.stamp)
             notice = Notice(
                 self._project_id,
@@ -172,7 +184,7 @@ class Loans:
                 loan.band,
                 draft.share,
                 draft.is_trim,
-                is_recall,
+                bool(awaiting),
                 is_draining,
                 draft.is_short,
                 draft.is_awaited or bool(draft.verdicts),

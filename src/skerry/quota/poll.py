@@ -11,6 +11,7 @@ from skerry.quota.notes import Notice, Report
 
 # A holder that changed its leader may have forgotten the recall.
 RESEND_S = 1.0
+SLOW_S = 3.0
 MAX_NAMED = 20
 
 
@@ -18,7 +19,11 @@ class Poll:
     def __init__(self, now: float, patience_s: float, is_raid: bool = False) -> None:
         self.is_raid = is_raid
         """It asks only a few rich holders, so it can find rights but prove nothing."""
-        self._patience_s = patience_s
+        self.began, self._patience_s = now, patience_s
+        self.tickets: frozenset[int] = frozenset()
+        """The launches that were waiting when it began. It justifies a 403 for no other."""
+        self.lost_pools: list[str] = []
+        """Retired pools, to be written off once it has heard what their sites owe."""
         # For each holder, since when it is awaited, and the first stamp that counts as an answer.
         self._pending: dict[str, tuple[float, int | None]] = {}
         self._unanswered: set[str] = set()

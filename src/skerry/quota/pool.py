@@ -67,8 +67,8 @@ class _Sitting:
         self._step, self._recalls, self._drifts = step, pools.recalls, pools.drifts
         self._pool = self._stored = step.books.get(Pool, project_id) or Pool(project_id=project_id)
         self._recall = self._recalls.pop(project_id, None)
-        poll = self._recall.poll if self._recall else None
-        self._loans = Loans(step, self._tree, self._name, project_id, self._pool.out, poll)
+        polls = [self._recall.poll] if self._recall else []
+        self._loans = Loans(step, self._tree, self._name, project_id, self._pool.out, polls)
         self._must_report = False
         self._finished_poll: Poll | None = None
 
@@ -125,7 +125,7 @@ class _Sitting:
             else:
                 self._start_poll(stamp)
         else:
-            self._recall = self._loans.poll = None
+            self._recall, self._loans.polls = None, []
         self._pool = replace(
             self._pool, told_idle=self._pool.told_idle + edge.granted - old.edge.granted
         )
@@ -158,7 +158,7 @@ class _Sitting:
         self._pool = replace(self._pool, dealt=dealt)
 
     def _start_poll(self, stamp: int) -> None:
-        holders = [site for site, loan in self._loans.every().items() if loan.edge.balance]
+        holders = [loan.holder for loan in self._loans.outstanding()]
         if not self._is_counted:
             holders += self._tree.sites_near(self._name)
         self._recall = _Recall(self._loans.start_poll(holders, POLL_PATIENCE_S), stamp)
@@ -205,7 +205,7 @@ class _Sitting:
         """The recall that the pool can now answer, if any, and the sites that stayed silent."""
         answers = 0
         while (recall := self._recall) and recall.poll.is_over:
-            self._recall = self._loans.poll = None
+            self._recall, self._loans.polls = None, []
             if silent := recall.poll.silent:
                 return recall.next_stamp or recall.stamp, silent
             self._pool = replace(self._pool, counted_at=self._step.books.restored_at)
@@ -222,9 +222,8 @@ class _Sitting:
         ledger = self._tree.ledger_of(pool.project_id)
         borrowers = {}
         if poll := self._finished_poll:
-            for site, loan in loans.every().items():
-                if loan.edge.balance:
-                    borrowers[site] = loan.edge.returned, poll.repaid(site, ledger)
+            for loan in loans.outstanding():
+                borrowers[loan.holder] = loan.edge.returned, poll.repaid(loan.holder, ledger)
         report = Report(
             pool.project_id,
             self._name,

@@ -6,7 +6,7 @@ sends its notes.
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from skerry.mapper import Record
 from skerry.models.quota import Loan
@@ -37,6 +37,13 @@ class LoanBooks(Books, Protocol):
     def loans(self, project_id: str) -> Iterable[Loan]: ...
 
 
+class SlowPoll(NamedTuple):
+    project_id: str
+    lender: str
+    took_ms: int
+    awaited: list[str]
+
+
 @dataclass(slots=True)
 class Step:
     books: LoanBooks
@@ -46,6 +53,8 @@ class Step:
     """When to wake a party about a project, if at all. It replaces any time given earlier."""
     resumes: dict[str, Size] = field(default_factory=dict)
     """Projects whose waiting launches must run again before anything else, with the idle rights."""
+    slow_polls: list[SlowPoll] = field(default_factory=list)
+    """For the log."""
 
 
 class Party(Protocol):
@@ -54,6 +63,6 @@ class Party(Protocol):
     def receive(self, step: Step, note: Note) -> None: ...
 
     def undelivered(self, step: Step, note: Note) -> None:
-        """One of its own notes could not be delivered, or was not acknowledged."""
+        """One of its own notes met a group that is out of reach altogether."""
 
     def wake(self, step: Step, project_id: str) -> None: ...

@@ -29,10 +29,6 @@ BURST_GAP_MS = 8
 # A slow poll, an election at the ledger and a second poll fit in this.
 GIVE_UP_S = 7.5
 LAST_WORD_S = 0.1
-# An ask that comes back sooner met a link that is known to be down. A slower one may have met an
-# election, so the asks that are repeated in the next while get their chance.
-QUICK_BOUNCE_S = 1.25
-SECOND_CHANCE_S = 2.5
 
 
 @dataclass(slots=True)
@@ -41,7 +37,6 @@ class Waiter:
     parked: Parked
     since: float
     is_far: bool = False
-    first_bounced_at: float = math.inf
     refusal: Refused | None = None
     """Its answer, unless the site has rights for it when it next runs."""
 
@@ -49,11 +44,6 @@ class Waiter:
     def gives_up_at(self) -> float:
         """Before the store ends it, whose refusal could not name the cause."""
         return self.since + min(GIVE_UP_S, self.parked.patience_s - LAST_WORD_S)
-
-    def note_bounce(self, now: float) -> bool:
-        """Its ask did not reach the ledger. Returns whether to give up."""
-        self.first_bounced_at = min(self.first_bounced_at, now)
-        return now - self.since < QUICK_BOUNCE_S or now - self.first_bounced_at > SECOND_CHANCE_S
 
     def can_run(self, idle: Size) -> bool:
         return self.refusal is not None or idle.covers(self.want.size)
