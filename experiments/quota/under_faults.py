@@ -40,20 +40,21 @@ class Answer(NamedTuple):
 
 
 class Trial:
-    def __init__(self, world: World, seed: int, seconds: float) -> None:
+    def __init__(self, world: World, seed: int, seconds: float, scale: int = 1) -> None:
         self.world, self.seed = world, seed
         # Apart from the tenants', so that every version of the code meets the same faults.
         self.random, self.fate = world.random_for("tenants"), world.random_for("faults")
         self.fleet = fleet = Fleet(world, LAYOUT).start()
-        tenants = [fleet.new_tenant(f"rival-{n}", **LIMITS[0]) for n in range(4)]
+        limits = {unit: scale * limit for unit, limit in LIMITS[0].items()}
+        tenants = [fleet.new_tenant(f"rival-{n}", **limits) for n in range(max(1, 4 // scale))]
         world.internet.weather = Weather(retransmit=0.01)
         world.run_for(10)
         self.until = world.now + seconds
         self.answers: list[Answer] = []
         self.out: dict[str, tuple[float, float]] = {}
         for tenant in tenants:
-            self.repeat(self.random, LAUNCHES_PER_S, partial(self.launch, tenant))
-        for tenant in tenants[::2]:
+            self.repeat(self.random, scale * LAUNCHES_PER_S, partial(self.launch, tenant))
+        for tenant in tenants[1::2]:
             squeeze = partial(self.squeeze, tenant, cycle(LIMITS))
             self.repeat(self.random, 1 / LIMIT_CHANGE_EVERY_S, squeeze)
         self.repeat(self.fate, FAULTS_PER_S["region"], partial(self.strike, fleet.regions))
@@ -111,10 +112,10 @@ class Trial:
         tenant.at(node).begin_launch(draw_cores(random), site).then(answered)
 
 
-def run(seconds: float, seed: int) -> list[Answer]:
+def run(seconds: float, scale: int, seed: int) -> list[Answer]:
     logging.disable()
     with World(seed) as world:
-        trial = Trial(world, seed, seconds)
+        trial = Trial(world, seed, seconds, scale)
         world.run_for(seconds + 12)
         return trial.answers
 
@@ -124,11 +125,13 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=8)
     parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--scale", type=int, default=1, help="fewer tenants, so much larger")
     parser.add_argument("--jobs", type=int)
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     with ProcessPoolExecutor(options.jobs) as pool:
-        answers = sorted(chain.from_iterable(pool.map(partial(run, options.seconds), seeds)))
+        runs = pool.map(partial(run, options.seconds, options.scale), seeds)
+    answers = sorted(chain.from_iterable(runs))
     print(len(answers), "launches:", dict(Counter(answer.status for answer in answers)))
     for share in (0.5, 0.9, 0.99, 0.999):
         print(f"p{share * 100:g} {answers[int(share * len(answers))].seconds:.2f} s")

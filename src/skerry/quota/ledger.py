@@ -222,7 +222,7 @@ class _Sitting:
         queue, polls = self.case.queue, self.case.polls
         if polls[-1].is_raid or len(polls) >= MAX_POLLS or queue.keys() <= polls[-1].tickets:
             return math.inf
-        return polls[-1].began + OVERLAP_AFTER_S
+        return max(polls[-1].began, polls[0].awaiting_since) + OVERLAP_AFTER_S
 
     def _grant_ahead(self) -> None:
         """Only once nobody waits."""

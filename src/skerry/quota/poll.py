@@ -4,6 +4,8 @@ Once nobody is pending and nobody was silent, each holder has given back all tha
 at some moment after the poll began and after its last grant. Only that justifies a 403.
 """
 
+import math
+
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.net.topology import group_of
@@ -36,6 +38,11 @@ class Poll:
     @property
     def is_over(self) -> bool:
         return not self._pending
+
+    @property
+    def awaiting_since(self) -> float:
+        """When it began to wait for the slowest of those that have not answered."""
+        return min((since for since, _ in self._pending.values()), default=math.inf)
 
     @property
     def silent(self) -> tuple[str, ...]:
