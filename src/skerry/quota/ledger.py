@@ -218,11 +218,16 @@ class _Sitting:
         self._grant_ahead()
 
     def _overlap_at(self) -> float:
-        """When to begin another poll, for the launches that have come since the latest."""
-        queue, polls = self.case.queue, self.case.polls
-        if polls[-1].is_raid or len(polls) >= MAX_POLLS or queue.keys() <= polls[-1].tickets:
+        """When to begin another poll, for the launches that have come since the latest.
+
+        Only while a few holders are stalled. If all are slow, more notes would slow them further,
+        and if grants keep the oldest poll open, more returns would keep it open for good.
+        """
+        polls, latest = self.case.polls, self.case.polls[-1]
+        has_room = len(polls) < MAX_POLLS and latest.is_half_done and not latest.is_raid
+        if not has_room or self.case.queue.keys() <= latest.tickets:
             return math.inf
-        return max(polls[-1].began, polls[0].awaiting_since) + OVERLAP_AFTER_S
+        return max(latest.began, polls[0].awaiting_since) + OVERLAP_AFTER_S
 
     def _grant_ahead(self) -> None:
         """Only once nobody waits."""

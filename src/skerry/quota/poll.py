@@ -40,6 +40,10 @@ class Poll:
         return not self._pending
 
     @property
+    def is_half_done(self) -> bool:
+        return len(self.answers) >= len(self._pending)
+
+    @property
     def awaiting_since(self) -> float:
         """When it began to wait for the slowest of those that have not answered."""
         return min((since for since, _ in self._pending.values()), default=math.inf)
