@@ -86,9 +86,10 @@ class Region:
     def __init__(self, limit):
         self.books, self.ledgers = Books(), Ledgers(LEDGER, TREE, Policy(uses_pools=False))
         self.books.put(Ledger(project_id="p", limit=cores(limit), enforced=cores(limit)))
+        self.now = 0.0
 
     def hear(self, site, edge, **fields):
-        step = Step(self.books, 0.0)
+        step = Step(self.books, self.now)
         self.ledgers.receive(step, Report("p", site, LEDGER, edge, **fields))
         return {notice.receiver: notice for notice in step.notes}
 
@@ -177,6 +178,43 @@ def test_want_that_arrives_during_a_poll_is_not_refused_by_it():
     notices = region.hear(SITE, Edge(granted, stamp=2), answers=recalls[SITE].edge.stamp)
     assert [verdict.ticket for verdict in notices[OTHER].verdicts] == [early.ticket]
     assert notices[SITE].is_recall
+
+
+EARLY, LATE = Want(2, cores(1)), Want(3, cores(1))
+
+
+def stalled_poll(other_answers=True):
+    """The site that uses the whole quota has been silent for 0.9 s when a second launch comes."""
+    region = Region(limit=4)
+    region.hear(SITE, Edge(stamp=1), wants=(Want(1, cores(4)),))
+    first = region.hear(OTHER, Edge(stamp=1), wants=(EARLY,))
+    region.now, answers = 0.9, first[OTHER].edge.stamp * other_answers
+    return region, first, region.hear(OTHER, Edge(stamp=2), wants=(EARLY, LATE), answers=answers)
+
+
+def refused(notices):
+    return [verdict.ticket for notice in notices.values() for verdict in notice.verdicts]
+
+
+def test_one_answer_from_a_stalled_holder_ends_both_overlapping_polls():
+    region, _, second = stalled_poll()
+    region.hear(OTHER, Edge(stamp=3), wants=(EARLY, LATE), answers=second[OTHER].edge.stamp)
+    notices = region.hear(SITE, Edge(cores(4), stamp=2), answers=second[SITE].edge.stamp)
+    assert refused(notices) == [EARLY.ticket, LATE.ticket]
+
+
+def test_answer_to_the_earlier_of_two_polls_refuses_only_its_own_launches():
+    region, first, second = stalled_poll()
+    region.hear(OTHER, Edge(stamp=3), wants=(EARLY, LATE), answers=second[OTHER].edge.stamp)
+    notices = region.hear(SITE, Edge(cores(4), stamp=2), answers=first[SITE].edge.stamp)
+    assert refused(notices) == [EARLY.ticket]
+    freed = Edge(cores(4), cores(4), stamp=3)
+    assert region.hear(SITE, freed, answers=second[SITE].edge.stamp)[OTHER].edge.granted
+
+
+def test_no_poll_overlaps_one_that_most_holders_have_not_answered():
+    _, _, second = stalled_poll(other_answers=False)
+    assert second == {}
 
 
 def poll_of_a_full_quota(pooled):

@@ -119,6 +119,27 @@ def test_cut_site_spends_only_the_rights_it_holds(fleet):
     assert len(fill(tenant, NEAR, until=503)) == held
 
 
+def test_cut_site_refuses_as_soon_as_it_finds_its_ledger_out_of_reach(make_fleet):
+    fleet = make_fleet(sites=9, regions=3, hosts=1, index_nodes=1)
+    tenant = fleet.new_tenant("islander", cores=15).at("site-005")
+    fleet.cut("site-005")
+    fleet.world.run_for(20)
+    for _ in range(5):
+        began = fleet.world.now
+        tenant.launch(16, "site-005").expect(503)
+        assert fleet.world.now - began < 3.5
+
+
+def test_slow_poll_is_logged_with_the_holder_that_it_waits_for(fleet, caplog):
+    tenant = fleet.new_tenant("logged", cores=30)
+    settle_at(tenant, NEAR)
+    fleet.leader(NEAR).pause()
+    with caplog.at_level("INFO", "skerry.quota"):
+        tenant.at(FAR).launch(1, FAR, min_count=30).expect(503)
+    lines = [line for line in caplog.records if line.message == "a quota poll is slow"]
+    assert any(line.project_id == tenant.project_id and NEAR in line.awaited for line in lines)
+
+
 def test_refusal_names_a_silent_ledger_at_every_node_of_the_site(make_fleet, monkeypatch):
     fleet = make_fleet(sites=4, hosts=2, host_vcpus=32)
     tenant = fleet.new_tenant("unanswered", cores=16)
