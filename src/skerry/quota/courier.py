@@ -5,8 +5,8 @@ three round trips, and as many again to find the leader. A region passes them on
 others for the same next hop. Only a few calls to a hop are open at once, and a queued note gives
 way to a later one on its edge, so a slow leader gets larger batches and never more of them. Notes
 go straight to their receiver only while the relaying region is down, and not when it is just slow.
-Any note may arrive twice, or never. One is bounced to its sender only if no member of a hop is in
-reach: a hop that is merely between leaders will take the next one.
+Any note may arrive twice, or never. One is bounced to its sender only if most of a hop's members
+are out of reach: a hop that is merely between leaders will take the next one.
 
 TCP takes 200 ms to replace a lost packet, and a wait on the pool has 50. So an ask of the pool also
 goes through another node of the site, over that node's connection, and is answered on both. Losses
@@ -16,25 +16,24 @@ in a row can stall a far connection for seconds, so notes between regions then t
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
-from itertools import islice
 
 import msgspec
 
 from skerry.mapper import Homes
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity, group_of
-from skerry.quota.notes import Note, Notice, is_plain_ask, is_replaceable, is_urgent
+from skerry.quota.notes import Note, is_plain_ask
+from skerry.quota.outbox import MAX_BATCH, Batch, Outbox
 from skerry.quota.tree import Tree, is_pool
 from skerry.runtime.errors import Elsewhere, OutcomeUnknown, SkerryError, Unavailable
 
-MAX_BATCH = 256
-MAX_QUEUED = 8192
 MAX_CALLS_PER_HOP = 3
 BACKGROUND_DELAY_S = 0.1
 # Long enough for a frozen leader's connection to fall silent, so the next try goes elsewhere.
 ATTEMPT_S = 2.5
 ATTEMPTS = 2
+# For a hop that has no majority, unless only this node's links to it are down.
+BRIEF_ATTEMPT_S = 1.0
 # Passes a frozen leader about when its successor stands.
 HEDGE_AFTER_S = 1.0
 BYPASS_FOR_S = 5.0
@@ -43,12 +42,6 @@ STALLED_AFTER_S = 1.0
 COPY_EVERY_S = 0.25
 # Well within the time after which an idle connection is closed.
 KEEP_WARM_S = 120.0
-
-
-class Batch(msgspec.Struct, frozen=True, array_like=True):
-    notes: list[Note] = []
-    bounced: list[Note] = []
-    """Notes that a region could not pass on, on their way back to their senders."""
 
 
 DELIVER: Method[Batch, Batch] = Method("quota.deliver", Batch, Batch)
@@ -63,45 +56,6 @@ class Copy(msgspec.Struct, frozen=True, array_like=True):
 DELIVER_COPY: Method[Copy, Batch] = Method("quota.deliver_copy", Copy, Batch)
 """To another node of the same group, which calls that hop and returns the reply."""
 
-_Key = tuple[str, str, str, int]
-
-
-@dataclass(slots=True)
-class _Outbox:
-    urgent: dict[_Key, Note] = field(default_factory=dict)
-    background: dict[_Key, Note] = field(default_factory=dict)
-    bounced: list[Note] = field(default_factory=list)
-    calls: int = 0
-    callers: int = 0
-    """Calls from that hop that are about to be answered."""
-    timer: asyncio.TimerHandle | None = None
-    shared: list[Note] = field(default_factory=list)
-    """A pool's answers that have gone to one of those callers, and go to the next as well."""
-
-    def add(self, note: Note) -> None:
-        edge = note.project_id, note.sender, note.receiver
-        key = (*edge, 0 if is_replaceable(note) else note.edge.stamp)
-        queued = self.urgent.get(key) or self.background.get(key)
-        if queued and queued.edge.stamp > note.edge.stamp:
-            return
-        queue = self.urgent if key in self.urgent or is_urgent(note) else self.background
-        self.background.pop(key, None)
-        if key in queue or len(queue) < MAX_QUEUED:
-            queue[key] = note
-
-    def take(self) -> Batch:
-        notes: list[Note] = []
-        for queue in (self.urgent, self.background):
-            notes += [queue.pop(key) for key in list(islice(queue, MAX_BATCH - len(notes)))]
-        bounced, self.bounced = self.bounced, []
-        return Batch(notes, bounced)
-
-    def take_reply(self) -> Batch:
-        batch, shared = self.take(), self.shared
-        answers = (n for n in batch.notes if isinstance(n, Notice) and n.is_awaited)
-        self.shared = [n for n in answers if is_pool(n.sender)] if self.callers else []
-        return Batch(shared + batch.notes, batch.bounced)
-
 
 class Courier:
     def __init__(
@@ -114,7 +68,7 @@ class Courier:
         """`on_notes` tells whether they were committed, after posting what they led to."""
         self._homes, self._tree, self._runtime = homes, tree, homes.runtime
         self._on_notes, self._on_failure = on_notes, on_failure
-        self._outboxes: dict[str, _Outbox] = {}
+        self._outboxes: dict[str, Outbox] = {}
         self._down_until: dict[str, float] = {}
         homes.rpc.serve(DELIVER, self._serve, any_node)
         self._copies = 0
@@ -146,11 +100,11 @@ class Courier:
         is_down = self._down_until.get(relay, -math.inf) > self._runtime.clock.monotonic()
         return group if here == there or is_down or not relay else relay
 
-    def _outbox(self, hop: str) -> _Outbox:
-        return self._outboxes.get(hop) or self._outboxes.setdefault(hop, _Outbox())
+    def _outbox(self, hop: str) -> Outbox:
+        return self._outboxes.get(hop) or self._outboxes.setdefault(hop, Outbox())
 
     def _queue(self, notes: list[Note], may_ride: bool = False) -> None:
-        hops: dict[str, _Outbox] = {}
+        hops: dict[str, Outbox] = {}
         for note in notes:
             hop = self._hop_to(note.receiver)
             hops.setdefault(hop, self._outbox(hop)).add(note)
@@ -202,7 +156,8 @@ class Courier:
         return await self._call_once(copy.hub, copy.batch)
 
     async def _call_once(self, hop: str, batch: Batch) -> Batch:
-        return await self._homes.rpc.call_group(hop, DELIVER, batch, ATTEMPT_S, HEDGE_AFTER_S)
+        timeout_s = BRIEF_ATTEMPT_S if self._is_mostly_down(hop) else ATTEMPT_S
+        return await self._homes.rpc.call_group(hop, DELIVER, batch, timeout_s, HEDGE_AFTER_S)
 
     async def _deliver(self, hop: str, batch: Batch) -> None:
         is_far = self._is_between_regions(hop)
@@ -224,9 +179,20 @@ class Courier:
         self._flush(hop)
 
     def _give_up(self, hop: str, notes: list[Note]) -> None:
-        group = self._homes.topology.find(hop)
-        if not (group and any(self._homes.rpc.is_connected(m.name) for m in group.members)):
+        if not self._is_in_reach(hop):
             self._bounce(notes)
+
+    def _is_in_reach(self, hop: str) -> bool:
+        is_connected = any(map(self._homes.rpc.is_connected, self._members_of(hop)))
+        return is_connected and not self._is_mostly_down(hop)
+
+    def _is_mostly_down(self, hop: str) -> bool:
+        members = self._members_of(hop)
+        return 2 * sum(map(self._homes.rpc.is_down, members)) >= len(members)
+
+    def _members_of(self, hop: str) -> list[str]:
+        group = self._homes.topology.find(hop)
+        return [member.name for member in group.members] if group else []
 
     def _is_between_regions(self, hop: str) -> bool:
         own, region_of = self._homes.group, self._tree.region_of
@@ -254,7 +220,8 @@ class Courier:
             except SkerryError as error:
                 failure = error
                 # Only a receiver that seems to be electing a leader is worth waiting for.
-                if is_relay or clock.monotonic() - began < ATTEMPT_S / 2:
+                is_quick = clock.monotonic() - began < ATTEMPT_S / 2
+                if is_relay or is_quick or not self._is_in_reach(hop):
                     break
         return failure
 

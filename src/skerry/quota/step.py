@@ -63,6 +63,6 @@ class Party(Protocol):
     def receive(self, step: Step, note: Note) -> None: ...
 
     def undelivered(self, step: Step, note: Note) -> None:
-        """One of its own notes met a group that is out of reach altogether."""
+        """One of its own notes met a group that is out of reach."""
 
     def wake(self, step: Step, project_id: str) -> None: ...
