@@ -20,6 +20,7 @@ are in [experiments/](../experiments).
 ## Quota
 
 - [The shape of the escrow](quota-escrow.md)
+- [Overlapping quota polls](overlapping-polls.md)
 - [Where idle rights sit](quota-policy.md)
 
 ## Compute

@@ -182,4 +182,13 @@ a region could not pass on came back to its site, which then refused at once, al
 One freeze at 2% loss did **not** reproduce it, in 40,000 simulated launches. An election held up for 3.6, 4.5 or 5 s did. Now a launch whose ask
 bounces after more than 1.25 s waits another 2.5 s for a later ask. A quicker bounce means a link that is known to be down, and is refused at once.
 We put the price at 2.5 s on a cut's first refusals. A review measured up to 3.9 s, and not only on the first: 20 s into a cut, two took 5.1 and 4.6 s
-against 2.6 and 1.6. The limit of 7.5 s holds. Granting the chance only to a bounce from a relay would spare a cut site, and was not built.
+against 2.6 and 1.6. The limit of 7.5 s holds. That rule guessed from the time what the courier knew.
+
+It is gone. The courier now bounces a note only if most of a hop's members are out of reach, and otherwise drops it, as asks and recalls are repeated anyway.
+Writing a test for that showed a worse case: a cut site that has a replica of the ledger's region is always connected to one member, and took 7.3 s over
+every refusal. A hop that is known to have no majority now gets one attempt of a second. It gets no less, as perhaps only this node's links are down.
+
+| a cut site's refusals, 20 s into the cut, simulated | before | after |
+|---|---|---|
+| With a replica of the ledger's region | 7.3 to 7.5 s | 1.1 s |
+| Without; the first, and those that follow | 5.1 s, 0.1 s | 1.1 s, 0.1 s |
