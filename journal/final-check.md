@@ -1,19 +1,19 @@
 # The final check: faults under the full peak
 
-One run, at `4acd5b0`, with seed 662041, by a checker that wrote none of Skerry. The seed, load and schedule are those of
-[the three runs before](#the-earlier-runs). **It failed, with 7 violations of service**, against 40 at `cd26069`. In 12,359,401 calls
-and 1,036 faults, nothing was lost or exceeded, every VM's history was linearizable, no listing left out a row, and every healthy node
-answered within 10 s. But:
+Two runs at `c4a3c14`, each made once with seed 662041, by a checker that wrote none of Skerry. **Both failed, on machines that were short of CPU
+from start to end.** Run A is the test of [the earlier runs](#the-earlier-runs), unchanged, and had 1,782,476 violations against 7 at `4acd5b0`.
+Run B moved the recorders to other machines, and had 111,197.
 
-- **6 calls of one tenant were refused because its ledger did not answer in time**, although the ledger's region had no fault.
-- 1 forwarded show got 503 from a site that had its majority.
+- In 23 million calls, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable.
+- The promises of service and time were broken throughout. They are stated for machines with idle cores, which neither run had.
+- 23 rows were reported missing from listings. They are [almost surely false alarms](#the-missing-rows-are-a-fault-of-the-checker), and are counted all the same.
 
-The machines had idle CPU both times. The only change to the code since `cd26069` concerns late writes, so the fall from 40 is almost surely variation between runs.
-The review of that change found that **[an abandoned change can still undo a later one](#the-change-since-the-run-before)**, after any delay at the node that it enters.
+The machines were slower than those of the earlier runs, by about 1.45 times in the developer's measurement. The code before was not run on them.
+So **these runs show neither that the changes since `4acd5b0` mended its 7 violations, nor that they cost nothing under overload.**
 
 ## The promises, and what checks each
 
-From the README, the changelog and `docs/` at `4acd5b0`. "None" means that the check does not cover it; a test may.
+From the README, the changelog of 0.3.0 and `docs/`. "None" means that the check does not cover it; a test may.
 
 | promise | page | check |
 |---|---|---|
@@ -25,21 +25,24 @@ From the README, the changelog and `docs/` at `4acd5b0`. "None" means that the c
 | A multiple create makes `min_count` or none, at one site | api | *nothing acknowledged is lost*, *one key has one effect* |
 | No host is exceeded, no address is shared, and a moving VM runs once | guarantees, lifecycle | *no host is exceeded*. Addresses only in sampled pages |
 | No quota is exceeded, and a lower limit binds from its 200 | guarantees, quota | *no quota is exceeded*, for instances and cores. Every flavor has the same RAM a core, so RAM never binds alone |
-| A 403 means that the quota is used up, and counts no site for more than it used at once | guarantees, quota | *403 only when the quota is used up*, for the first half. The second is left to the simulator and the model |
-| A launch's wait usually outlasts an election at its ledger | changelog | *a site with a majority keeps serving*. [Six calls ran out of time](#6-at-84-to-92-s-a-healthy-ledger-did-not-answer-in-time) with no election there |
+| A 403 means that the quota is used up, and counts no site for more than it used at once | guarantees, quota | *403 only when the quota is used up*, for the first half. The second is left to the simulator and the model, which has no overlapping polls |
+| A launch's wait usually outlasts an election at its ledger | changelog | *a site with a majority keeps serving* |
 | A stalled link between two regions' leaders refuses no launch | changelog | The same, but only if the 1% loss happens to stall one |
-| A leader that is short of CPU hands over to a follower that is not | store, changelog | None. [Counted below](#hand-overs) |
-| A launch waits 7.5 s at most for rights | quota | None; only the 10 s of every call |
+| A leader that is short of CPU hands over to a follower that is not | store, changelog | None. The logs count them |
+| A launch waits 7.5 s at most for rights, and about a second once its ledger is known to be out of reach | quota, changelog | None; only the 10 s of every call |
+| A stalled poll does not hold up the next | quota, changelog | *a site with a majority keeps serving*, if a launch runs out of time |
+| A call goes around a frozen neighbour or region member | store, changelog | The same |
 | A 404 frees room and quota | guarantees | *nothing leaks* at the end, and the 403 check meanwhile. None for room at that moment |
 | A cut site serves its own VMs, also after losing a node | guarantees | *a site with a majority keeps serving*. None for logins there, or for a restart of the whole site |
-| A lost minority gives no error elsewhere | guarantees | The same. **Broken** in this run |
+| A lost minority gives no error elsewhere | guarantees | *a site with a majority keeps serving* |
 | A cut site launches within its rights | guarantees, quota | None: such launches are counted, and any 503 is excused |
 | Reads at home are linearizable, the quick 404 of a deleted VM too, and steps follow the life cycle | guarantees, lifecycle | *each VM's history is linearizable*, *a VM's home never shows it with an age*. None for pause, suspend, lock and tags |
-| A VM whose home is out of reach is shown from its last known row, if there is one | guarantees, api | The row's age and contents are checked. None for whether it is shown |
+| A VM whose home is out of reach is shown from its last known row, from another index if the first is too old | guarantees, listings | The row's age and contents are checked. None for whether it is shown |
 | A listing is true as of its age, at most 5 s; late sites are named and stay listed; `complete=true` | guarantees, listings | *each listing is true as of its age* |
 | A node lists its own site's VMs, and the writes that it forwarded, at once | listings | The same |
+| A page's own rows are read after every wait for an index | listings, changelog | None: the checker counts ages from the request |
 | An index over 10 s behind lists nothing, so a listed VM is missing elsewhere for about 25 s at worst | guarantees, listings | The same, which allows 30 s |
-| After a site's cut heals, a page lacks VMs launched elsewhere meanwhile only if it names every other site | changelog, listings | The same, for VMs that an index listed 30 s before. None for a split fleet, or an index frozen for that long |
+| After a site's cut heals, a page lacks VMs launched elsewhere meanwhile only if it names every other site | changelog, listings | The same, for VMs that were listed with an age 30 s before, which [can be a false alarm](#the-missing-rows-are-a-fault-of-the-checker). None for a split fleet, or an index frozen for that long |
 | A listing at a site without quorum waits up to 4 s, and then names that site | listings | None: no site loses its majority |
 | A restarted index refuses until it has every site; rows that it saved are ten years old | guarantees, listings | *each listing is true as of its age*, for the refusal. None for saved rows, as a peer is always in reach |
 | A listing shows no other tenant's VM | api | *each listing is true as of its age*. None for other refusals of access |
@@ -47,7 +50,7 @@ From the README, the changelog and `docs/` at `4acd5b0`. "None" means that the c
 | An answer within 10 s, and never 500 | guarantees, api | *every request gets a proper answer within 10 s* |
 | Writes resume within 1 s of a leader's death | guarantees | The check of that name |
 | Replicas recover and tasks finish | guarantees | *everything mends once the faults end* |
-| Listings stay inside the bound when a region loses one index node or both; far regions take over next | listings | None: any fault in the fleet excuses a listing that names sites. [Counted below](#not-judged-listings-that-name-healthy-sites) |
+| Listings stay inside the bound when a region loses one index node or both, or a site's push stalls; an index that is just back is passed over | listings, changelog | None: any fault in the fleet excuses a listing that names sites |
 | Filters, other orders, and their markers | listings, api | None |
 | Directory changes show within 5 s; tokens expire and are revoked; roles; what a stolen key allows | identity, repair | None |
 | Affinity, aggregates, overcommit, retried boots, and an honest 409 for lack of room | lifecycle | None, but for the 409 in the refill of hosts |
@@ -56,181 +59,139 @@ From the README, the changelog and `docs/` at `4acd5b0`. "None" means that the c
 | Limits on input and pipelining; a flooding project is paced; a node short of CPU sheds with 429 and recovers | api | None: every 429 is excused |
 | A storm of HTTPS connections disturbs a node's other work less | changelog | None directly. The load's start is such a storm, and counts under *a site with a majority keeps serving* |
 | A node keeps an idle connection for 300 s | api | None: the load drops its own at 276 s |
-| A node refuses to run as root on another user's data; 0.1.0 upgrades one node at a time | changelog | None |
+| Slow polls, failed group calls and hand-overs are logged | monitoring, quota | None; these runs' logs have all three |
+| A node refuses to run as root on another user's data; a release upgrades one node at a time | changelog | None |
 | Stock clients, the audit trail, metrics, and no secrets in logs | compatibility, monitoring, operations | None |
 | Every figure of speed or cost | several | None |
 
 ## What was run
 
-300 sites in 15 regions, with 1% loss, on 20 separate virtual machines (8 cores each, AMD EPYC), which also ran the relays and sent the load.
+300 sites in 15 regions, with 1% loss and lab seed 2710, on 20 separate virtual machines (8 cores each, AMD EPYC), which also ran the relays.
 [`verification/peak/`](../verification/peak/README.md) has the commands, the schedule and the judge. The load was the peak plus the
-checker's rivals: about 2,600 launches, as many deletes, 22,500 shows and 2,500 listings a second, counting second tries at another node.
+checker's rivals, which are tenants at their limits. 1,036 faults were planned, and 15 sites were cut from 120 s to 180 s.
 
-| fault | at sites | at regions |
-|---|---|---|
-| The leader killed; frozen | 189; 114 | 16; 9 |
-| Any one replica killed; frozen | 97; 74 | 12; 5 |
-| A replica back with an empty disk; one from 10 s before | 125; 93 | 10; 8 |
-| An index node killed; frozen; both killed | | 11; 8; 7 |
-| An agent killed; frozen | 123; 134 | |
+In A the same machines sent the load. In B, on a fresh lab, each of the 20 parts had a machine of its own: 8 cores for the largest, and 4 for the rest.
+B has the same schedule and judge, but was meant to leave the system more CPU, so it is an addition and does not replace A.
 
-15 sites were cut from 120 s to 180 s. No fault was skipped. The judge's total of 1,057 counts each cut site, and each index node of a pair.
+Times are seconds into the load, and machines are numbered from 0. A probe on each machine read `/proc/stat` every second.
 
-### The machines
-
-Times are seconds into the load. Machines are numbered from 0. A probe on each machine slept for 50 ms at a time, synced a file five times a
-second, and read `/proc/stat`. No sleep was over 44 ms late and no sync took over 23 ms. Machine 0 was nearly saturated as the load began,
-which cost three 429s and no violation.
-
-| | this run | at `cd26069` |
-|---|---|---|
-| Idle, mean | 20-38% | 17-37% |
-| Idle in the worst 10 s of the load | 7% on machine 0, 11-29% on the rest | 10-29% |
-| Idle in the first 7 s | 4% on machine 0, 11-35% on the rest | 7% and 8% on two, 12-30% on the rest |
-| Idle in the closing deletes | 1-3% on machine 16 for 12 s; 2-19% in the others' worst second | 0-1% on machine 16 for 13 s; 2-19% |
-| CPU taken by the host, in the worst 10 s | Up to 5% | Up to 3% |
-| The load's lateness at p99; over 20 ms means too few cores | 11-221 ms, and over 20 on 13 | 10-74 ms, and over 20 on 15 |
-
-The promises of time are stated for machines with idle cores. This run does not show that they hold there.
+| | A | B | at `4acd5b0` |
+|---|---|---|---|
+| Idle, mean | 5-12%, and 21% on one | 6-18%, and 24 and 28% on two | 20-38% |
+| Idle in a machine's worst 10 s | 0-4%, and 14% on one | 1-12% | 7-29% |
+| Idle on the recorders' own machines | | 52-74% | |
+| The load's lateness at p99; over 20 ms means too few cores | 17-1,901 ms, and 89 s on machine 0 | 21-120 ms | 11-221 ms |
+| Faults inflicted; skipped for want of a healthy majority | 1,016; 20 | 1,027; 9 | 1,036; 0 |
 
 ## What the judge found
 
-| check | checked | broken |
-|---|---|---|
-| nothing acknowledged is lost | 3,559,640 | 0 |
-| nothing refused appears | 99,215 | 0 |
-| one key has one effect | 47,281 | 0 |
-| no quota is exceeded | 4,490,465 | 0 |
-| 403 only when the quota is used up | 97,365 | 0 |
-| no host is exceeded | 3,405,434 | 0 |
-| nothing leaks | 34,164 | 0 |
-| each VM's history is linearizable | 1,400,836 | 0 |
-| a VM's home never shows it with an age | 4,512,297 | 0 |
-| each listing is true as of its age | 807,917 | 0 |
-| a site with a majority keeps serving | 11,560,410 | **7** |
-| writes resume within 1 s of a leader's death | 189 | 0 |
-| every request gets a proper answer within 10 s | 12,359,401 | 0 |
-| everything mends once the faults end | 13,721 | 0 |
+| check | A: checked | broken | B: checked | broken |
+|---|---|---|---|---|
+| nothing acknowledged is lost | 2,677,684 | 0 | 3,104,986 | 0 |
+| nothing refused appears | 156,668 | 0 | 109,034 | 0 |
+| one key has one effect | 56,068 | 0 | 56,204 | 0 |
+| no quota is exceeded | 3,788,793 | 0 | 4,228,860 | 0 |
+| 403 only when the quota is used up | 20,806 | 0 | 52,121 | 0 |
+| no host is exceeded | 2,767,191 | 0 | 3,113,569 | 0 |
+| nothing leaks | 34,164 | 0 | 34,164 | 0 |
+| each VM's history is linearizable | 1,229,035 | 0 | 1,354,847 | 0 |
+| a VM's home never shows it with an age | 3,594,789 | 0 | 4,213,339 | 0 |
+| each listing is true as of its age | 551,587 | **1** | 698,837 | **22** |
+| a site with a majority keeps serving | 9,294,535 | **163,190** | 10,721,591 | **107,630** |
+| writes resume within 1 s of a leader's death | 170 | **55** | 184 | **23** |
+| every request gets a proper answer within 10 s | 11,688,135 | **1,619,230** | 11,458,367 | **3,522** |
+| everything mends once the faults end | 13,721 | 0 | 13,721 | 0 |
 
-- A site's writes resumed 0.15 s after its leader's death at the median, and 0.52 s at worst. After a freeze, which is not judged,
-  they took 0.70 s, and 0.87 s at worst. Both include the wait for a client to write.
-- The last listing to name a site was sent 2.3 s after the heal. None of the 49,301 from 10 to 30 s named any.
-- The cut sites served 3,913 launches, 5,160 changes and 37,478 reads.
-- In all, 36 calls got 429, 40,021 got 503 and 2,733 got 504. The 8,314 that took over 10 s were all excused by faults.
-- No answer or log line says that a request was too old. A refusal sent to a caller that has gone is not logged, so the new rule may have acted unseen.
+| | A | B |
+|---|---|---|
+| Writes resumed after a leader's death: median; worst | 0.76 s; 8.73 s | 0.43 s; 4.47 s |
+| After a freeze, which is not judged | 1.04 s; 13.43 s, of 94 | 0.89 s; 3.21 s, of 98 |
+| Listings that named sites, 10 to 30 s after the heal | 18,433 of 38,267 | 12,558 of 43,964 |
+| Launches, changes and reads served at cut sites | 3,378; 4,109; 33,279 | 3,878; 4,831; 37,010 |
+| Answers of 429; 503; 504 | 210,329; 214,673; 23,706 | 118,875; 149,844; 12,195 |
+| Hand-overs logged for lack of CPU; for a slow disk | 573; 37 | 251; 28 |
 
 ## The violations
 
-### 6 at 84 to 92 s: a healthy ledger did not answer in time
+### Lack of CPU
 
-Five launches and a resize of one tenant at its limit were sent from 84.0 to 85.1 s, for six sites in five regions. After 7.0 to 7.5 s, all of their wait,
-each got 503: its ledger in `region-12` did not answer in time. A seventh, sent at 87.0 s, got the same and was excused.
+The violations of service and time were grouped by message, place and time, and not traced one by one. A rarer cause could hide among them.
 
-**No node of `region-12` was struck, and its leader did not change.** Its machines were 19-49% idle, no probe there was 4 ms late, and no sync took 4 ms.
-But a refusal for quota needs a poll of every holder, and other leaders failed one after another:
+- **In A, the load on machine 0 collapsed.** It had 1,595,917 of the violations. 1,485,571 of its calls got no connection in time, and 15,471 found it out of files.
+  The other 19 parts had 7,820 to 15,457 each.
+- **Quota was the largest kind in B**: 64,983 refusals with 503, 99% of them for the rivals. They went on through the 30 s without faults. The four ledgers' regions that
+  were named most all stand on machines 10 to 14, which were 7-11% idle. Their leaders began 36 hand-overs for lack of CPU, mostly 30 to 50 s apart and 100 to 490 ms late.
+  So each successor starved in its turn. One poll there lasted over 24 s. Whether overlapping polls add to such a leader's load was not measured.
+- **Indexes fell behind.** In B, over 1,000 listings a second named sites for the first 110 s. That had all but ended 28 s after the heal. 20,738 listings that named sites had no excuse,
+  and about 8,500 got 503 because their index was behind or silent.
+- **`site-095` stalled as B began**, with no fault at it, while its three machines were 2-7% idle. Its leader was 463 ms late and tried to hand over at 5.1 s. Writes there timed out,
+  and listings elsewhere showed nothing new from it for about 45 s. It had 5,837 violations, the most of any site.
 
-| leader of | fault | successor |
+### The missing rows are a fault of the checker
+
+A page may lack the newest VMs of a site that it names, unless an index held them 30 s before. The checker takes any row with an age as proof that an index held it.
+But a node also adds rows that it knows itself, and gives them the index's age. Every reported page named the VM's site.
+
+| | A: one VM on one page, at 167.8 s | B: two VMs on 12 pages, from 39 to 44 s |
 |---|---|---|
-| `region-04` | Killed at 84.1 s | 84.4 s |
-| `region-10` | Frozen at 86.4 s | 88.4 s |
-| 12 sites | 5 frozen and 7 killed, from 82.1 to 91.5 s | |
+| The launch | At 117.7 s, through `site-239/node-3` for `site-232` | Acknowledged at 1.5 and 2.1 s, at `site-095` |
+| Why no index had it | Both of its region's index nodes were killed at 117.4 s, and the site was cut at 120 s | The site stalled. The pages' ages put the indexes' copy at about 1 s |
+| The page that was taken for an index's | At `site-239/node-3`, which lists the writes that it forwarded | At `site-095/node-1`, which had no quorum and added its replica's rows |
+| Other pages that showed it before the report | Only those at its own site | Only those at its own site, for the one VM that was traced |
 
-Quota was slow across the fleet. Of the 403s that were given at 89 s, 204 had taken over 2 s, against 7 to 20 a second at 84 to 86 s.
-The likeliest cause is that these calls waited out one slow poll, and then needed a second that the frozen leader of `region-10` held up. That is inferred, as polls are not logged.
-A lost packet on the ledger's links would fit too. `docs/guarantees.md` warns that a tenant at its limit sometimes gets 503 under many faults.
-The judge does not accept that excuse.
+The indexes' contents are not recorded, so this rests on the histories. A page at the VM's own site, or at a node that forwarded a call for it, should not count as an index's.
+The judge was not changed for these runs.
 
-### 1 at 294 s: a forwarded show
+## The review of `4053bc7..c4a3c14`
 
-A show sent to `site-269/node-2` at 293.5 s got 503 after 4.0 s: `site-047/node-2` did not answer in time. **Both sites had their majorities.**
+No test or check became less strict. No way was found to a lost write, an exceeded limit or a false 403.
 
-- The leader of `site-047` had been killed at 289.4 s, and `node-2` had led since 289.5 s. No other call for that site got a 503 or 504 then.
-- `site-269/node-1` had frozen at 293.0 s, half a second before the call.
-- The two sites' machines were 20-45% idle.
+**Overlapping polls.** A poll refuses only the launches that waited when it began, and a grant reopens every poll. The real ledger, pools and holders were run for 6,400 seeds with
+lost, late and repeated notes, stalls, forgetful leaders and changing limits, against an outside count of use. None of 494,755 answers of 403 was false, and no limit was exceeded.
+347,253 verdicts were passed while polls overlapped. Letting a poll refuse the next one's launches gave 221 false answers in 400 seeds. Restores and retirement were left out.
 
-A site's nodes share their links to other sites. The likeliest cause is that the attempts went through the frozen neighbour, but routes are not logged.
-No last known row was shown instead. The VM had been launched 0.17 s before its leader's death, and why no row was found was not traced.
-
-### Did the earlier kinds recur?
-
-| kind | at `4d52bb5` | at `cd26069` | now |
-|---|---|---|---|
-| Rows missing from a listing just after the heal | 9 | 0 | 0 |
-| Saturated machines as the load begins | 8,357 | 0 | 0 |
-| Refusals for quota that name sites with a majority | 93 | 25 | 0 |
-| A call gives up on its ledger | 2, in elections there | 1, in an election there | **6**, with none |
-| A forwarded call to a site with a majority fails | Not counted apart | 2 | **1** |
-| Failures in the closing deletes | 2 | 12 | 0, and 33 excused 429s |
-
-`site-137` did not stall, but the node that it lost was its leader this time. That stall remains unexplained, and nothing was changed for it.
-
-### Hand-overs
-
-A hand-over has no line in the log, so these are inferred. Of 482 changes of leader, 11 had no fault at the old leader. None caused a violation.
-
-- 8 came in the closing deletes, from 333 to 342 s, and left the two busiest machines, 16 and 6. Half were regions' leaders. They look like hand-overs, and
-  `site-073`, which kept its leader and failed 11 listings in the run before, was among them.
-- 3 sites' leaders left machine 11 at 168.7 s, and learned of it 0.1 to 0.2 s after their followers. Those look like elections. The machine's probe was on time,
-  so its network may have stalled.
-
-## Not judged: listings that name healthy sites
-
-Outside the cut and the 10 s after it, 715 listings named unavailable sites and were excused, because some fault was in force somewhere.
-The run at `cd26069` had 422. The worst second had 110, about 4% of its listings. The larger spells were at 37, 76, 96 to 105 and 298 s, each within
-10 s of a fault at an index node. One of 29 listings, at 59 s, followed no such fault.
-
-## The change since the run before
-
-`4acd5b0` is the only change to code or tests. A home now refuses a write that is stamped over 15 s behind its clock. No test or check became less strict,
-and the new test fails without the rule.
-
-**[The journal's account](store-request-ids.md#a-request-that-was-39-s-late) of chaos seed 55009 is right, and no other fits.** The region's own log has a change of the limit to 10 VMs,
-stamped 119.95 s, committed after the change to 4 that was stamped 156.76 s. The audit trail dates it 159.30 s, and the first of the 14 violations is at 159.32 s.
-With 38 s for a change to land, in place of 30, that history breaks no check. So the ledger's limit was never overspent. An acknowledged limit was undone.
-
-**No way was found for the rule to lose a write, repeat one, or refuse one that landed.** A home looks for a request's outcome before it reads the stamp, and
-a caller with an unanswered attempt reports any refusal as 504. In 60 simulated runs with freezes, cuts, and clocks that jumped by up to an hour, each of 12,000 writes
-matched its answer, and every node could write afterwards.
-
-**It does less than the manual and the changelog said at that commit.** They have since been corrected.
-
-- **The 15 s begin when the entry node stamps the write, not when the client sends it.** On a three-site lab, a raise to 10 VMs was sent to a frozen node, and the client
-  gave up and closed its connection. A limit of 4 was then acknowledged elsewhere. The node woke after 22 s, and the limit was 10 again. That happened in
-  both tries, and in a third with the connection left open. A cut between a client and its node should do the same, and was not tried.
-- A write that is under 15 s late still undoes a later one, as simulated cuts of 5 and 12 s showed.
-- A caller whose clock was 30 s fast got a write through a cut of 40 s. `docs/store.md` allows that.
-
-Wrong clocks now cost more than one round trip. When a frozen leader's successor was 60 s fast, a write got 504 that succeeded without the rule.
-The 60 runs had 1,274 unknown outcomes, against 770 without it.
-
-### Earlier reviews
-
-A review of `4d52bb5..cd26069` found no way to a lost write or an exceeded limit, and no test or check that became less strict. Of 18 new cases, 15 failed on the
-code before. Two listings that had become less useful at `03970b1` were mended by `cd26069`. These remained:
-
-- A page that falls back on its first answer gives its own site's rows an age of 0, though it read them before it asked again. One row lacked a rename that was
-  acknowledged 0.2 s before the reply. The read is linearizable, and the page's own `age_ms` covered it. The checker counts ages from the request, and the manual from the reply.
-- [A launch's second chance](quota-escrow.md#an-ask-that-bounces-during-an-election) delays refusals at a cut site by up to 3.9 s. No test bounds that, but the limit of 7.5 s held.
-- When a split fleet heals, a page can lack the other side's VMs without naming every other site. That lasted under 0.3 s in one simulated run, and `docs/listings.md` excepts it.
-
-**The hand-over is safe.** It only adds a reason to use the one that a failing disk uses. The leader stops taking writes, waits until the
-successor has its whole committed log, and the successor then wins an ordinary election. In 80 simulated runs of a starved leader, 20 with a kill
-during the hand-over, no increment was lost or repeated. With no kill, the leader moved after 3.3 to 4.8 s. Its limits:
-
-- A failed attempt also starts the 30 s pause. In 5 of the 10 region runs with a kill, no follower led within the 15 s of the run.
-- A follower of the release sends no `is_late`, so during an upgrade it counts as on time.
-- The random fault scenarios never aim to starve a leader.
-
-From the release, `3558bf8`, to `4d52bb5`, these became gentler. The load drops a connection that has been idle for 276 s. One test waits
-5 s, as promised, before it uses a new account at a site that it then cuts. A late launch voids its own project's and site's counts until the next round.
-`benchmarks/races.py` leaves handshakes out of its times. The 20 cases that came with a poll's extra second also passed without it.
+- **A latecomer can lose its own poll.** A pool that gives up on a site answers its latest recall, which fails every overlapping poll at once. Played note by note, a launch
+  that had waited 0.25 s got 503, where `4053bc7` began another poll for it. In all, 503s fell from 7,062 to 5,333 in the same 400 seeds.
+- The Spin model has one poll at a time, so it does not cover the overlap.
+- `docs/listings.md` now says that a row with an age of 0 can lack a change that was acknowledged during its read or the reply's journey. `docs/guarantees.md` at that commit
+  still counted from the reply. A page can also now be short when its site is cut off while it is made.
 
 ## Not covered
 
-Power cuts, five-replica sites, the loss of a majority, refilling the hosts, the peak's full ten minutes, every "None" above, and any
-commit after `4acd5b0`. During the cut, any 503 or 504 of a launch or a forwarded call anywhere in the fleet is excused.
+Machines with idle cores, power cuts, five-replica sites, the loss of a majority, refilling the hosts, the peak's full ten minutes, every "None" above, and any
+commit after `c4a3c14`. Every 429 is excused, and so is any 503 or 504 of a launch or a forwarded call during the cut.
+
+## The run at `4acd5b0`
+
+With seed 662041, 12,359,401 calls and 1,036 faults gave no wrong answer and 7 violations of service. Writes resumed within 0.52 s of a leader's death, and within 0.87 s of a freeze.
+Listings were whole 2.3 s after the heal. Outside the cut, 715 listings named healthy sites and were excused.
+
+### 6 at 84 to 92 s: a healthy ledger did not answer in time
+
+Five launches and a resize of one tenant at its limit got 503 after 7.0 to 7.5 s. Their ledger's region had no fault, but two other regions' leaders and 12 sites' failed meanwhile.
+Likeliest, the calls waited out one slow poll and then needed a second. Polls were not logged then.
+
+### 1 at 294 s: a forwarded show
+
+A show at `site-269/node-2` got 503 after 4.0 s from `site-047`, which had its majority. `site-269/node-1` had frozen half a second before, and the attempts probably went through it.
+No last known row was shown. The VM had been launched 0.17 s before its leader's death.
+
+### The change since the run before
+
+That commit made a home refuse a write that is stamped over 15 s behind its clock, after [chaos seed 55009](store-request-ids.md#a-request-that-was-39-s-late). No way was found for the rule to lose
+or repeat a write. But **the 15 s begin when the entry node stamps the write, not when the client sends it.** A raise of a limit that was sent to a node frozen for 22 s undid a later, lower
+limit in three tries of three. A write that is under 15 s late does so too. With clocks that jumped, 60 simulated runs had 1,274 unknown outcomes, against 770 without the rule.
+
+Reviews before that found the hand-over safe in 80 simulated runs, though a failed attempt also starts its 30 s pause. When a split fleet heals, a page could lack the other side's VMs for under 0.3 s.
+From `3558bf8` to `4d52bb5`, four checks became gentler: the load drops connections that are idle for 276 s, one test waits the promised 5 s for a new account, a late launch voids its project's
+and site's counts until the next round, and `benchmarks/races.py` leaves out handshakes.
 
 ## The earlier runs
+
+**At `742047f`, with lab seed 45001 and seed 550001**, the developer made a diagnostic run on the slower machines, which were 4-17% idle. Two parts of the load collapsed. The machines' digests had about
+1,534,000 violations of answers and 54,000 of service, and no others. The hypervisors' records were not judged.
+
+A rehearsal of B at that commit, with six sites on three 2-core machines, had 5 violations in 82,912 calls. All were listings that named their own site in the first 3 s, while a machine had no idle CPU.
 
 A run at `752b320` was begun and lost when its machine was shut down. One at `03970b1` never started, as the twenty machines could not be started.
 Neither has a result.
