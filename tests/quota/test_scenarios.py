@@ -212,6 +212,16 @@ def test_answer_to_the_earlier_of_two_polls_refuses_only_its_own_launches():
     assert region.hear(SITE, freed, answers=second[SITE].edge.stamp)[OTHER].edge.granted
 
 
+def test_launch_that_joined_a_failing_poll_late_gets_one_of_its_own():
+    region, _, second = stalled_poll()
+    region.hear(OTHER, Edge(stamp=3), wants=(EARLY, LATE), answers=second[OTHER].edge.stamp)
+    # As a pool answers once it has given up on one of its sites.
+    answer = {"answers": second[SITE].edge.stamp, "silent": ("site-009",)}
+    notices = region.hear(SITE, Edge(cores(4), stamp=2), **answer)
+    assert refused(notices) == [EARLY.ticket]
+    assert notices[SITE].is_recall
+
+
 def test_no_poll_overlaps_one_that_most_holders_have_not_answered():
     _, _, second = stalled_poll(other_answers=False)
     assert second == {}

@@ -366,6 +366,9 @@ class _Sitting:
                 # The others are judged once this site has confirmed that it used its grant.
                 return
         case.polls.remove(poll)
+        if silent:
+            # The same silence ends the later polls, before they have had their time.
+            case.polls.clear()
 
     def _pass_verdict(self, ask: _Ask, count: int, silent: tuple[str, ...]) -> None:
         verdict = Verdict(ask.want.ticket, count, silent, self._reserve, self.ledger.limit)
