@@ -96,3 +96,14 @@ def test_a_cut_sites_vms_stay_listed_wherever_an_index_is_reached(story):
     assert not story.broken
     story.listing(60, unavailable=[0])
     assert story.broken == {"listings"}
+
+
+def test_a_row_that_only_its_forwarder_has_listed_may_be_in_no_index(story):
+    story.out("site-0", "cut", 1.5, 99)
+    story.launch(1, "a", site=1)
+    unknown = {"unavailable": [0], "row_ages_ms": [9000]}
+    story.listing(8, row("a", "UNKNOWN"), **unknown)
+    story.listing(60, site=2, unavailable=[0])
+    assert not story.broken
+    story.listing(8, row("a", "UNKNOWN"), node=1, **unknown)
+    assert story.broken == {"listings"}

@@ -12,7 +12,7 @@ from sortedcontainers import SortedList
 
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.servers import Server, describe
-from skerry.lab.chaos.history import NO_SITE, Launch, Read, Row, Run
+from skerry.lab.chaos.history import NO_SITE, Change, Launch, Read, Row, Run
 
 BOUND_MS = 5000
 # Ages are whole milliseconds.
@@ -89,7 +89,7 @@ class Reads:
                 self._wrong(read, f"shows {row} while sites {read.unavailable} are unavailable")
             if row.site not in unavailable:
                 age_ms = min(age_ms, read.age_ms)
-            if age_ms and answered < server.indexed_at and not read.server:
+            if age_ms and answered < server.indexed_at and _is_from_an_index(server, read):
                 server.indexed_at = answered
             begins = read.sent - (age_ms / 1000 + ROUNDING_S if age_ms else 0)
             if turns := self._turns.get(server):
@@ -171,3 +171,14 @@ class Reads:
 
     def _wrong(self, read: Read, fault: str) -> None:
         self._findings.violation("listings", f"{describe(read)}, age {read.age_ms} ms, {fault}")
+
+
+def _is_from_an_index(server: Server, read: Read) -> bool:
+    """A node also lists what it forwarded, which no index may have."""
+    writes: list[Launch | Change] = [server.launch, *server.changes]
+    return not read.server and not any(
+        (write.site, write.node) == (read.site, read.node)
+        and write.may_act
+        and write.sent < read.answered
+        for write in writes
+    )

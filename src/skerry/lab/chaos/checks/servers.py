@@ -22,7 +22,7 @@ class Server:
     sightings: list[Sighting] = field(default_factory=list)
     doomed_at: float = NEVER  # When the first delete that was not refused was sent.
     gone_at: float = NEVER  # When it was first answered with 404.
-    indexed_at: float = NEVER  # When another site first listed it.
+    indexed_at: float = NEVER  # When it was first listed from an index.
 
 
 def gather_servers(part: Part, findings: Findings) -> dict[str, Server]:
