@@ -12,6 +12,7 @@ from skerry.cli.repairs import (
     finish,
     group_argument,
     groups_argument,
+    publishes_map,
     wait_option,
     with_crew,
     yes_option,
@@ -66,6 +67,8 @@ def backup(
             try:
                 if survivor:
                     data = await salvage_backup(rpc.runtime, rpc, survivor)
+                    earlier = directory.glob(f"{found.name}.*.backup")
+                    backup_files.refuse_if_behind(crew.register, data, earlier)
                 else:
                     data = await download_backup(rpc.runtime, rpc, found.name)
             except SkerryError as error:
@@ -82,6 +85,7 @@ def backup(
 @click.command()
 @fleet_option
 @json_option
+@publishes_map
 @yes_option
 @wait_option
 @group_argument

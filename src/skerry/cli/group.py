@@ -15,6 +15,7 @@ from skerry.cli.repairs import (
     finish,
     group_argument,
     groups_argument,
+    publishes_map,
     wait_option,
     with_crew,
     yes_option,
@@ -118,6 +119,7 @@ def hand_over(fleet_dir: Path, as_json: bool, name: str, to: str | None) -> None
 @group.command()
 @fleet_option
 @json_option
+@publishes_map
 @yes_option
 @node_argument
 @place_options
@@ -148,6 +150,7 @@ def replace(fleet_dir: Path, as_json: bool, yes: bool, name: str, **place: str |
 @group.command()
 @fleet_option
 @json_option
+@publishes_map
 @node_argument
 @place_options
 @click.option("--index", "keeps_index", is_flag=True, help="A region's node: keep the index too.")
@@ -171,6 +174,7 @@ def add(fleet_dir: Path, as_json: bool, name: str, keeps_index: bool, **place: s
 @group.command()
 @fleet_option
 @json_option
+@publishes_map
 @wait_option
 @node_argument
 def promote(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
@@ -181,6 +185,7 @@ def promote(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
 @group.command()
 @fleet_option
 @json_option
+@publishes_map
 @yes_option
 @node_argument
 def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:

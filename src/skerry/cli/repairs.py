@@ -11,6 +11,7 @@ import click
 from skerry.cli.output import echo_json, echo_table, progress
 from skerry.node.operator import operate
 from skerry.node.repair.crew import PATIENCE_S, Crew
+from skerry.node.repair.old_register import refuse_old_register
 
 T = TypeVar("T")
 
@@ -26,6 +27,21 @@ wait_option = click.option(
 )
 group_argument = click.argument("name", metavar="GROUP")
 groups_argument = click.argument("names", metavar="[GROUP]...", nargs=-1)
+_CHECKS_REGISTER = "skerry.checks_register"
+
+
+def _note_register_check(context: click.Context, _: click.Parameter, even_if_old: bool) -> None:
+    context.meta[_CHECKS_REGISTER] = not even_if_old
+
+
+# Marks a command that publishes from the register, which `with_crew` then checks first.
+publishes_map = click.option(
+    "--even-if-old",
+    is_flag=True,
+    expose_value=False,
+    callback=_note_register_check,
+    help="Publish from this directory although the fleet has later changes.",
+)
 
 
 def with_crew(
@@ -33,7 +49,10 @@ def with_crew(
 ) -> T:
     async def run() -> T:
         async with operate(fleet_dir) as operator:
-            return await work(Crew(operator, progress(), patience_s))
+            crew = Crew(operator, progress(), patience_s)
+            if click.get_current_context().meta.get(_CHECKS_REGISTER):
+                await refuse_old_register(crew)
+            return await work(crew)
 
     return asyncio.run(run())
 

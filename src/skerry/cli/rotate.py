@@ -9,7 +9,15 @@ import click
 from skerry.cli.fleet import fleet_option
 from skerry.cli.numbers import Between
 from skerry.cli.output import echo_json, echo_table, json_option
-from skerry.cli.repairs import confirm, finish, groups_argument, wait_option, with_crew, yes_option
+from skerry.cli.repairs import (
+    confirm,
+    finish,
+    groups_argument,
+    publishes_map,
+    wait_option,
+    with_crew,
+    yes_option,
+)
 from skerry.net.certificates import AUTHORITY_DAYS, CERTIFICATE_DAYS
 from skerry.node.care.caretaker import WARN_BEFORE_EXPIRY_S
 from skerry.node.care.orders import Inspect, Report
@@ -67,6 +75,7 @@ def status(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
 @rotate.command("certificates")
 @fleet_option
 @json_option
+@publishes_map
 @days_option
 @yes_option
 @groups_argument
@@ -92,6 +101,7 @@ def certificates_(
 @rotate.command()
 @fleet_option
 @json_option
+@publishes_map
 @days_option
 @yes_option
 @click.option(
@@ -114,6 +124,7 @@ def authority(fleet_dir: Path, as_json: bool, days: float, yes: bool, abandon: b
 @rotate.command("token-keys")
 @fleet_option
 @json_option
+@publishes_map
 @wait_option
 @groups_argument
 @click.option("--withdraw-old", is_flag=True, help="Void the tokens that the old keys signed.")
@@ -133,6 +144,7 @@ def token_keys_(
 @click.command()
 @fleet_option
 @json_option
+@publishes_map
 @yes_option
 @click.argument("names", metavar="[MACHINE]...", nargs=-1)
 @click.option("--site", help="Every machine that stands at this site, a region's nodes included.")

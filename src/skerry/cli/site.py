@@ -7,7 +7,7 @@ import click
 
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
-from skerry.cli.repairs import confirm, finish, with_crew, yes_option
+from skerry.cli.repairs import confirm, finish, publishes_map, with_crew, yes_option
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import SettingsChange
 from skerry.node.repair import removal
@@ -57,6 +57,7 @@ def settings(fleet_dir: Path, as_json: bool, name: str, **given: Any) -> None:
 @site.command()
 @fleet_option
 @json_option
+@publishes_map
 @yes_option
 @site_argument
 def retire(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:

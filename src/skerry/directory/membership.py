@@ -5,6 +5,7 @@ from collections.abc import Callable
 from skerry.directory.editor import Editor
 from skerry.directory.procedures import may_read
 from skerry.mapper import Homes, Procedure, RecordChange
+from skerry.mapper.homes import TIMEOUT_S
 from skerry.models.directory import Membership
 from skerry.net.topology import Group
 
@@ -31,9 +32,9 @@ class Memberships:
     def __init__(self, homes: Homes, editor: Editor | None = None) -> None:
         self._homes, self._editor = homes, editor or Editor(homes)
 
-    async def everything(self, asked: str) -> list[Group]:
+    async def everything(self, asked: str, timeout_s: float = TIMEOUT_S) -> list[Group]:
         """Every group that has a record, as the copy at the group `asked` has them."""
-        return await self._homes.read(asked, _GROUPS, None)
+        return await self._homes.read(asked, _GROUPS, None, timeout_s)
 
     async def get(self, name: str) -> Group | None:
         """The group as its home has it."""

@@ -4,12 +4,16 @@ A file is the header, a random nonce, and the snapshot under ChaCha20-Poly1305 (
 """
 
 import secrets
+from collections.abc import Iterable
+from pathlib import Path
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 from skerry.node.install.register import Register
-from skerry.runtime.errors import Invalid
+from skerry.runtime.errors import Conflict, Invalid
+from skerry.store.frames import Damaged
+from skerry.store.snapshot import read_snapshot
 
 HEADER = b"skerry encrypted backup 1\n"
 NONCE_BYTES = 12
@@ -32,6 +36,18 @@ def decrypt(register: Register, file: bytes) -> bytes:
             f"That is not a whole backup of the fleet in {register.path}: it is damaged, or was "
             "made with another operator's directory. Nothing was changed."
         ) from None
+
+
+def refuse_if_behind(register: Register, salvaged: bytes, backups: Iterable[Path]) -> None:
+    """A survivor may have been down for long, and its file would still have the latest name."""
+    if (latest := max(backups, default=None)) is None:
+        return
+    try:
+        held = read_snapshot(decrypt(register, latest.read_bytes())).head.base.index
+    except (Invalid, Damaged):
+        return
+    if read_snapshot(salvaged).head.base.index < held:
+        raise Conflict(f"That replica holds less than {latest}. Restore that file instead.")
 
 
 def _cipher(register: Register) -> ChaCha20Poly1305:
