@@ -98,11 +98,14 @@ def test_a_cut_sites_vms_stay_listed_wherever_an_index_is_reached(story):
     assert story.broken == {"listings"}
 
 
-def test_a_row_that_only_its_forwarder_has_listed_may_be_in_no_index(story):
+@pytest.mark.parametrize("lister", [1, 0])
+def test_a_row_that_only_its_forwarder_or_its_home_has_listed_may_be_in_no_index(story, lister):
     story.out("site-0", "cut", 1.5, 99)
+    story.out("site-0/node-1", "kill", 1.5, 99)
+    story.out("site-0/node-2", "kill", 1.5, 99)
     story.launch(1, "a", site=1)
     unknown = {"unavailable": [0], "row_ages_ms": [9000]}
-    story.listing(8, row("a", "UNKNOWN"), **unknown)
+    story.listing(8, row("a", "UNKNOWN"), site=lister, **unknown)
     story.listing(60, site=2, unavailable=[0])
     assert not story.broken
     story.listing(8, row("a", "UNKNOWN"), node=1, **unknown)

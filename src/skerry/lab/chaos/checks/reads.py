@@ -174,9 +174,11 @@ class Reads:
 
 
 def _is_from_an_index(server: Server, read: Read) -> bool:
-    """A node also lists what it forwarded, which no index may have."""
+    """A node also lists its own site's VMs and those that it forwarded, which no index may have."""
+    if read.server or read.site == server.site:
+        return False
     writes: list[Launch | Change] = [server.launch, *server.changes]
-    return not read.server and not any(
+    return not any(
         (write.site, write.node) == (read.site, read.node)
         and write.may_act
         and write.sent < read.answered
