@@ -19,6 +19,9 @@ rest of a poll that had begun before the launch, then its own poll, then a round
 | Use more of the API's 10 s | Not built. It moves the edge and shortens no wait. |
 | Begin a second poll beside the first, and let one answer count for both | Chosen. The wait becomes the longest stall, and not the sum. |
 
+A review found that a pool which gives up on a site answers its latest recall, which ended every poll at once, even for a launch that had just come. A poll that fails now
+takes the later ones with it, and such a launch gets a fresh one.
+
 Each poll is the one that the Spin model checks. The others' recalls are to it what a trim or a stale recall is there: they only bring more rights back.
 The model itself has one poll at a time, so that step is an argument, and the simulator's check of every 403 tests it.
 
@@ -35,6 +38,8 @@ Every poll brings back what deletes have freed, each return is granted, and each
 
 Gaps of 0.3 and 1 s did no better than 0.6 on the rivals, in runs too small to rank them. A run on saturated machines then suggested a second guard, since there
 every holder is slow: no poll begins until half of the latest has answered. The simulator charges no CPU, so it shows only that this guard costs nothing.
+A ledger whose own timers run late overlaps no polls either. That is a precaution: whether overlapping added to the load of the starved ledgers in
+[the saturated checks](final-check.md) was not measured.
 
 ## The result
 

@@ -86,10 +86,10 @@ class Region:
     def __init__(self, limit):
         self.books, self.ledgers = Books(), Ledgers(LEDGER, TREE, Policy(uses_pools=False))
         self.books.put(Ledger(project_id="p", limit=cores(limit), enforced=cores(limit)))
-        self.now = 0.0
+        self.now, self.is_short_of_cpu = 0.0, False
 
     def hear(self, site, edge, **fields):
-        step = Step(self.books, self.now)
+        step = Step(self.books, self.now, self.is_short_of_cpu)
         self.ledgers.receive(step, Report("p", site, LEDGER, edge, **fields))
         return {notice.receiver: notice for notice in step.notes}
 
@@ -183,12 +183,13 @@ def test_want_that_arrives_during_a_poll_is_not_refused_by_it():
 EARLY, LATE = Want(2, cores(1)), Want(3, cores(1))
 
 
-def stalled_poll(other_answers=True):
+def stalled_poll(other_answers=True, is_short_of_cpu=False):
     """The site that uses the whole quota has been silent for 0.9 s when a second launch comes."""
     region = Region(limit=4)
     region.hear(SITE, Edge(stamp=1), wants=(Want(1, cores(4)),))
     first = region.hear(OTHER, Edge(stamp=1), wants=(EARLY,))
-    region.now, answers = 0.9, first[OTHER].edge.stamp * other_answers
+    region.now, region.is_short_of_cpu = 0.9, is_short_of_cpu
+    answers = first[OTHER].edge.stamp * other_answers
     return region, first, region.hear(OTHER, Edge(stamp=2), wants=(EARLY, LATE), answers=answers)
 
 
@@ -224,6 +225,11 @@ def test_launch_that_joined_a_failing_poll_late_gets_one_of_its_own():
 
 def test_no_poll_overlaps_one_that_most_holders_have_not_answered():
     _, _, second = stalled_poll(other_answers=False)
+    assert second == {}
+
+
+def test_no_polls_overlap_at_a_ledger_that_is_short_of_cpu():
+    _, _, second = stalled_poll(is_short_of_cpu=True)
     assert second == {}
 
 

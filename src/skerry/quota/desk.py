@@ -140,12 +140,14 @@ class Desk:
         steps: list[Step] = []
 
         def transaction(tx: Transaction) -> Step:
-            step = Step(_TransactionBooks(tx), self._homes.runtime.clock.monotonic())
+            runtime = self._homes.runtime
+            now, is_late = runtime.clock.monotonic(), runtime.strain.was_late_lately
+            step = Step(_TransactionBooks(tx), now, is_late)
             try:
                 work(step)
             except Exception as error:
                 # The parties' memory may now be ahead of the books.
-                self._homes.runtime.crash(error)
+                runtime.crash(error)
                 raise
             steps.append(step)
             return step

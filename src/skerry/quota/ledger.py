@@ -220,12 +220,12 @@ class _Sitting:
     def _overlap_at(self) -> float:
         """When to begin another poll, for the launches that have come since the latest.
 
-        Only while a few holders are stalled. If all are slow, more notes would slow them further,
-        and if grants keep the oldest poll open, more returns would keep it open for good.
+        Only while a few holders are stalled. If all are slow, or this node is, more notes would
+        make it worse. If grants keep the oldest poll open, more returns would keep it so for good.
         """
         polls, latest = self.case.polls, self.case.polls[-1]
         has_room = len(polls) < MAX_POLLS and latest.is_half_done and not latest.is_raid
-        if not has_room or self.case.queue.keys() <= latest.tickets:
+        if not has_room or self.step.is_short_of_cpu or self.case.queue.keys() <= latest.tickets:
             return math.inf
         return max(latest.began, polls[0].awaiting_since) + OVERLAP_AFTER_S
 

@@ -48,6 +48,7 @@ class SlowPoll(NamedTuple):
 class Step:
     books: LoanBooks
     now: float
+    is_short_of_cpu: bool = False
     notes: list[Note] = field(default_factory=list)
     wakes: dict[tuple[str, str], float | None] = field(default_factory=dict)
     """When to wake a party about a project, if at all. It replaces any time given earlier."""
