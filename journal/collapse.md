@@ -147,8 +147,20 @@ for it and earns one in 2 s. That alone does not bind below the peak, where a no
 | 30, 0.2, 1 shared; `SMALL_FLEET_SITES = 0` | at once, on the same cores | 469, 63; 6 s | 486, 96; 2 s |
 
 **The new code lost all three pairs that ran in turn.** Those compare badly: in the third, its site nodes took 3.1 cores in a 2 s step before the overload, against 1.9.
-Run at once, the two versions' site nodes took 0.93 and 0.92 cores. That is one run of a smaller fleet, and the comparison should be repeated on a quiet machine.
-The first row's new run had one resize that did not finish in time.
+Run at once, the two versions' site nodes took 0.93 and 0.92 cores. The first row's new run had one resize that did not finish in time.
+
+So we compared `4053bc7` with `c4a3c14`, which also overlaps quota polls, in twelve more pairs of 70 sites. In the first ten, four cores no longer held
+the load even before the squeeze, as the machine was slower that day, and neither version was normal again within 24 or 30 s. Goodput during the squeeze:
+
+| cores, load, cores left | runs | `4053bc7` | `c4a3c14` |
+|---|---|---|---|
+| 4, 0.3, 2 | four labs at once | 541, 391, 465, 498 | 431, 532, 409, 350 |
+| 4, 0.15, 1 | six labs at once | 54, 61, 96 | 151, 74, 84 |
+| 4, 0.3, 2 | in turn | 200, 258, 252 | 153, 178, 248 |
+| 8, 0.3, 3 | two labs at once, swapping cores | 810, 752; normal after 6 s | 873, 771; normal after 8 s |
+
+Only the last row began from a healthy fleet, at 1,675 calls a second, and it shows no loss of goodput. The new code lost seven of the other ten, so a cost in a fleet that is
+saturated throughout is not ruled out. In those ten, resizes that got 202 and took over 30 s count as wrong answers: 13 in the old code's runs and 19 in the new.
 
 ## A site that stalled after losing a follower
 
