@@ -1,15 +1,19 @@
 # The final check: faults under the full peak
 
-Two runs at `c4a3c14`, each made once with seed 662041, by a checker that wrote none of Skerry. **Both failed, on machines that were short of CPU
-from start to end.** Run A is the test of [the earlier runs](#the-earlier-runs), unchanged, and had 1,782,476 violations against 7 at `4acd5b0`.
-Run B moved the recorders to other machines, and had 111,197.
+Three runs of one schedule, each made once with seed 662041, by checkers that wrote none of Skerry.
 
-- In 23 million calls, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable.
-- The promises of service and time were broken throughout. They are stated for machines with idle cores, which neither run had.
-- 23 rows were reported missing from listings. They are [almost surely false alarms](#the-missing-rows-are-a-fault-of-the-checker), and are counted all the same.
+| run | commit | 8-core machines for the 300 sites | idle | result |
+|---|---|---|---|---|
+| [A](#runs-a-and-b) | `c4a3c14` | 20, which also sent the load | 5-21% | **Failed**: 1,782,476 violations in 11.7 million calls |
+| [B](#runs-a-and-b) | `c4a3c14` | 20, with the load on others | 6-28% | **Failed**: 111,197 in 11.5 million |
+| [C](#run-c) | `cfcbcf8` | 40, with the load on others | 40-66% | **No promise was broken** in 12.3 million. The judge still exits with 1, as it [expects a part of the load for each machine](#the-one-report-is-about-the-runs-layout) |
 
-The machines were slower than those of the earlier runs, by about 1.45 times in the developer's measurement. The code before was not run on them.
-So **these runs show neither that the changes since `4acd5b0` mended its 7 violations, nor that they cost nothing under overload.**
+In all three, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable. A and B broke the promises of service and time throughout.
+They also reported 23 rows missing from listings, which are [almost surely false alarms](#the-missing-rows-are-a-fault-of-the-checker), and are counted all the same.
+
+A is the test of [the earlier runs](#the-earlier-runs), unchanged, which had 7 violations at `4acd5b0`. The machines had since become slower, by about 1.45 times in the developer's
+measurement, and the code before was not run on them. C had more idle CPU than any earlier run. So **these runs show neither that the changes since `4acd5b0` mended
+its 7 violations, nor that they cost nothing under overload.** C does not replace A or B.
 
 ## The promises, and what checks each
 
@@ -31,7 +35,7 @@ From the README, the changelog of 0.3.0 and `docs/`. "None" means that the check
 | A leader that is short of CPU hands over to a follower that is not | store, changelog | None. The logs count them |
 | A launch waits 7.5 s at most for rights, and about a second once its ledger is known to be out of reach | quota, changelog | None; only the 10 s of every call |
 | A stalled poll does not hold up the next | quota, changelog | *a site with a majority keeps serving*, if a launch runs out of time |
-| A call goes around a frozen neighbour or region member | store, changelog | The same |
+| A call goes around a frozen neighbour or region member, for about 1 s each | guarantees, store, changelog | The same. None for the 1 s |
 | A 404 frees room and quota | guarantees | *nothing leaks* at the end, and the 403 check meanwhile. None for room at that moment |
 | A cut site serves its own VMs, also after losing a node | guarantees | *a site with a majority keeps serving*. None for logins there, or for a restart of the whole site |
 | A lost minority gives no error elsewhere | guarantees | *a site with a majority keeps serving* |
@@ -41,8 +45,8 @@ From the README, the changelog of 0.3.0 and `docs/`. "None" means that the check
 | A listing is true as of its age, at most 5 s; late sites are named and stay listed; `complete=true` | guarantees, listings | *each listing is true as of its age* |
 | A node lists its own site's VMs, and the writes that it forwarded, at once | listings | The same |
 | A page's own rows are read after every wait for an index | listings, changelog | None: the checker counts ages from the request |
-| An index over 10 s behind lists nothing, so a listed VM is missing elsewhere for about 25 s at worst | guarantees, listings | The same, which allows 30 s |
-| After a site's cut heals, a page lacks VMs launched elsewhere meanwhile only if it names every other site | changelog, listings | The same, for VMs that were listed with an age 30 s before, which [can be a false alarm](#the-missing-rows-are-a-fault-of-the-checker). None for a split fleet, or an index frozen for that long |
+| An index over 10 s behind lists nothing, so a listed VM is missing elsewhere for about 25 s at worst | guarantees, listings | The same, which allows 30 s from the first page that [surely came from an index](#the-checkers-new-rule) |
+| After a site's cut heals, a page lacks VMs launched elsewhere meanwhile only if it names every other site | changelog, listings | The same, for VMs that an index listed 30 s before. None for a split fleet, or an index frozen for that long |
 | A listing at a site without quorum waits up to 4 s, and then names that site | listings | None: no site loses its majority |
 | A restarted index refuses until it has every site; rows that it saved are ten years old | guarantees, listings | *each listing is true as of its age*, for the refusal. None for saved rows, as a peer is always in reach |
 | A listing shows no other tenant's VM | api | *each listing is true as of its age*. None for other refusals of access |
@@ -51,67 +55,99 @@ From the README, the changelog of 0.3.0 and `docs/`. "None" means that the check
 | Writes resume within 1 s of a leader's death | guarantees | The check of that name |
 | Replicas recover and tasks finish | guarantees | *everything mends once the faults end* |
 | Listings stay inside the bound when a region loses one index node or both, or a site's push stalls; an index that is just back is passed over | listings, changelog | None: any fault in the fleet excuses a listing that names sites |
+| A late push is published as it arrives, and a stalled one is fetched from another replica | listings, changelog | None, for the same reason |
 | Filters, other orders, and their markers | listings, api | None |
 | Directory changes show within 5 s; tokens expire and are revoked; roles; what a stolen key allows | identity, repair | None |
 | Affinity, aggregates, overcommit, retried boots, and an honest 409 for lack of room | lifecycle | None, but for the 409 in the refill of hosts |
 | Drain, fence, evacuate, replace, back up, restore, retire, upgrade and rotate | repair | None in the command; tests run most of them under its recorded load |
 | Backups are encrypted, and a release's data opens in later versions | repair | None |
+| A repair that changes the map refuses an old copy of the operator's directory | repair, changelog | None. A test covers three of its commands |
+| `group backup --from` refuses a replica that holds less than the latest backup | repair, changelog | None. A test covers it |
 | Limits on input and pipelining; a flooding project is paced; a node short of CPU sheds with 429 and recovers | api | None: every 429 is excused |
 | A storm of HTTPS connections disturbs a node's other work less | changelog | None directly. The load's start is such a storm, and counts under *a site with a majority keeps serving* |
 | A node keeps an idle connection for 300 s | api | None: the load drops its own at 276 s |
 | Slow polls, failed group calls and hand-overs are logged | monitoring, quota | None; these runs' logs have all three |
-| A node refuses to run as root on another user's data; a release upgrades one node at a time | changelog | None |
+| A node refuses to run as root on another user's data; a release upgrades one node at a time, and 0.2.0 and 0.3.0 work side by side | changelog, repair | None |
 | Stock clients, the audit trail, metrics, and no secrets in logs | compatibility, monitoring, operations | None |
 | Every figure of speed or cost | several | None |
 
 ## What was run
 
-300 sites in 15 regions, with 1% loss and lab seed 2710, on 20 separate virtual machines (8 cores each, AMD EPYC), which also ran the relays.
-[`verification/peak/`](../verification/peak/README.md) has the commands, the schedule and the judge. The load was the peak plus the
+300 sites in 15 regions, with 1% loss and lab seed 2710, on separate virtual machines (8 cores each, AMD EPYC), which also ran the relays.
+[`verification/peak/`](../verification/peak/README.md) has the commands, the schedule and the judge. The load, in 20 parts for 320 s, was the peak plus the
 checker's rivals, which are tenants at their limits. 1,036 faults were planned, and 15 sites were cut from 120 s to 180 s.
 
-In A the same machines sent the load. In B, on a fresh lab, each of the 20 parts had a machine of its own: 8 cores for the largest, and 4 for the rest.
-B has the same schedule and judge, but was meant to leave the system more CPU, so it is an addition and does not replace A.
+Each run had a fresh lab. In A the system's machines sent the load. In B each part had a machine of its own, with 8 cores for the largest and 4 for the rest, and in C with 8 for all.
+C's judge differs only in [one rule for listings](#the-checkers-new-rule).
 
 Times are seconds into the load, and machines are numbered from 0. A probe on each machine read `/proc/stat` every second.
 
-| | A | B | at `4acd5b0` |
-|---|---|---|---|
-| Idle, mean | 5-12%, and 21% on one | 6-18%, and 24 and 28% on two | 20-38% |
-| Idle in a machine's worst 10 s | 0-4%, and 14% on one | 1-12% | 7-29% |
-| Idle on the recorders' own machines | | 52-74% | |
-| The load's lateness at p99; over 20 ms means too few cores | 17-1,901 ms, and 89 s on machine 0 | 21-120 ms | 11-221 ms |
-| Faults inflicted; skipped for want of a healthy majority | 1,016; 20 | 1,027; 9 | 1,036; 0 |
+| | A | B | C | at `4acd5b0` |
+|---|---|---|---|---|
+| Idle, mean | 5-12%, and 21% on one | 6-18%, and 24 and 28% on two | 40-66% | 20-38% |
+| Idle in a machine's worst 10 s | 0-4%, and 14% on one | 1-12% | 26-53% | 7-29% |
+| Idle on the recorders' own machines | | 52-74% | 61-89% | |
+| The load's lateness at p99; over 20 ms means too few cores | 17-1,901 ms, and 89 s on machine 0 | 21-120 ms | 32-94 ms | 11-221 ms |
+| Faults inflicted; skipped for want of a healthy majority | 1,016; 20 | 1,027; 9 | 1,036; 0 | 1,036; 0 |
 
 ## What the judge found
 
-| check | A: checked | broken | B: checked | broken |
-|---|---|---|---|---|
-| nothing acknowledged is lost | 2,677,684 | 0 | 3,104,986 | 0 |
-| nothing refused appears | 156,668 | 0 | 109,034 | 0 |
-| one key has one effect | 56,068 | 0 | 56,204 | 0 |
-| no quota is exceeded | 3,788,793 | 0 | 4,228,860 | 0 |
-| 403 only when the quota is used up | 20,806 | 0 | 52,121 | 0 |
-| no host is exceeded | 2,767,191 | 0 | 3,113,569 | 0 |
-| nothing leaks | 34,164 | 0 | 34,164 | 0 |
-| each VM's history is linearizable | 1,229,035 | 0 | 1,354,847 | 0 |
-| a VM's home never shows it with an age | 3,594,789 | 0 | 4,213,339 | 0 |
-| each listing is true as of its age | 551,587 | **1** | 698,837 | **22** |
-| a site with a majority keeps serving | 9,294,535 | **163,190** | 10,721,591 | **107,630** |
-| writes resume within 1 s of a leader's death | 170 | **55** | 184 | **23** |
-| every request gets a proper answer within 10 s | 11,688,135 | **1,619,230** | 11,458,367 | **3,522** |
-| everything mends once the faults end | 13,721 | 0 | 13,721 | 0 |
+| check | A: checked | broken | B: checked | broken | C: checked | broken |
+|---|---|---|---|---|---|---|
+| nothing acknowledged is lost | 2,677,684 | 0 | 3,104,986 | 0 | 3,547,923 | 0 |
+| nothing refused appears | 156,668 | 0 | 109,034 | 0 | 98,639 | 0 |
+| one key has one effect | 56,068 | 0 | 56,204 | 0 | 47,595 | 0 |
+| no quota is exceeded | 3,788,793 | 0 | 4,228,860 | 0 | 4,476,039 | 0 |
+| 403 only when the quota is used up | 20,806 | 0 | 52,121 | 0 | 96,218 | 0 |
+| no host is exceeded | 2,767,191 | 0 | 3,113,569 | 0 | 3,394,338 | 0 |
+| nothing leaks | 34,164 | 0 | 34,164 | 0 | 34,164 | 0 |
+| each VM's history is linearizable | 1,229,035 | 0 | 1,354,847 | 0 | 1,396,995 | 0 |
+| a VM's home never shows it with an age | 3,594,789 | 0 | 4,213,339 | 0 | 4,499,834 | 0 |
+| each listing is true as of its age | 551,587 | **1** | 698,837 | **22** | 807,441 | 0 |
+| a site with a majority keeps serving | 9,294,535 | **163,190** | 10,721,591 | **107,630** | 11,540,256 | 0 |
+| writes resume within 1 s of a leader's death | 170 | **55** | 184 | **23** | 189 | 0 |
+| every request gets a proper answer within 10 s | 11,688,135 | **1,619,230** | 11,458,367 | **3,522** | 12,334,843 | 0 |
+| everything mends once the faults end | 13,721 | 0 | 13,721 | 0 | 13,741 | [**1**](#the-one-report-is-about-the-runs-layout) |
 
-| | A | B |
-|---|---|---|
-| Writes resumed after a leader's death: median; worst | 0.76 s; 8.73 s | 0.43 s; 4.47 s |
-| After a freeze, which is not judged | 1.04 s; 13.43 s, of 94 | 0.89 s; 3.21 s, of 98 |
-| Listings that named sites, 10 to 30 s after the heal | 18,433 of 38,267 | 12,558 of 43,964 |
-| Launches, changes and reads served at cut sites | 3,378; 4,109; 33,279 | 3,878; 4,831; 37,010 |
-| Answers of 429; 503; 504 | 210,329; 214,673; 23,706 | 118,875; 149,844; 12,195 |
-| Hand-overs logged for lack of CPU; for a slow disk | 573; 37 | 251; 28 |
+| | A | B | C |
+|---|---|---|---|
+| Writes resumed after a leader's death: median; worst | 0.76 s; 8.73 s | 0.43 s; 4.47 s | 0.15 s; 0.77 s |
+| After a freeze, which is not judged | 1.04 s; 13.43 s, of 94 | 0.89 s; 3.21 s, of 98 | 0.69 s; 0.92 s, of 114 |
+| Listings that named sites, 10 to 30 s after the heal | 18,433 of 38,267 | 12,558 of 43,964 | 0 of 48,928 |
+| Launches, changes and reads served at cut sites | 3,378; 4,109; 33,279 | 3,878; 4,831; 37,010 | 3,984; 5,313; 37,103 |
+| Answers of 429; 503; 504 | 210,329; 214,673; 23,706 | 118,875; 149,844; 12,195 | 526; 40,389; 2,705 |
+| Hand-overs logged for lack of CPU; for a slow disk | 573; 37 | 251; 28 | 0; 2 |
 
-## The violations
+## Run C
+
+### The one report is about the run's layout
+
+The judge notices a missing digest by counting: it wants at least as many as there are logs of faults. C has 40 logs, and 20 digests for its 20 parts. The judge reports that under
+*everything mends once the faults end*, and was not changed. Nothing is missing: all 20 parts ended, their digests hold the same number of projects as B's (5,155) with no overlap, and all 300 hypervisors' records were read.
+No machine logged a failure to mend. The judge should compare the digests with the number of parts.
+
+### What was excused
+
+The last listing that named a site after the heal was sent 1.9 s after it. Outside the cut and the 10 s that follow, 76 calls failed at nodes that had been up for 5 s.
+
+- 70 got 429 from `site-095/node-3`, 5 to 6 s after it woke from a freeze of 12.7 s. It gave all 526 of the run's 429s.
+- 6 listings with `complete=true` got 503, and 215 others named healthy sites, in three spells of about a second at 79, 239 and 259 s. Each spell was seen from one region, and named 3 to 10 sites of one
+  other. So probably one index node was behind. The cause was not found, and in the first spell neither region had a fault.
+
+Seven launches of the rivals, at sites that were not cut, gave up on their ledger after 6.6 to 7.5 s. They resemble six of [the violations at `4acd5b0`](#6-at-84-to-92-s-a-healthy-ledger-did-not-answer-in-time), and are excused
+because they ended during the cut. All were sent in the 4 s before it began, so the cut may well have stalled their polls. Five also met a dead node in their ledger's region.
+
+### What it shows
+
+C is a fair test of [the promises of time](../docs/guarantees.md#time-and-answers), which have asked for idle cores since they were written. No machine of the system was under 10% idle in any second,
+and the probe's 50 ms sleep was never over 14 ms late. Its limits:
+
+- The documents give no figure for "idle". C broke nothing at 40-66%, `4acd5b0` had 7 violations at 20-38%, and B failed at 6-28%. The commits differ, so these do not locate a threshold.
+- Its size was chosen after two failures. It says nothing for the peak on twenty machines.
+- The load was 32-94 ms late at p99, which the report calls too few cores, though its machines were 61-89% idle. That is within the range at `4acd5b0`, and no part left out calls.
+- It is one run of one schedule.
+
+## Runs A and B
 
 ### Lack of CPU
 
@@ -142,6 +178,27 @@ But a node also adds rows that it knows itself, and gives them the index's age. 
 The indexes' contents are not recorded, so this rests on the histories. A page at the VM's own site, or at a node that forwarded a call for it, should not count as an index's.
 The judge was not changed for these runs.
 
+## The review of `c4a3c14..cfcbcf8`
+
+### The checker's new rule
+
+A page at a VM's own site, or at a node that forwarded a write for it, no longer proves that an index held it. Both kinds of node add rows of their own, so the old rule demanded more than the documents promise.
+The new one affects only pages that name the VM's site. It is the only check or test that became less strict.
+
+- **It still fails when it should.** In 19 of C's 20 histories, `UNKNOWN` rows were taken out of the pages sent from 160 to 178 s. The old rule and the new each reported 45,550 of the 66,771; the rest were not due under either.
+  They counted 831,505 and 831,466 VMs as indexed. Seven doctored histories fail under both. C itself has no missing row under the old rule either.
+- **It is slightly weaker than the promise.** It ignores a forwarder's pages for ever: after that node has restarted, after a write that got 504 and so left no row there, and when the page's age shows
+  that the index is later than the write. In a doctored history of each kind, a row that only such a page showed can vanish unreported.
+- **One false alarm remains.** Only a launch's first attempt counts as forwarded. A node that forwarded a keyed repeat also lists the VM, and is taken for an index.
+
+A second reading of A's and B's histories agrees that those rows were in no index, though it cannot prove it. On the page that was taken for an index's, the row's own age dates the index's copy before the launch was
+acknowledged: 114.7 s against 117.8 in A, and 0.9 s against 1.5 and 2.1 in B. In A, three pages of 1,000 at other sites lacked the VM from 130 to 147 s. In B, only one of the two VMs was traced.
+
+### The rest
+
+A failed poll now ends the later ones, which gives a latecomer its own poll again, and a ledger that is short of CPU overlaps none, an exception that `docs/quota.md` lacks at that commit. The [earlier review's](#the-review-of-4053bc7c4a3c14) outside count was repeated for 1,600 seeds, half of them with
+spells short of CPU. None of 126,462 answers of 403 was false, and no limit was exceeded. Its planted fault gave 108 false answers in 200 seeds. The two new refusals in repairs were read and not run.
+
 ## The review of `4053bc7..c4a3c14`
 
 No test or check became less strict. No way was found to a lost write, an exceeded limit or a false 403.
@@ -158,8 +215,8 @@ lost, late and repeated notes, stalls, forgetful leaders and changing limits, ag
 
 ## Not covered
 
-Machines with idle cores, power cuts, five-replica sites, the loss of a majority, refilling the hosts, the peak's full ten minutes, every "None" above, and any
-commit after `c4a3c14`. Every 429 is excused, and so is any 503 or 504 of a launch or a forwarded call during the cut.
+Twenty machines with idle cores, power cuts, five-replica sites, the loss of a majority, refilling the hosts, the peak's full ten minutes, every "None" above, and any
+commit after `cfcbcf8`. Every 429 is excused, and so is any 503 or 504 of a launch or a forwarded call during the cut.
 
 ## The run at `4acd5b0`
 
