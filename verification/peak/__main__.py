@@ -82,10 +82,11 @@ def digest(history: Path, logs: Path, out: Path) -> None:
 @click.option("--digests", type=Path, required=True, help="Holds every digest-K.zst.")
 @click.option("--guests", "records", type=Path, required=True, help="Holds every SITE.jsonl.zst.")
 @_logs_option
-def judge_all(digests: Path, records: Path, logs: Path) -> None:
+@click.option("--parts", type=click.IntRange(1), help="Of the load, if not one for each machine.")
+def judge_all(digests: Path, records: Path, logs: Path, parts: int | None) -> None:
     """Judge the whole run. The exit status is 1 if a promise was broken."""
     all_digests, all_logs = list(map(Digest.load, digests.glob("digest-*.zst"))), load_logs(logs)
-    verdict = judge(all_digests, all_logs, records)
+    verdict = judge(all_digests, all_logs, records, parts or len(all_logs))
     click.echo("\n".join([*timeline_lines(all_digests, all_logs[0].seconds), str(verdict)]))
     sys.exit(0 if verdict.is_clean else 1)
 

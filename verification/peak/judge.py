@@ -21,7 +21,7 @@ STEP_S = 10
 COLUMNS = ("launches", "deletes", "shows", "listings", "partial", "429", "503", "504", "no answer")
 
 
-def judge(digests: list[Digest], logs: list[Log], records: Path) -> Verdict:
+def judge(digests: list[Digest], logs: list[Log], records: Path, parts: int) -> Verdict:
     """`records` holds a SITE.jsonl.zst for each site. Whatever is missing is a violation."""
     findings, run = Findings(), knowing_faults(digests[0].run, logs)
     results = [result for digest in digests for result in digest.results]
@@ -37,7 +37,9 @@ def judge(digests: list[Digest], logs: list[Log], records: Path) -> Verdict:
         load_late_p99_ms=max(digest.run.load_late_p99_ms for digest in digests),
     )
     check_resumption(run, findings)
-    _check_schedule(run, logs, len(digests), findings)
+    _check_schedule(run, logs, findings)
+    if len(digests) != parts:
+        findings.violation("progress", f"there are {len(digests)} digests of {parts} parts")
     # Each part has tenants of its own under the same numbers, so they are numbered by project.
     numbers = {id: number for number, id in enumerate(run.projects)}
     limits: dict[int, tuple[int, int]] = {}
@@ -94,12 +96,12 @@ def _episodes(
         )
 
 
-def _check_schedule(run: Run, logs: list[Log], digests: int, findings: Findings) -> None:
+def _check_schedule(run: Run, logs: list[Log], findings: Findings) -> None:
     findings.counts["faults planned"] = logs[0].planned
     findings.counts["faults skipped"] = sum(len(log.skipped) for log in logs)
     flaws = [f"machine {log.machine}: {failure}" for log in logs for failure in log.failures]
-    if sorted(log.machine for log in logs) != list(range(len(logs))) or digests < len(logs):
-        flaws.append(f"there are {digests} digests, and logs of {[log.machine for log in logs]}")
+    if sorted(log.machine for log in logs) != list(range(len(logs))):
+        flaws.append(f"there are logs of machines {[log.machine for log in logs]}")
     if not findings.counts[FRESH_AFTER_HEAL]:
         flaws.append("no listing was answered after a heal")
     for nodes in [site.nodes for site in run.sites] + list(run.regions.values()):

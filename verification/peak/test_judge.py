@@ -46,6 +46,7 @@ class Story:
         self.write = call(Change, STRUCK_S + 0.1, 200, 0.3, server="vm", home=0, action="mark")
         self.reads = [call(Read, HEALED_S + 11, 200, label="none")]
         self.guests = [guest("running"), guest("absent")]
+        self.parts = 1
 
     def judge(self, folder):
         sites = [
@@ -61,7 +62,7 @@ class Story:
         record = zstandard.compress(msgspec.json.Encoder().encode_lines(self.guests))
         (folder / "site-1.jsonl.zst").write_bytes(record)
         (folder / "site-2.jsonl.zst").write_bytes(zstandard.compress(b""))
-        return judge([Digest.load(folder / "digest")], [self.log], folder).findings
+        return judge([Digest.load(folder / "digest")], [self.log], folder, self.parts).findings
 
 
 def test_the_true_story_passes(tmp_path):
@@ -81,6 +82,7 @@ DOCTORED = {
     "a guest left behind": ("leaks", lambda s: s.guests.pop()),
     "a node that did not mend": ("progress", lambda s: s.log.failures.append("recovering")),
     "no listing after the heal": ("progress", lambda s: s.reads.clear()),
+    "a missing digest": ("progress", lambda s: setattr(s, "parts", 2)),
     "a majority struck": (
         "progress",
         lambda s: s.log.outages.append(Outage("site-1/node-2", "kill", START + 21, START + 22)),
