@@ -6,7 +6,7 @@ Three runs of one schedule, each made once with seed 662041, by checkers that wr
 |---|---|---|---|---|
 | [A](#runs-a-and-b) | `c4a3c14` | 20, which also sent the load | 5-21% | **Failed**: 1,782,476 violations in 11.7 million calls |
 | [B](#runs-a-and-b) | `c4a3c14` | 20, with the load on others | 6-28% | **Failed**: 111,197 in 11.5 million |
-| [C](#run-c) | `cfcbcf8` | 40, with the load on others | 40-66% | **No promise was broken** in 12.3 million. The judge still exits with 1, as it [expects a part of the load for each machine](#the-one-report-is-about-the-runs-layout) |
+| [C](#run-c) | `cfcbcf8` | 40, with the load on others | 40-66% | **No promise was broken** in 12.3 million. The judge of that commit exited with 1, as it [expected a part of the load for each machine](#the-one-report-is-about-the-runs-layout). Corrected afterwards, it exits with 0 on the same evidence |
 
 In all three, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable. A and B broke the promises of service and time throughout.
 They also reported 23 rows missing from listings, which are [almost surely false alarms](#the-missing-rows-are-a-fault-of-the-checker), and are counted all the same.
@@ -92,6 +92,8 @@ Times are seconds into the load, and machines are numbered from 0. A probe on ea
 
 ## What the judge found
 
+These are the counts of the judge as it stood during each run.
+
 | check | A: checked | broken | B: checked | broken | C: checked | broken |
 |---|---|---|---|---|---|---|
 | nothing acknowledged is lost | 2,677,684 | 0 | 3,104,986 | 0 | 3,547,923 | 0 |
@@ -122,9 +124,23 @@ Times are seconds into the load, and machines are numbered from 0. A probe on ea
 
 ### The one report is about the run's layout
 
-The judge notices a missing digest by counting: it wants at least as many as there are logs of faults. C has 40 logs, and 20 digests for its 20 parts. The judge reports that under
-*everything mends once the faults end*, and was not changed. Nothing is missing: all 20 parts ended, their digests hold the same number of projects as B's (5,155) with no overlap, and all 300 hypervisors' records were read.
-No machine logged a failure to mend. The judge should compare the digests with the number of parts.
+During the run, the judge noticed a missing digest by counting: it wanted at least as many as there were logs of faults. C has 40 logs, and 20 digests for its 20 parts. The judge reported that under
+*everything mends once the faults end*, and **exited with 1**. Nothing is missing: the load was started with `--parts 20`, all 20 parts ended with status 0, their digests hold the same number of projects as B's (5,155)
+with no overlap, and all 300 hypervisors' records were read. No machine logged a failure to mend.
+
+The judge was changed after that result, in `f318f10`. It wants exactly as many digests as its `--parts`, which defaults to the number of logs. The saved evidence was then judged again; the run was not repeated.
+
+| evidence | `--parts` | violations | exit status |
+|---|---|---|---|
+| C | 20 | None, and every other count is unchanged | 0 |
+| C | not given | 1: 20 digests of 40 parts | 1 |
+| C without one digest | 20 | 1: 19 digests of 20 parts | 1 |
+| C with one digest twice | 20 | 1: 21 digests of 20 parts | 1 |
+| C without machine 7's log | 20 | 1: a gap in the logs | 1 |
+| B | not given | 111,197, in a report that is identical to the first | 1 |
+
+Without `--parts`, the new rule fails whatever the old one failed, and also a surplus of digests. But it only counts, and trusts the number that it is given. Three doctored copies of C pass:
+one without a digest, under `--parts 19`; one with a digest in place of another; and one without the last machine's log. The old rule only counted too, and did not notice the loss of B's last log, which the new one does.
 
 ### What was excused
 
