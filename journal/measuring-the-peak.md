@@ -42,6 +42,16 @@ replicas on one machine, the final code's p99.9 with rights in hand was 29-41 ms
 
 Three runs that passed by 2 ms were luck as much as design. The target needs the far waits well under 0.8%, so that it has room for a bad second.
 
+## When the machines slowed down
+
+A run of seven minutes at `742047f`, meant to find those slow launches, needed 47 cores where the last had needed 33, and had a p99 of 73 ms. Our first thought was a change of ours.
+But the load and the relays had grown by the same 1.45 times, with no CPU stolen. Running 0.2.0 straight after 0.3.0, on the same machines and seeds, settled it: 50.0 and 49.4 cores
+against 49.2 and 48.6. So a figure from these machines means little without one beside it, and the load's own CPU serves as a gauge.
+
+That run also logged every slow launch, every pause of a collector over 20 ms, and each machine's retransmissions. No launch with rights in hand took over 181 ms, so the tail of one
+retransmission did not come back, and its cause is still not known. The slow launches were instead loans from the pool: 7,000 took 50 to 100 ms, as each hop through the tunnel had
+become slower. A margin of a few milliseconds on a near round trip does not survive a slower machine.
+
 ## One machine
 
 We expected 300 sites to fit on 32 cores once small labs showed 71-78 ms of CPU for a site and a second. They did not, even with their data
