@@ -11,8 +11,8 @@ Three runs of one schedule, each made once with seed 662041, by checkers that wr
 In all three, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable. A and B broke the promises of service and time throughout.
 They also reported 23 rows missing from listings, which are [almost surely false alarms](#the-missing-rows-are-a-fault-of-the-checker), and are counted all the same.
 
-A is the test of [the earlier runs](#the-earlier-runs), unchanged, which had 7 violations at `4acd5b0`. The machines had since become slower, by about 1.45 times in the developer's
-measurement, and the code before was not run on them. C had more idle CPU than any earlier run. So **these runs show neither that the changes since `4acd5b0` mended
+A is the test of [the earlier runs](#the-earlier-runs), unchanged, which had 7 violations at `4acd5b0`. The machines had since become slower, by about 1.45 times in [our
+measurement](measuring-the-peak.md#when-the-machines-slowed-down), and the code before was not checked under faults on them. C had more idle CPU than any earlier run. So **these runs show neither that the changes since `4acd5b0` mended
 its 7 violations, nor that they cost nothing under overload.** C does not replace A or B.
 
 ## The promises, and what checks each
@@ -261,7 +261,7 @@ and site's counts until the next round, and `benchmarks/races.py` leaves out han
 
 ## The earlier runs
 
-**At `742047f`, with lab seed 45001 and seed 550001**, the developer made a diagnostic run on the slower machines, which were 4-17% idle. Two parts of the load collapsed. The machines' digests had about
+**At `742047f`, with lab seed 45001 and seed 550001**, we made a diagnostic run on the slower machines, which were 4-17% idle. Two parts of the load collapsed. The machines' digests had about
 1,534,000 violations of answers and 54,000 of service, and no others. The hypervisors' records were not judged.
 
 A rehearsal of B at that commit, with six sites on three 2-core machines, had 5 violations in 82,912 calls. All were listings that named their own site in the first 3 s, while a machine had no idle CPU.
