@@ -2,7 +2,8 @@
 
     python benchmarks/races.py --dir lab
 
-Prints how long each race took, and exits with 1 if any count is wrong.
+Prints how long each race took, and exits with 1 if any count is wrong. The last site's first host
+must be empty, which it is not after `skerry bench --keep`.
 """
 
 import argparse
