@@ -233,6 +233,21 @@ def test_no_polls_overlap_at_a_ledger_that_is_short_of_cpu():
     assert second == {}
 
 
+def test_pending_limit_takes_effect_when_a_site_that_had_answered_is_retired(monkeypatch):
+    region = Region(limit=8)
+    for ticket, site in enumerate((SITE, OTHER)):
+        region.hear(site, Edge(stamp=1), wants=(Want(ticket, cores(4)),))
+    region.books.put(replace(region.books.get(Ledger, "p"), limit=cores(4), epoch=1))
+    recalls = region.hear(OTHER, Edge(cores(4), stamp=2))
+    region.hear(OTHER, Edge(cores(4), stamp=3), answers=recalls[OTHER].edge.stamp)
+    region.ledgers.wake(Step(region.books, 6.0), "p")
+    assert region.books.get(Ledger, "p").blocked_by == (SITE,)
+    monkeypatch.setattr(TREE, "is_retired", lambda party: party == OTHER)
+    for now in (9.0, 10.0):
+        region.ledgers.wake(Step(region.books, now), "p")
+    assert region.books.get(Ledger, "p").enforced == cores(4)
+
+
 def poll_of_a_full_quota(pooled):
     """The pool holds that many cores and the site one, and another site wants one more."""
     region = Region(limit=pooled + 1)

@@ -13,7 +13,7 @@ import math
 from dataclasses import dataclass, field
 
 from skerry.mapper import Reader, replace
-from skerry.models.quota import NOTHING, Ledger, NoticedRestore
+from skerry.models.quota import NOTHING, Ledger, Loan, NoticedRestore
 from skerry.models.size import Size
 from skerry.net.topology import group_of
 from skerry.quota.edges import beyond
@@ -212,7 +212,7 @@ class _Sitting:
                 loans.recall(poll, loans.outdated(poll))
             if not poll.is_over:
                 if self.step.now >= self._overlap_at():
-                    self._poll_everybody()
+                    self._poll_everybody(loans.outstanding())
                 return
             self._conclude(poll)
         self._grant_ahead()
@@ -291,18 +291,19 @@ class _Sitting:
         return ask.want.count_within(self._reserve + self._loans.at_hand(ask.site, ask.want.size))
 
     def _start_poll(self) -> None:
-        case = self.case
-        if not case.missing and (victims := self._worth_raiding()):
+        # Reading the loans also writes off retired sites, which a pending limit may be waiting for.
+        case, loans = self.case, self._loans.outstanding()
+        if not case.missing and (victims := self._worth_raiding(loans)):
             self._loans.start_poll(victims, RAID_PATIENCE_S, is_raid=True)
         elif case.missing and not case.queue and not any(map(self._tree.is_retired, case.missing)):
             # For a pending limit, the answers of the others still stand.
             self._loans.start_poll(case.missing, POLL_PATIENCE_S)
         else:
-            self._poll_everybody()
+            self._poll_everybody(loans)
 
-    def _poll_everybody(self) -> None:
+    def _poll_everybody(self, loans: list[Loan]) -> None:
         tree, case = self._tree, self.case
-        holders = [loan.holder for loan in self._loans.outstanding()]
+        holders = [loan.holder for loan in loans]
         holders += [ask.site for ask in case.queue.values()]
         if not self._is_counted:
             holders += tree.sites() + tree.pools()
@@ -313,7 +314,7 @@ class _Sitting:
         poll = self._loans.start_poll(living, POLL_PATIENCE_S)
         poll.tickets, poll.lost_pools, case.missing = frozenset(case.queue), lost_pools, []
 
-    def _worth_raiding(self) -> list[str]:
+    def _worth_raiding(self, loans: list[Loan]) -> list[str]:
         """A few holders that seem to have enough for every want. Each want gets one such try."""
         asks = self.case.queue.values()
         if self.ledger.pending or not self._is_counted or any(ask.has_raided for ask in asks):
@@ -322,7 +323,7 @@ class _Sitting:
             ask.has_raided = True
         wanted = [*(ask.want.size for ask in asks), *self.case.expected.values()]
         lacking = beyond(sum(wanted, NOTHING), self._reserve)
-        askers, loans = {ask.site for ask in asks}, self._loans.outstanding()
+        askers = {ask.site for ask in asks}
         others = [
             n for n in loans if n.holder not in askers and not self._is_out_of_reach(n.holder)
         ]
