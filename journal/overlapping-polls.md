@@ -22,6 +22,9 @@ rest of a poll that had begun before the launch, then its own poll, then a round
 A review found that a pool which gives up on a site answers its latest recall, which ended every poll at once, even for a launch that had just come. A poll that fails now
 takes the later ones with it, and such a launch gets a fresh one.
 
+Splitting the start of a poll in three also dropped a read of the loans from the retry for a pending limit. That read is what writes off retired sites, so such a limit could
+stay pending for longer. No check met it; we saw it on rereading, after `cfcbcf8`, and a test now holds it.
+
 Each poll is the one that the Spin model checks. The others' recalls are to it what a trim or a stale recall is there: they only bring more rights back.
 The model itself has one poll at a time, so that step is an argument, and the simulator's check of every 403 tests it.
 

@@ -23,6 +23,23 @@ operator's side keeps almost no state: a command that stops is run again.
   membership and an operator who returns after the enrolment. The store already has to be safe against a
   voter with an empty disk, so `replace` only revokes the old certificate and lets recovery do the rest.
 
+## Two wrong copies
+
+Following the manual as a new user showed two silent losses. Restoring a region from an old copy of the operator's directory brought a revoked node back, and had every
+new token refused, as whatever the register publishes wins. And a file salvaged from a replica that had been down had the latest time in its name, though it lacked a VM that
+the ordinary backup had.
+
+| for an old directory | outcome |
+|---|---|
+| A warning in the manual | Written first, and no fix. |
+| Compare the sum of the groups' versions, which nodes already report | One fresh change can hide a missed one. |
+| Adopt the fleet's newer map | A stolen node could then change the map. |
+| Check only in a region's restore | `rotate` and `revoke` publish stale groups too. |
+| Compare each group's version at three regions and three sites, and refuse | Chosen. `--even-if-old` is there so that neither a lost copy nor a lying node can block a revocation. |
+
+For the salvaged file, printing its revision would only have been a warning, and refusing older files at the restore would forbid going back on purpose. So the salvage
+itself is refused if the latest backup in its directory holds more. It cannot tell if that backup is elsewhere, or damaged. None of the options was measured.
+
 ## What the checker can and cannot say
 
 A restore from an old backup loses acknowledged writes by design, so no history of one is clean. The tests
