@@ -133,3 +133,9 @@ Seeds 1000 to 1449, run before late nodes were exempted, had no failure in 17,93
 | **At a hedge, avoid a carrier that has been silent for 0.4 s, try its member once more, and halve the later waits** | Chosen. Nothing changes in a call's first 0.4 s. |
 
 Overloaded carriers are silent too, so second attempts and shorter waits are [rationed](collapse.md#second-attempts).
+
+## A 403 that was not the client's
+
+One run of the test that grows a site to five replicas and rotates its certificates had a forwarded read answered 403: a region may only pass on a call from a node of another site.
+The same refusal covered an origin that the target's map does not admit, and that is the only part of it which an honest region can meet. Probably the two maps differed for a moment
+in the rotation. Such a call is still not run, but is now turned away as at a node that cannot serve it, so the caller tries again. The race itself was not reproduced.

@@ -140,6 +140,12 @@ def test_sites_reach_each_other_without_their_region(nodes, fault):
     assert ask(nodes, "b/1") == "a/1"
 
 
+def test_a_relayed_call_from_a_node_that_the_map_lacks_is_turned_away_for_now(nodes):
+    delivery = Delivered(Identity("site", "a", "a/9"), WHO.name, Raw(encode(None)))
+    with pytest.raises(Unavailable, match="does not accept the certificate of a/9"):
+        nodes["r/1"].run(nodes["r/1"].program.call("b/1", DELIVER, delivery, 8))
+
+
 def test_a_target_that_the_region_cannot_reach_is_a_refusal(nodes):
     nodes["c/1"].kill()
     with pytest.raises(Unavailable):

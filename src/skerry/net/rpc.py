@@ -259,8 +259,11 @@ class Rpc:
 
     async def _deliver(self, _hub: Identity, call: Delivered) -> Any:
         origin = call.origin
-        if origin.role != "site" or origin.site == self.site or not self.topology.admits(origin):
+        if origin.role != "site" or origin.site == self.site:
             raise Forbidden("A region may only pass on a call from a node of another site.")
+        if not self.topology.admits(origin):
+            # Two maps differ for a moment after each change, which is no fault of the client's.
+            raise Elsewhere(f"{self.name} does not accept the certificate of {origin.name[:100]}.")
         return await self._answer(origin, call.method, call.body)
 
     async def _serve_self(self, call: Call[Any]) -> None:
