@@ -8,7 +8,7 @@ credential and a second network path, and the lab could not run the same command
 
 ## What was chosen
 
-A node takes ten orders over the connection that the operator already has (`node/care/orders.py`). None
+A node takes twelve orders over the connection that the operator already has (`node/care/orders.py`). None
 runs a command or installs code, so the wheel still arrives by other means. Each is safe to repeat, so the
 operator's side keeps almost no state: a command that stops is run again.
 
@@ -22,6 +22,24 @@ operator's side keeps almost no state: a command that stops is run again.
 - **A replacement keeps the name.** Adding a new member and removing the old one takes two changes of
   membership and an operator who returns after the enrolment. The store already has to be safe against a
   voter with an empty disk, so `replace` only revokes the old certificate and lets recovery do the rest.
+
+## A restore that was staggered
+
+The test that restores a site from its third disk failed once, after many passes. Its logs showed two replicas restored, and the third, still empty, copying
+from them. The group served for about a second. Then the third restarted from its own upload, with a later term and revision, since both come from its clock.
+
+We had assumed that orders sent together arrive together. The store's own tests stop every replica before they restore any, so they could not see this.
+With one order held back for 8 s, the group never became level again, whether its old disks were kept or lost. A node that restarted between the check and
+the order was not restored at all, and the command reported success. `tests/operations/test_staggered_restore.py` failed four times of four.
+
+| option | why not |
+|---|---|
+| Let the operator choose one term and revision for all | The late replica is then only an old disk, which recovery handles. But two late ones that still hold the old data can elect each other over the restored one. |
+| Put the restore's identity in every message, and ignore other identities | It changes the protocol and the files. An empty replacement must also be able to join, so the rule needs exceptions. |
+| Wait longer between the order and the restart | A frozen node outlasts any wait. |
+| Stop every replica first, durably, and only then restore | Chosen. To the store, a stopped replica is just cut off. |
+
+The price is that an interrupted restore leaves the group stopped until the command is run again. Only the chosen option was built.
 
 ## Two wrong copies
 

@@ -1,6 +1,6 @@
 import pytest
 
-from skerry.runtime.errors import Conflict, Forbidden, Invalid
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, Unavailable
 from skerry.store import restore_replica
 from skerry.store.operations import (
     CHANGE_MEMBERS,
@@ -55,6 +55,21 @@ def test_a_hand_over_to_a_dead_replica_is_refused(group):
         group.ask(HAND_OVER, dead.name)
     assert group.do("add") == b"1"
     assert group.leader() is leader
+
+
+def test_a_withdrawn_replica_neither_leads_nor_counts(group):
+    leader, follower, last = group.roles()
+    group.replica(leader).withdraw("it is told to")
+    assert not group.status(leader).can_serve
+    assert group.leader(besides=leader) in (follower, last)
+    assert group.begin(last, "add").result() == b"1"
+    assert group.values(leader) == {}
+    group.replica(follower).withdraw("it is told to")
+    group.world.run_for(5)
+    with pytest.raises(Unavailable, match="it is told to"):
+        group.begin(follower, "get").result()
+    with pytest.raises(Unavailable):
+        group.begin(last, "add").result()
 
 
 def test_a_dead_replica_is_replaced_by_a_new_one(world, short_logs):

@@ -31,7 +31,7 @@ from skerry.node.care import keyring
 from skerry.node.care.agents import AgentDesk, take_orders
 from skerry.node.care.caretaker import Caretaker, NodeCaretaker
 from skerry.node.care.fleet_map import load_topology
-from skerry.node.care.restoring import restore_if_pending
+from skerry.node.care.restoring import restore_if_pending, why_held
 from skerry.node.config import (
     AgentConfig,
     Api,
@@ -168,8 +168,9 @@ async def _node(
     disk, boot_memory = DirectoryDisk(config.data_dir), open_boot_memory(config)
     group = topology.group(group_of(network.identity.name))
     await restore_if_pending(runtime, config.data_dir, boot_memory, group)
+    held = why_held(config.data_dir)
     node = await start_node(
-        runtime, network, disk, boot_memory, topology, signing_key, config.listen
+        runtime, network, disk, boot_memory, topology, signing_key, config.listen, withdrawn=held
     )
     node.monitoring.trail.keep_in(config.data_dir / "audit")
     caretaker = NodeCaretaker(node, network, config, path, api_context)

@@ -60,14 +60,20 @@ async def start_node(
     signing_key: Ed25519PrivateKey,
     listen: str | None = None,
     password_cost: int = 14,
+    withdrawn: str | None = None,
 ) -> SiteNode | RegionNode:
-    """Start the member that the network's certificate names, listening on its `lan` address."""
+    """Start the member that the network's certificate names, listening on its `lan` address.
+
+    `withdrawn` is the reason, if any, why its replica must take no part in its group.
+    """
     member = topology.member(network.identity.name)
     if member is None:
         raise Invalid(f"{network.identity.name} is not a member in the fleet map.")
     rpc = Rpc(runtime, network, topology)
     store = await open_store(runtime, rpc, disk, boot_memory)
     homes = Homes(rpc, store)
+    if withdrawn:
+        homes.replica.withdraw(withdrawn)
     tokens = Tokens(homes, signing_key)
     directory = Directory(homes, tokens, password_cost=password_cost)
     monitoring = Monitoring(homes, tokens)

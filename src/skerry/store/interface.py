@@ -137,6 +137,9 @@ class LocalReplica(Protocol):
     async def hand_over(self, to: str | None = None) -> bool:
         """Pass leadership on, as before a clean stop. Returns False if this replica still leads."""
 
+    def withdraw(self, reason: str) -> None:
+        """Exchange no more messages with its group, as if cut off, until the process ends."""
+
     async def sync(self, timeout_s: float) -> None:
         """Wait until `view` has all that was acknowledged before now, or raise Unavailable."""
 

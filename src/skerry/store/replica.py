@@ -75,6 +75,7 @@ class Replica:
             runtime.clock, HAND_OVER_LINES_PER_S, MAX_HAND_OVER_LINE_BURST
         )
         self._is_woken = self._is_stopped = False
+        self._withdrawn: str | None = None
         self._apply(now)
         rpc.receive(RAFT, self._receive, rpc.own_group)
         rpc.on_disconnect(self._lose_connection)
@@ -115,9 +116,9 @@ class Replica:
         return self._now() - self._leaderless_since > self.raft.timing.leaderless_s
 
     def unavailable(self) -> Unavailable:
-        group, recovery = self._rpc.group, self.raft.recovery
-        if recovery:
-            return Unavailable(f"{self._rpc.name} is recovering: {recovery.explain()}.")
+        group = self._rpc.group
+        if obstacle := self._obstacle():
+            return Unavailable(f"{self._rpc.name} is recovering: {obstacle}.")
         return Unavailable(
             f"{group} has no working majority of its replicas. Nothing was done. Try again; if this"
             " lasts, `skerry doctor` says why."
@@ -130,7 +131,7 @@ class Replica:
         if trouble is None and stalled_s > raft.timing.slow_disk_s:
             trouble = f"a sync has been waiting for {stalled_s:.0f} s"
         roles = {
-            "recovering": raft.recovery,
+            "recovering": raft.recovery or self._withdrawn,
             "leader": raft.leadership,
             "candidate": raft.campaign,
             "follower": raft.name in config.voters,
@@ -141,7 +142,7 @@ class Replica:
             role=next((role for role, holds in roles.items() if holds), "outsider"),
             term=raft.state.term,
             leader=raft.leader,
-            recovering=raft.recovery.explain() if raft.recovery else None,
+            recovering=self._obstacle(),
             is_damaged=raft.state.damaged,
             voters=config.voters,
             learners=config.learners,
@@ -218,10 +219,17 @@ class Replica:
             await asyncio.sleep(HAND_OVER_POLL_S)
         return True
 
+    def withdraw(self, reason: str) -> None:
+        self._withdrawn = reason
+
     def wake(self) -> None:
         if not self._is_woken:
             self._is_woken = True
             self._loop.call_soon(self._woken)
+
+    def _obstacle(self) -> str | None:
+        recovery = self.raft.recovery
+        return self._withdrawn or (recovery.explain() if recovery else None)
 
     def _acquaintances(self) -> list[str]:
         group = self._rpc.topology.find(self._rpc.group)
@@ -235,6 +243,8 @@ class Replica:
         self._advance(self._now())
 
     def _receive(self, peer: Identity, message: Message) -> None:
+        if self._withdrawn:
+            return
         now = self._now()
         self.raft.receive(peer.name, message, now)
         self._advance(now)
@@ -267,7 +277,7 @@ class Replica:
                 for member, message in outbox:
                     if member == stable.name:
                         self._loop.call_soon(self._receive, self._rpc.identity, message)
-                    else:
+                    elif not self._withdrawn:
                         self._rpc.send(member, RAFT, message)
             if stable.needs_write():
                 self._writer.start(stable.take_write(now))

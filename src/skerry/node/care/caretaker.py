@@ -211,12 +211,14 @@ class NodeCaretaker(Caretaker):
                 self._use_token_key(public_key)
             case orders.Upload(offset, data):
                 await offload(restoring.receive, data_dir, offset, data)
-            case orders.Restore(life, sha256, only_check):
-                if life == self._life and not self._is_leaving:
-                    await offload(restoring.check_upload, data_dir, self._rpc.group, sha256)
-                    if only_check:
-                        return await self._check_installation()
-                    await offload(restoring.commit_upload, data_dir)
+            case orders.CheckUpload(sha256):
+                await offload(restoring.check_upload, data_dir, self._rpc.group, sha256)
+                await self._check_installation()
+            case orders.Hold(attempt, sha256):
+                await offload(restoring.hold, data_dir, self._rpc.group, attempt, sha256)
+                self._node.homes.replica.withdraw(restoring.WHY_HELD)
+            case orders.Restore(attempt):
+                if await offload(restoring.release, data_dir, attempt) and not self._is_leaving:
                     self._leave()
             case _:
                 await super()._carry_out(order)

@@ -52,12 +52,23 @@ class Upload(_Order, frozen=True):
     data: bytes
 
 
-class Restore(_Order, frozen=True):
-    """Restart from the uploaded backup. With `only_check`, say whether that would work."""
+class CheckUpload(_Order, frozen=True):
+    """Say whether a restart from the uploaded backup would work."""
 
-    life: int
     sha256: bytes
-    only_check: bool
+
+
+class Hold(_Order, frozen=True):
+    """Take no part in the group, also after a restart, until this attempt's `Restore`."""
+
+    attempt: int
+    sha256: bytes
+
+
+class Restore(_Order, frozen=True):
+    """Restart from the backup that this attempt holds. Send it only once every member holds."""
+
+    attempt: int
 
 
 Order = (
@@ -70,6 +81,8 @@ Order = (
     | UseTokenKey
     | Restart
     | Upload
+    | CheckUpload
+    | Hold
     | Restore
 )
 

@@ -1,7 +1,12 @@
 """A backup on its way into a node's data directory.
 
-It is uploaded and checked while the node runs, and takes effect at the next start. That step can
-be repeated after a crash, and it keeps the replica that it replaces.
+A restored replica must never meet one that has yet to be restored: the two would serve together,
+and the second restore would then drop what they had acknowledged. So the file has three names.
+
+1. UPLOAD: it is received and checked while the node serves.
+2. HELD: the replica takes no part in its group, also after a restart.
+3. PENDING, once every member holds: it takes effect at the next start. That step can be repeated
+   after a crash, and it keeps the replica that it replaces.
 """
 
 import hashlib
@@ -20,8 +25,10 @@ from skerry.store.frames import Damaged
 from skerry.store.snapshot import read_snapshot
 
 UPLOAD = "backup.upload"
+HELD_PREFIX = "backup.held-"
 PENDING = "backup.pending"
 KEPT_PREFIX = "before-restore-"
+WHY_HELD = "it is stopped for a restore; if that was interrupted, run `skerry group restore` again"
 
 log = logging.getLogger(__name__)
 
@@ -53,8 +60,27 @@ def check_backup(backup: bytes, group: str) -> None:
         raise Invalid(f"This is a backup of {found}, not of {group}. Nothing was changed.")
 
 
-def commit_upload(data_dir: Path) -> None:
-    rename_durably(data_dir / UPLOAD, data_dir / PENDING)
+def hold(data_dir: Path, group: str, attempt: int, sha256: bytes) -> None:
+    """The attempt is in the file's name, so a late order from an earlier one releases nothing."""
+    held = data_dir / f"{HELD_PREFIX}{attempt}"
+    if not held.exists():
+        check_upload(data_dir, group, sha256)
+        (data_dir / UPLOAD).replace(held)
+    for earlier in set(data_dir.glob(f"{HELD_PREFIX}*")) - {held}:
+        earlier.unlink()
+    sync_directory(data_dir)
+
+
+def why_held(data_dir: Path) -> str | None:
+    return WHY_HELD if any(data_dir.glob(f"{HELD_PREFIX}*")) else None
+
+
+def release(data_dir: Path, attempt: int) -> bool:
+    """Returns False if that attempt holds nothing here, as when the order is a repeat."""
+    held = data_dir / f"{HELD_PREFIX}{attempt}"
+    if is_held := held.exists():
+        rename_durably(held, data_dir / PENDING)
+    return is_held
 
 
 async def restore_if_pending(

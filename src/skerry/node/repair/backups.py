@@ -2,7 +2,7 @@
 
 import hashlib
 
-from skerry.node.care.orders import Inspect, Restore, Upload
+from skerry.node.care.orders import CheckUpload, Hold, Restore, Upload
 from skerry.node.care.restoring import check_backup
 from skerry.node.install.inventory import Machine
 from skerry.node.repair.backup_files import decrypt
@@ -14,7 +14,7 @@ UPLOAD_BYTES = 128 << 10
 
 
 async def restore(crew: Crew, name: str, file: bytes, *, even_if_serving: bool) -> None:
-    """No replica is touched until all of them hold the backup and have checked it."""
+    """No replica stops until all have checked the backup, and none restores until all stop."""
     backup = decrypt(crew.register, file)
     group, digest = crew.group(name), hashlib.sha256(backup).digest()
     check_backup(backup, name)
@@ -26,32 +26,22 @@ async def restore(crew: Crew, name: str, file: bytes, *, even_if_serving: bool) 
         )
     nodes = [crew.register.machine(member.name) for member in group.members]
 
-    async def stage(node: Machine) -> int:
+    async def stage(node: Machine) -> None:
         for offset in range(0, len(backup), UPLOAD_BYTES):
-            report = await crew.order(node, Upload(offset, backup[offset : offset + UPLOAD_BYTES]))
-        await crew.order(node, Restore(report.life, digest, only_check=True))
+            await crew.order(node, Upload(offset, backup[offset : offset + UPLOAD_BYTES]))
+        await crew.order(node, CheckUpload(digest))
         crew.tell(f"{node.name} has checked the backup")
-        return report.life
 
     # The backup's own copy of the map may name members and keys that are long gone.
     _require_all(await crew.brief(name, whole_map=True))
-    lives, failures = await crew.each(nodes, stage)
-    _require_all(failures)
-    _, failures = await crew.each(
-        nodes, lambda node: crew.order(node, Restore(lives[node.name], digest, only_check=False))
-    )
-    if failures:
-        raise OutcomeUnknown(
-            f"{listed(failures)} may not have been restored with the others: "
-            f"{next(iter(failures.values()))} Run the command again, with --discard-current."
-        )
-
-    async def restarted() -> str | None:
-        reports, failures = await crew.order_all(nodes, Inspect())
-        late = [*failures, *(n for n, report in reports.items() if report.life == lives[n])]
-        return f"{listed(late)} has not started yet." if late else None
-
-    await crew.until("the restore", restarted)
+    _require_all((await crew.each(nodes, stage))[1])
+    attempt = crew.rpc.runtime.random.getrandbits(62)
+    for order in (Hold(attempt, digest), Restore(attempt)):
+        if failures := (await crew.order_all(nodes, order))[1]:
+            raise OutcomeUnknown(
+                f"{listed(failures)} did not confirm its step, so {name} may be stopped: "
+                f"{next(iter(failures.values()))} Run the command again."
+            )
     await crew.until_well(name)
     if group.kind == "region":
         await _publish_whole_map(crew)

@@ -9,7 +9,7 @@ from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Group
 from skerry.node.care.agents import FOR_AGENT
 from skerry.node.care.caretaker import CHECK_TIMEOUT_S
-from skerry.node.care.orders import CARE, Learn, Order, Report, Restart, Restore
+from skerry.node.care.orders import CARE, CheckUpload, Hold, Learn, Order, Report, Restart
 from skerry.node.install.inventory import Machine
 from skerry.node.operator import CALLS_AT_ONCE, Operator
 from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, SkerryError, Unavailable
@@ -58,7 +58,8 @@ class Crew:
         return [m for m in everyone if m.home in names and m.name not in waiting]
 
     async def order(self, machine: Machine, order: Order) -> Report:
-        timeout_s = ORDER_TIMEOUT_S + CHECK_TIMEOUT_S * isinstance(order, Restart | Restore)
+        is_checked = isinstance(order, Restart | CheckUpload | Hold)
+        timeout_s = ORDER_TIMEOUT_S + CHECK_TIMEOUT_S * is_checked
         if machine.role == "agent":
             request = machine.name, order
             return await self.rpc.call_group(machine.site, FOR_AGENT, request, timeout_s)
