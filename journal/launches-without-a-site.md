@@ -48,3 +48,20 @@ empty group would need the site to promise that no launch is in flight, and a ne
 An expiry time from the wall clock would drop keys early when the clock steps forward. The leader instead notes a
 revision, waits 11 minutes on its monotonic clock, and drops the keys at or below that revision. That is one pass over
 the table in each lifetime, with no index entry for each launch.
+
+## The twin at a cut site
+
+Ansible searches for a server by name, and creates it if it finds none. A cut site with no index node lists only its own servers, and the header that
+says so is not shown. With no zone in the play, the create then ran at the cut site, and the server existed twice. For two releases the remedy was a warning
+in the README. A play with the real client reproduced it.
+
+| option | why not |
+|---|---|
+| 503 for a search by name that finds nothing there | A play could then create nothing at a cut site, even with its zone. The module also searches for a deleted server's id to see it go. And a search for `web` finds `web-2`, so "nothing" is not enough. |
+| 503 for every create with no zone at a cut site | That refuses the plain `openstack server create`, which searches for nothing. |
+| Keep every project's names at every site | Each site would take every launch in the fleet. |
+| Remember the search, and refuse the create that follows it | Chosen. It refuses only that sequence. |
+
+Only the last was built. Its memory is one node's, so a balancer that sends the search and the create to different nodes defeats it. Nor does it
+help the other way round: a server that was launched during the cut is unknown elsewhere. Refusing whenever any site is named would close that, but then one cut site
+in 300 would stop such plays everywhere.

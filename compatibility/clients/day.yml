@@ -17,7 +17,7 @@
         state: "{{ state }}"
         image: cirros
         flavor: c2
-        availability_zone: site-003
+        availability_zone: "{{ zone or omit }}"
         key_name: ansible
         description: The shop's till
         metadata: {role: till, 地域: 北}

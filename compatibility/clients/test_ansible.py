@@ -10,9 +10,9 @@ import pytest
 def play(environment):
     """Runs day.yml through a site, and returns its counts of changed and failed tasks."""
 
-    def run(site, state="present"):
+    def run(site, state="present", zone="site-003"):
         command = ["ansible-playbook", "-i", "localhost,", "-c", "local"]
-        command += ["-e", f"cloud=demo@{site} state={state}"]
+        command += ["-e", f"cloud=demo@{site} state={state} zone={zone}"]
         command += ["-e", f"ansible_python_interpreter={sys.executable}"]
         done = subprocess.run(
             [*command, Path(__file__).with_name("day.yml")],
@@ -41,3 +41,15 @@ def test_a_second_run_changes_nothing_and_a_cut_makes_no_twin(lab, play, wait_un
     wait_until_listed("site-001", "shop", "SHUTOFF")
     assert play("site-001", "absent") == {"changed": 2, "failed": 0}
     assert list(lab.connect("demo", "site-001").compute.servers(name="^shop$")) == []
+
+
+def test_a_play_with_no_zone_at_a_cut_site_makes_no_twin(lab, play, wait_until_listed):
+    assert play("site-002") == {"changed": 3, "failed": 0}
+    wait_until_listed("site-001", "shop", "SHUTOFF")
+    there = lab.connect("demo", "site-001").compute
+    # No index node stands at site-001, and it forwarded none of those calls.
+    with lab.cut("site-001"):
+        assert play("site-001", zone="") == {"changed": 0, "failed": 1}
+        assert list(there.servers(name="^shop$")) == []
+    wait_until_listed("site-001", "shop", "SHUTOFF")
+    assert play("site-002", "absent") == {"changed": 2, "failed": 0}

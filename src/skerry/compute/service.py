@@ -73,6 +73,8 @@ class Compute:
         check_order(order)
         site = None if order.site is None else known_site(self._homes, order.site)
         launch = await self._resolve(caller, order, request_id)
+        if site is None:
+            self._listing.blind_searches.refuse_twin(caller.project_id, order.name)
         if launch.group is not None and launch.group.policy == "affinity":
             site = await self._site_of_group(launch, launch.group.id)
         if site is None:

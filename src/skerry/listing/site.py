@@ -10,6 +10,7 @@ from skerry.listing import merge, order, rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import NO_ANSWER, Indexes
 from skerry.listing.assembly import Assembly, MixedPage, Wanted
+from skerry.listing.blind_searches import BlindSearches
 from skerry.listing.clocks import at_most_ms
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
@@ -41,6 +42,7 @@ class SiteListing:
         self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
         self._indexes = Indexes(homes.rpc)
         self._forwarded = Forwarded(self._clock)
+        self.blind_searches = BlindSearches(self._clock)
         self._assembly = Assembly(homes, self._mirror, self._indexes, self._forwarded, self._codec)
         # Bit n is set for each live site n.
         self._sites = sum(1 << site.number for site in homes.topology.sites())
@@ -69,6 +71,10 @@ class SiteListing:
                     f"Cannot list every server, as nothing recent is known of {listed}. "
                     "Try again later, or leave out complete=true to see what is known."
                 )
+        if query.name and query.site is None:
+            was_blind = len(set(names) - {self._rpc.site}) >= max(self._sites.bit_count() - 1, 1)
+            project_id = query.project_id or caller.project_id
+            self.blind_searches.note(project_id, query.name, was_blind=was_blind)
         return page
 
     async def last_known(self, caller: Caller, server_id: str) -> Listed | None:
