@@ -4,8 +4,11 @@ import pytest
 
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
-from skerry.node.repair.backup_files import HEADER, decrypt, encrypt
-from skerry.runtime.errors import Invalid
+from skerry.node.repair.backup_files import HEADER, decrypt, encrypt, refuse_if_behind
+from skerry.runtime.errors import Conflict, Invalid
+from skerry.store import frames
+from skerry.store.messages import Base
+from skerry.store.snapshot import Snapshot, SnapshotHead
 
 INVENTORY = Path(__file__).parents[2] / "examples" / "inventory.csv"
 SNAPSHOT = b"a tenant's user data"
@@ -35,3 +38,37 @@ def test_a_backup_that_was_cut_short_is_refused(register, length):
 
 def test_a_backup_from_before_encryption_is_still_read(register):
     assert decrypt(register, SNAPSHOT) == SNAPSHOT
+
+
+def snapshot_at(index, group="oslo"):
+    head = SnapshotHead(group, Base(index, 1), term=1, stamp_floor_ms=0, keys=0)
+    return b"".join(Snapshot(head, {}).pieces(bytes(frames.SALT_BYTES)))
+
+
+def saved(directory, *files):
+    paths = [directory / f"oslo.{day}.backup" for day in range(len(files))]
+    for path, file in zip(paths, files, strict=True):
+        path.write_bytes(file)
+    return paths
+
+
+@pytest.mark.parametrize("latest", ["cut short", "empty", "a stale survivor's", "another group's"])
+def test_the_latest_file_does_not_hide_a_backup_that_holds_more(register, tmp_path, latest):
+    last = {
+        "cut short": encrypt(register, snapshot_at(30))[:-1],
+        "empty": b"",
+        "a stale survivor's": encrypt(register, snapshot_at(5)),
+        "another group's": encrypt(register, snapshot_at(30, "oslo.east")),
+    }[latest]
+    paths = saved(tmp_path, *(encrypt(register, snapshot_at(n)) for n in (15, 20)), last)
+    with pytest.raises(Conflict, match=r"holds less than .*oslo\.1\.backup"):
+        refuse_if_behind(register, snapshot_at(10), paths)
+    refuse_if_behind(register, snapshot_at(20), paths)
+
+
+def test_a_backup_in_a_later_format_is_not_taken_for_a_damaged_one(register, tmp_path, monkeypatch):
+    with monkeypatch.context() as later:
+        later.setattr(frames, "FORMAT_VERSION", frames.FORMAT_VERSION + 1)
+        paths = saved(tmp_path, encrypt(register, snapshot_at(20)))
+    with pytest.raises(Invalid, match="the version of Skerry that wrote it"):
+        refuse_if_behind(register, snapshot_at(10), paths)

@@ -11,7 +11,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 from skerry.node.install.register import Register
-from skerry.runtime.errors import Conflict, Invalid
+from skerry.runtime.errors import Conflict
 from skerry.store.frames import Damaged
 from skerry.store.snapshot import read_snapshot
 
@@ -32,22 +32,29 @@ def decrypt(register: Register, file: bytes) -> bytes:
     try:
         return _cipher(register).decrypt(body[:NONCE_BYTES], body[NONCE_BYTES:], HEADER)
     except (InvalidTag, ValueError):
-        raise Invalid(
+        raise Damaged(
             f"That is not a whole backup of the fleet in {register.path}: it is damaged, or was "
             "made with another operator's directory. Nothing was changed."
         ) from None
 
 
 def refuse_if_behind(register: Register, salvaged: bytes, backups: Iterable[Path]) -> None:
-    """A survivor may have been down for long, and its file would still have the latest name."""
-    if (latest := max(backups, default=None)) is None:
-        return
-    try:
-        held = read_snapshot(decrypt(register, latest.read_bytes())).head.base.index
-    except (Invalid, Damaged):
-        return
-    if read_snapshot(salvaged).head.base.index < held:
-        raise Conflict(f"That replica holds less than {latest}. Restore that file instead.")
+    """A survivor may have been down for long, and its file would still have the latest name.
+
+    Every file is read, as the one with the latest name may be damaged, or such a survivor's.
+    """
+    survivor = read_snapshot(salvaged).head
+    fuller: list[tuple[int, Path]] = []
+    for path in backups:
+        try:
+            head = read_snapshot(decrypt(register, path.read_bytes())).head
+        except Damaged:
+            continue
+        # A name may hold dots, so the files of oslo.east look like oslo's.
+        if head.group == survivor.group and head.base.index > survivor.base.index:
+            fuller.append((head.base.index, path))
+    if fuller:
+        raise Conflict(f"That replica holds less than {max(fuller)[1]}. Restore that file instead.")
 
 
 def _cipher(register: Register) -> ChaCha20Poly1305:
