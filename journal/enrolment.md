@@ -36,6 +36,22 @@ failed with "The token was not issued by this fleet". The lab cannot show this, 
 everything before it starts anything. Publishing now reads each group at the moment of its write,
 and repeats until nothing is left.
 
+## An old copy of the directory
+
+In a lab, an old copy erased a revocation from the fleet's directory in two ways: `serve` published a host's enrolment,
+and `publish` sent a change that had been waiting when the copy was made. It could not reuse a site's number, which the
+directory refuses.
+
+| option | outcome |
+|---|---|
+| Refuse when a command starts, if the fleet's version of a group is higher | Not enough. `serve` has to start while no node answers, and a change that it then makes takes a higher version from the clock. |
+| Refuse to start unless a node answers | A new fleet has none. |
+| Ask the fleet before each enrolment | Each machine of a new fleet could wait for a timeout. |
+| Keep each group's versions since it was last published, and refuse a later one that is not among them | Chosen. Commands check when they start, and publishing checks again at each region that it writes to, which must answer. |
+
+A copy whose waiting changes are exactly the fleet's map is accepted, as it has missed no change. If it was made before
+the fleet first ran, it also makes the first admin again, should that user have been deleted.
+
 ## Spreadsheets
 
 Of 66 rewritten forms of the example inventory, 34 gave the same fleet, 32 were refused, and none was

@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from tests.lab.waiting import eventually
+from skerry.node.install.register import Register
+from tests.lab.waiting import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.slow
 SITE, REGION = "site-002", "region-01"
@@ -20,6 +21,35 @@ def test_an_old_operators_directory_cannot_undo_a_revocation(desk, tmp_path):
         assert "is an old copy" in refusal and f"changes to {SITE}." in refusal
     desk.run(*restore)
     desk.run("revoke", f"{SITE}/node-2", "--yes", "--fleet", old, "--even-if-old")
+
+
+def test_an_old_directory_neither_enrols_nor_publishes(desk, tmp_path):
+    # As when the copy is made before the regions have heard of an enrolment.
+    with Register(desk.folder.fleet) as register:
+        register.put_group(register.group(SITE))
+    old, log = shutil.copytree(desk.folder.fleet, tmp_path / "old"), tmp_path / "serve.log"
+    desk.run("revoke", f"{SITE}/node-2", "--yes")
+    for command in (("fleet", "publish"), ("group", "refresh")):
+        assert "is an old copy" in desk.refusal(*command, "--fleet", old)
+    assert desk.spawn("fleet", "serve", "--fleet", old, log=log).wait(PATIENCE_S) == 1
+    assert "is an old copy" in log.read_text() and "listening" not in log.read_text()
+    assert desk.attempt("fleet", "publish", "--fleet", old, "--even-if-old").returncode == 0
+
+
+def test_what_an_old_directory_enrolled_while_the_fleet_was_down_is_not_published(desk, tmp_path):
+    old, log = shutil.copytree(desk.folder.fleet, tmp_path / "old"), tmp_path / "serve.log"
+    desk.run("revoke", f"{SITE}/node-2", "--yes")
+    nodes = [row["name"] for row in desk.run("fleet", "list") if row["role"] != "agent"]
+    desk.lab.pause(*nodes)
+    service = desk.spawn("fleet", "serve", "--fleet", old, log=log)
+    eventually(lambda: "listening" in log.read_text())
+    (token,) = desk.run("fleet", "token", f"{SITE}/agent", "--fleet", old).values()
+    assert desk.attempt("enrol", tmp_path / "host", stdin=token).returncode == 0
+    desk.lab.resume(*nodes)
+    assert service.wait(PATIENCE_S) == 1
+    assert "is an old copy" in log.read_text()
+    # The latest directory would be refused, had the fleet taken anything from the other.
+    desk.publish()
 
 
 def test_a_survivor_that_is_behind_the_latest_backup_is_not_salvaged(desk, tmp_path):

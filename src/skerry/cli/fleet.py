@@ -9,7 +9,8 @@ from pathlib import Path
 import click
 import msgspec
 
-from skerry.cli.output import echo_json, echo_table, json_option, progress
+from skerry.cli.output import echo_json, echo_table, json_option
+from skerry.cli.repairs import publishes_map, with_crew
 from skerry.cli.table import CommandTable
 from skerry.monitoring.health import health_of
 from skerry.node.config import parse_address
@@ -17,9 +18,11 @@ from skerry.node.install import enrolment
 from skerry.node.install.inventory import Machine
 from skerry.node.install.machine import listen_address
 from skerry.node.install.new_groups import plan_additions
+from skerry.node.install.old_register import OldRegister
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
 from skerry.node.operator import operate
+from skerry.node.repair.crew import Crew
 from skerry.runtime.errors import SkerryError
 
 MORE_COMMANDS: dict[str, tuple[str, str]] = {}
@@ -165,24 +168,22 @@ def token(
 @fleet.command()
 @fleet_option
 @address_option
+@publishes_map
 def serve(fleet_dir: Path, address: str) -> None:
     """Enrol machines that bring a token, and publish the changes, until stopped.
 
     The fleet does not need this to keep running.
     """
-    asyncio.run(_serve(fleet_dir, listen_address(address)))
+    with_crew(fleet_dir, lambda crew: _serve(crew, listen_address(address)))
 
 
 @fleet.command()
 @fleet_option
+@publishes_map
 def publish(fleet_dir: Path) -> None:
     """Tell the running fleet about new sites and keys, as `serve` does."""
-
-    async def run() -> None:
-        async with operate(fleet_dir) as operator:
-            click.echo(f"Published changes to {len(await operator.publish())} sites and regions.")
-
-    asyncio.run(run())
+    published = with_crew(fleet_dir, lambda crew: crew.operator.publish())
+    click.echo(f"Published changes to {len(published)} sites and regions.")
 
 
 @fleet.command("list")
@@ -227,23 +228,24 @@ def status(fleet_dir: Path, as_json: bool) -> None:
         raise click.exceptions.Exit(1)
 
 
-async def _serve(fleet_dir: Path, address: str) -> None:
+async def _serve(crew: Crew, address: str) -> None:
     from skerry.node.install.enrolment_service import enrolment_service
 
-    tell, said = progress(), ""
+    tell, said = crew.tell, ""
     stopping = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stopping.set)
-    async with (
-        operate(fleet_dir) as operator,
-        enrolment_service(operator.register, address, lambda g: tell(f"enrolled {g.machine.name}")),
+    async with enrolment_service(
+        crew.register, address, lambda grant: tell(f"enrolled {grant.machine.name}")
     ):
         tell(f"listening on {address}")
         while not stopping.is_set():
             try:
-                if await operator.publish():
+                if await crew.operator.publish():
                     said = ""
                 state = "the running fleet has every change"
+            except OldRegister:
+                raise
             except SkerryError:
                 state = "changes will be published when the regions' nodes are running"
             if state != said:

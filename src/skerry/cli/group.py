@@ -202,6 +202,7 @@ def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
 @group.command()
 @fleet_option
 @json_option
+@publishes_map
 @groups_argument
 def refresh(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
     """Send the fleet map to each GROUP, or to all, without the directory.

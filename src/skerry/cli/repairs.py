@@ -11,7 +11,6 @@ import click
 from skerry.cli.output import echo_json, echo_table, progress
 from skerry.node.operator import operate
 from skerry.node.repair.crew import PATIENCE_S, Crew
-from skerry.node.repair.old_register import refuse_old_register
 
 T = TypeVar("T")
 
@@ -27,11 +26,11 @@ wait_option = click.option(
 )
 group_argument = click.argument("name", metavar="GROUP")
 groups_argument = click.argument("names", metavar="[GROUP]...", nargs=-1)
-_CHECKS_REGISTER = "skerry.checks_register"
+_EVEN_IF_OLD = "skerry.even_if_old"
 
 
 def _note_register_check(context: click.Context, _: click.Parameter, even_if_old: bool) -> None:
-    context.meta[_CHECKS_REGISTER] = not even_if_old
+    context.meta[_EVEN_IF_OLD] = even_if_old
 
 
 # Marks a command that publishes from the register, which `with_crew` then checks first.
@@ -48,10 +47,11 @@ def with_crew(
     fleet_dir: Path, work: Callable[[Crew], Awaitable[T]], patience_s: float = PATIENCE_S
 ) -> T:
     async def run() -> T:
-        async with operate(fleet_dir) as operator:
+        meta = click.get_current_context().meta
+        async with operate(fleet_dir, even_if_old=meta.get(_EVEN_IF_OLD, False)) as operator:
             crew = Crew(operator, progress(), patience_s)
-            if click.get_current_context().meta.get(_CHECKS_REGISTER):
-                await refuse_old_register(crew)
+            if _EVEN_IF_OLD in meta:
+                await operator.refuse_if_old()
             return await work(crew)
 
     return asyncio.run(run())

@@ -2,14 +2,19 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Iterable
+from itertools import starmap
 from pathlib import Path
+from typing import TypeVar
 
 from skerry.directory.bootstrap import bootstrap
 from skerry.directory.membership import Memberships
+from skerry.directory.placement import home_of
 from skerry.mapper import Homes
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Group, Topology
+from skerry.node.install.old_register import OldRegister, refuse_old_register
 from skerry.node.install.register import Register
 from skerry.node.process import allow_many_files, open_network
 from skerry.runtime import real_runtime
@@ -18,18 +23,43 @@ from skerry.store import client_store
 from skerry.store.interface import Status
 from skerry.store.operations import STATUS
 
+T = TypeVar("T")
+
 CALLS_AT_ONCE = 64
 STATUS_TIMEOUT_S = 2.0
+# Of sites, and of regions. Each has a copy of the whole map.
+ASKED_OF_A_KIND = 3
+MAP_TIMEOUT_S = 4.0
 
 
 class Operator:
-    def __init__(self, register: Register) -> None:
-        self.register = register
+    def __init__(self, register: Register, *, even_if_old: bool = False) -> None:
+        self.register, self._even_if_old = register, even_if_old
         self.runtime = real_runtime()
         self.topology = Topology(register.groups())
         self.rpc = Rpc(self.runtime, open_network(register.tls), self.topology)
         self.homes = Homes(self.rpc, client_store(self.runtime, self.rpc))
+        self._memberships = Memberships(self.homes)
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
+
+    async def refuse_if_old(self) -> None:
+        """Before a command acts. It passes if nobody answers, as in a fleet that is new or down."""
+
+        async def check_at(group: Group) -> None:
+            try:
+                await self._check_at(group.name)
+            except OldRegister:
+                raise
+            except SkerryError:
+                pass
+
+        kinds = self.topology.regions(), self.topology.sites()
+        await _all(check_at(group) for groups in kinds for group in groups[:ASKED_OF_A_KIND])
+
+    async def _check_at(self, asked: str) -> None:
+        if not self._even_if_old:
+            fleet_map = await self._memberships.everything(asked, MAP_TIMEOUT_S)
+            refuse_old_register(self.register, fleet_map)
 
     async def publish(self) -> list[Group]:
         """Tell the fleet what has changed in the register, and give a new fleet its admin.
@@ -43,21 +73,25 @@ class Operator:
                 self.topology.put(group)
             # Regions first, so that no node hears of a site in a region that it does not know.
             for kind in ("region", "site"):
-                work = (self._publish(group.name) for group in changed if group.kind == kind)
-                for outcome in await asyncio.gather(*work, return_exceptions=True):
-                    if isinstance(outcome, BaseException):
-                        raise outcome
-                    published.append(outcome)
+                by_home: defaultdict[str, list[str]] = defaultdict(list)
+                for name in (group.name for group in changed if group.kind == kind):
+                    by_home[home_of(self.topology, name).name].append(name)
+                for groups in await _all(starmap(self._publish_at, by_home.items())):
+                    published += groups
         # Once only, or an admin who was removed on purpose would come back.
         if not (marker := self.register.path / "admin-created").exists():
             await bootstrap(self.homes, self.register.admin_password)
             marker.touch()
         return published
 
+    async def _publish_at(self, home: str, names: list[str]) -> list[Group]:
+        # The home has to answer, so nothing is overwritten unseen.
+        await self._check_at(home)
+        return await _all(map(self._publish, names))
+
     async def _publish(self, name: str) -> Group:
         async with self._turns:
-            memberships = Memberships(self.homes)
-            group = await memberships.change(None, name, lambda _: self.register.group(name))
+            group = await self._memberships.change(None, name, lambda _: self.register.group(name))
         self.register.mark_published([group])
         return group
 
@@ -74,11 +108,21 @@ class Operator:
         return dict(await asyncio.gather(*map(ask, members)))
 
 
+async def _all(work: Iterable[Awaitable[T]]) -> list[T]:
+    """Lets all of it end before it raises the first failure."""
+    results: list[T] = []
+    for outcome in await asyncio.gather(*work, return_exceptions=True):
+        if isinstance(outcome, BaseException):
+            raise outcome
+        results.append(outcome)
+    return results
+
+
 @contextlib.asynccontextmanager
-async def operate(fleet_dir: Path) -> AsyncIterator[Operator]:
+async def operate(fleet_dir: Path, *, even_if_old: bool = False) -> AsyncIterator[Operator]:
     allow_many_files()
     with Register(fleet_dir) as register:
-        operator = Operator(register)
+        operator = Operator(register, even_if_old=even_if_old)
         try:
             yield operator
         finally:

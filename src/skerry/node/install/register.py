@@ -35,6 +35,8 @@ CREATE TABLE machines (
 );
 PRAGMA user_version = {FORMAT_VERSION};
 """
+# Made on first use, as registers from earlier releases lack it and a copy may be read-only.
+_FORMER = "CREATE TABLE IF NOT EXISTS former (name TEXT, version INT, PRIMARY KEY (name, version))"
 
 
 class Register:
@@ -141,11 +143,30 @@ class Register:
     def put_group(self, group: Group) -> None:
         # By the clock too, so that a register restored from its own backup still moves forward.
         group = replace(group, version=max(group.version + 1, int(time.time() * 1000)))
-        self.db.execute(
-            "INSERT INTO groups VALUES (?, ?, 0) "
-            "ON CONFLICT DO UPDATE SET body = excluded.body, published = 0",
-            (group.name, msgspec.json.encode(group)),
-        )
+        with self.transaction():
+            self._note_former_version(group.name)
+            self.db.execute(
+                "INSERT INTO groups VALUES (?, ?, 0) "
+                "ON CONFLICT DO UPDATE SET body = excluded.body, published = 0",
+                (group.name, msgspec.json.encode(group)),
+            )
+
+    def _note_former_version(self, name: str) -> None:
+        self.db.execute(_FORMER)
+        row = self.db.execute("SELECT published FROM groups WHERE name = ?", (name,)).fetchone()
+        if row and row[0]:
+            self.db.execute("DELETE FROM former WHERE name = ?", (name,))
+        version = self.group(name).version if row else 0
+        self.db.execute("INSERT OR IGNORE INTO former VALUES (?, ?)", (name, version))
+
+    def versions(self) -> dict[str, set[int]]:
+        """Each group's versions here, from the last published one on. A new group's begin at 0."""
+        versions = {group.name: {group.version} for group in self.groups()}
+        if self.db.execute("SELECT 1 FROM sqlite_master WHERE name = 'former'").fetchone():
+            query = "SELECT name, version FROM former JOIN groups USING (name) WHERE NOT published"
+            for name, version in self.db.execute(query):
+                versions.setdefault(name, set()).add(version)
+        return versions
 
     def mark_published(self, groups: list[Group]) -> None:
         """A group that has changed again meanwhile stays unpublished."""
