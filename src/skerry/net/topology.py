@@ -103,6 +103,11 @@ class Topology:
         except KeyError:
             raise Unavailable(f"This node does not know {name} yet. Try again.") from None
 
+    def names_in(self, name: str) -> list[str]:
+        """The group's members, or none if it is not known yet."""
+        group = self._groups.get(name)
+        return [member.name for member in group.members] if group else []
+
     def groups(self) -> list[Group]:
         """Every group, retired ones included."""
         return list(self._groups.values())

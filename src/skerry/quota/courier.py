@@ -183,16 +183,12 @@ class Courier:
             self._bounce(notes)
 
     def _is_in_reach(self, hop: str) -> bool:
-        is_connected = any(map(self._homes.rpc.is_connected, self._members_of(hop)))
+        is_connected = any(map(self._homes.rpc.is_connected, self._homes.topology.names_in(hop)))
         return is_connected and not self._is_mostly_down(hop)
 
     def _is_mostly_down(self, hop: str) -> bool:
-        members = self._members_of(hop)
+        members = self._homes.topology.names_in(hop)
         return 2 * sum(map(self._homes.rpc.is_down, members)) >= len(members)
-
-    def _members_of(self, hop: str) -> list[str]:
-        group = self._homes.topology.find(hop)
-        return [member.name for member in group.members] if group else []
 
     def _is_between_regions(self, hop: str) -> bool:
         own, region_of = self._homes.group, self._tree.region_of

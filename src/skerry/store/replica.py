@@ -53,7 +53,8 @@ class Replica:
         self._loop, self._now = asyncio.get_running_loop(), runtime.clock.monotonic
         now = self._now()
         stable = Stable(rpc.name, loaded.state, loaded.log)
-        self.raft = Raft(stable, timing, runtime.random, self._acquaintances, now)
+        acquaintances = partial(rpc.topology.names_in, rpc.group)
+        self.raft = Raft(stable, timing, runtime.random, acquaintances, now)
         self.machine = Machine(loaded.snapshot, now)
         self.deadlines = Deadlines(runtime.clock)
         self.compaction = Compaction(runtime, rpc, self.raft, self.machine, files, self.wake)
@@ -230,10 +231,6 @@ class Replica:
     def _obstacle(self) -> str | None:
         recovery = self.raft.recovery
         return self._withdrawn or (recovery.explain() if recovery else None)
-
-    def _acquaintances(self) -> list[str]:
-        group = self._rpc.topology.find(self._rpc.group)
-        return [member.name for member in group.members] if group else []
 
     def _stop(self, _: object) -> None:
         self._is_stopped = True
