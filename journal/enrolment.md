@@ -47,7 +47,8 @@ directory refuses.
 | Refuse when a command starts, if the fleet's version of a group is higher | Not enough. `serve` has to start while no node answers, and a change that it then makes takes a higher version from the clock. |
 | Refuse to start unless a node answers | A new fleet has none. |
 | Ask the fleet before each enrolment | Each machine of a new fleet could wait for a timeout. |
-| Keep each group's versions since it was last published, and refuse a later one that is not among them | Chosen. Commands check when they start, and publishing checks again at each region that it writes to, which must answer. |
+| Keep each group's versions since it was last published, and refuse a later one that is not among them | Chosen. Commands check when they start, and publishing checks each group in the edit that overwrites it. |
+| Have publishing read the whole map from each region first | Built first. At 300 sites that is 190 kB, which a lossy link may not carry within the timeout. The lab gives an operator no WAN, so no test would have shown it. |
 
 A copy whose waiting changes are exactly the fleet's map is accepted, as it has missed no change. If it was made before
 the fleet first ran, it also makes the first admin again, should that user have been deleted.

@@ -53,10 +53,10 @@ the ordinary backup had.
 | Compare the sum of the groups' versions, which nodes already report | One fresh change can hide a missed one. |
 | Adopt the fleet's newer map | A stolen node could then change the map. |
 | Check only in a region's restore | `rotate` and `revoke` publish stale groups too. |
-| Compare each group's version at three regions and three sites, and refuse | Chosen. `--even-if-old` is there so that neither a lost copy nor a lying node can block a revocation. |
+| Compare each group's version at three regions and three sites, and refuse | Chosen, and [later made stricter](enrolment.md#an-old-copy-of-the-directory). `--even-if-old` is there so that neither a lost copy nor a lying node can block a revocation. |
 
 For the salvaged file, printing its revision would only have been a warning, and refusing older files at the restore would forbid going back on purpose. So the salvage
-itself is refused if the latest backup in its directory holds more. It cannot tell if that backup is elsewhere, or damaged. None of the options was measured.
+itself is refused if any whole backup in its directory holds more. It cannot tell if that backup is elsewhere. None of the options was measured.
 
 ## What the checker can and cannot say
 

@@ -2,19 +2,17 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Iterable
-from itertools import starmap
+from itertools import chain
 from pathlib import Path
 from typing import TypeVar
 
 from skerry.directory.bootstrap import bootstrap
 from skerry.directory.membership import Memberships
-from skerry.directory.placement import home_of
 from skerry.mapper import Homes
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Group, Topology
-from skerry.node.install.old_register import OldRegister, refuse_old_register
+from skerry.node.install.old_register import refuse_old_register
 from skerry.node.install.register import Register
 from skerry.node.process import allow_many_files, open_network
 from skerry.runtime import real_runtime
@@ -45,21 +43,16 @@ class Operator:
     async def refuse_if_old(self) -> None:
         """Before a command acts. It passes if nobody answers, as in a fleet that is new or down."""
 
-        async def check_at(group: Group) -> None:
+        async def map_at(group: Group) -> list[Group]:
             try:
-                await self._check_at(group.name)
-            except OldRegister:
-                raise
+                return await self._memberships.everything(group.name, MAP_TIMEOUT_S)
             except SkerryError:
-                pass
+                return []
 
-        kinds = self.topology.regions(), self.topology.sites()
-        await _all(check_at(group) for groups in kinds for group in groups[:ASKED_OF_A_KIND])
-
-    async def _check_at(self, asked: str) -> None:
         if not self._even_if_old:
-            fleet_map = await self._memberships.everything(asked, MAP_TIMEOUT_S)
-            refuse_old_register(self.register, fleet_map)
+            kinds = self.topology.regions(), self.topology.sites()
+            maps = await _all(map_at(g) for groups in kinds for g in groups[:ASKED_OF_A_KIND])
+            refuse_old_register(self.register, chain.from_iterable(maps))
 
     async def publish(self) -> list[Group]:
         """Tell the fleet what has changed in the register, and give a new fleet its admin.
@@ -73,25 +66,21 @@ class Operator:
                 self.topology.put(group)
             # Regions first, so that no node hears of a site in a region that it does not know.
             for kind in ("region", "site"):
-                by_home: defaultdict[str, list[str]] = defaultdict(list)
-                for name in (group.name for group in changed if group.kind == kind):
-                    by_home[home_of(self.topology, name).name].append(name)
-                for groups in await _all(starmap(self._publish_at, by_home.items())):
-                    published += groups
+                published += await _all(self._publish(g.name) for g in changed if g.kind == kind)
         # Once only, or an admin who was removed on purpose would come back.
         if not (marker := self.register.path / "admin-created").exists():
             await bootstrap(self.homes, self.register.admin_password)
             marker.touch()
         return published
 
-    async def _publish_at(self, home: str, names: list[str]) -> list[Group]:
-        # The home has to answer, so nothing is overwritten unseen.
-        await self._check_at(home)
-        return await _all(map(self._publish, names))
-
     async def _publish(self, name: str) -> Group:
+        def overwrite(current: Group | None) -> Group:
+            if current and not self._even_if_old:
+                refuse_old_register(self.register, [current])
+            return self.register.group(name)
+
         async with self._turns:
-            group = await self._memberships.change(None, name, lambda _: self.register.group(name))
+            group = await self._memberships.change(None, name, overwrite)
         self.register.mark_published([group])
         return group
 
