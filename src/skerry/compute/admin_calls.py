@@ -7,6 +7,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from skerry.directory import Caller, Tokens
+from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.net.rpc import nodes_and_operators, operators
 from skerry.runtime.errors import Forbidden, Invalid, SkerryError, Unavailable
@@ -62,8 +63,13 @@ class AdminGate:
 class AdminCalls:
     """The caller's side. A caller of None stands for this process's operator certificate."""
 
-    def __init__(self, homes: Homes) -> None:
-        self._homes = homes
+    def __init__(self, homes: Homes, copy: Copy | None) -> None:
+        self._homes, self._copy = homes, copy
+
+    async def learn_of_new_sites(self) -> None:
+        """One may have joined a moment ago. An operator has no copy, and goes by its own map."""
+        if self._copy is not None:
+            await self._copy.catch_up_everywhere()
 
     async def write(
         self,

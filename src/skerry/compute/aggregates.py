@@ -1,10 +1,14 @@
 """Named sets of one site's hosts. Their metadata is copied onto the hosts, for placement."""
 
+from contextlib import suppress
+
 from skerry.compute import hosts
 from skerry.compute.admin_calls import AdminCalls, AdminGate, Signed, admin_procedure
+from skerry.compute.host_admin import HostAdmin
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.compute.orders import AggregateChange
 from skerry.directory import Caller
+from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate
 from skerry.net.topology import Group
@@ -32,8 +36,9 @@ def serve_aggregates(gate: AdminGate, site: Group) -> None:
 
 
 class Aggregates:
-    def __init__(self, homes: Homes) -> None:
-        self._homes, self._calls = homes, AdminCalls(homes)
+    def __init__(self, homes: Homes, copy: Copy | None = None) -> None:
+        self._homes, self._calls = homes, AdminCalls(homes, copy)
+        self._hosts = HostAdmin(homes, copy)
 
     async def create(self, caller: Caller | None, name: str, site: str | None) -> Aggregate:
         """With no site, at this one."""
@@ -43,18 +48,35 @@ class Aggregates:
         return await self._calls.read_everywhere(caller, LIST)
 
     async def get(self, caller: Caller | None, number: int) -> Aggregate:
-        return await self._calls.read(caller, self._home(number), GET, number)
+        return await self._calls.read(caller, await self._home(number), GET, number)
 
     async def change(
         self, caller: Caller | None, number: int, change: AggregateChange
     ) -> Aggregate:
-        return await self._calls.write(caller, self._home(number), CHANGE, (number, change))
+        return await self._calls.write(caller, await self._home(number), CHANGE, (number, change))
+
+    async def add_host(self, caller: Caller | None, number: int, wanted: str) -> Aggregate:
+        """The aggregate's site knows only its own hosts, so its "not found" is not the answer."""
+        with suppress(NotFound):
+            return await self.change(caller, number, AggregateChange(add_host=wanted))
+        site = (await self.get(caller, number)).site
+        host = (await self._hosts.find(caller, wanted)).host
+        if host.site != site:
+            raise Conflict(
+                f"Host {host.name} is at {host.site}, and aggregate {number} holds only hosts of "
+                f"{site}. Nothing was done. Use an aggregate that was created with the "
+                f"availability_zone {host.site}."
+            )
+        return await self.change(caller, number, AggregateChange(add_host=host.name))
 
     async def delete(self, caller: Caller | None, number: int) -> None:
-        await self._calls.write(caller, self._home(number), DELETE, number)
+        await self._calls.write(caller, await self._home(number), DELETE, number)
 
-    def _home(self, number: int) -> str:
-        site = self._homes.topology.site_by_number(number // NUMBERS_PER_SITE)
+    async def _home(self, number: int) -> str:
+        topology, site_number = self._homes.topology, number // NUMBERS_PER_SITE
+        if site_number and topology.site_by_number(site_number) is None:
+            await self._calls.learn_of_new_sites()
+        site = topology.site_by_number(site_number)
         if site is None or site.retired:
             raise _not_found(number)
         return site.name
@@ -85,10 +107,11 @@ def _change(tx: Transaction, number: int, change: AggregateChange) -> Aggregate:
         if change.add_host in members:
             raise Conflict(f"Aggregate {number} already has host {change.add_host}.")
         members.append(hosts.existing(tx, change.add_host).name)
-    if change.remove_host is not None:
-        if change.remove_host not in members:
-            raise NotFound(f"Aggregate {number} has no host {change.remove_host}.")
-        members.remove(change.remove_host)
+    if (wanted := change.remove_host) is not None:
+        leaving = [name for name in members if hosts.existing(tx, name).answers_to(wanted)]
+        if not leaving:
+            raise NotFound(f"Aggregate {number} has no host {wanted}.")
+        members.remove(wanted if wanted in members else leaving[0])
     merged = {**before.metadata, **change.metadata}
     metadata = {key: value for key, value in merged.items() if value is not None}
     if len(metadata) > MAX_METADATA_ITEMS:

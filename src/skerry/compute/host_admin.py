@@ -1,5 +1,6 @@
 """What admins and operators do to hosts, from any process of the fleet."""
 
+from collections.abc import Callable
 from contextlib import suppress
 
 from skerry.compute import addresses, cross_check, emptying, hosts, settings
@@ -24,6 +25,7 @@ from skerry.compute.progress import Progress
 from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S, Sessions
 from skerry.compute.summaries import SUMMARY, summarise
 from skerry.directory import Caller
+from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
 from skerry.models.servers import site_number_of
@@ -83,8 +85,8 @@ def serve_host_admin(
 class HostAdmin:
     """A caller of None stands for this process's operator certificate."""
 
-    def __init__(self, homes: Homes) -> None:
-        self._homes, self._calls = homes, AdminCalls(homes)
+    def __init__(self, homes: Homes, copy: Copy | None = None) -> None:
+        self._homes, self._calls = homes, AdminCalls(homes, copy)
 
     async def register(self, caller: Caller | None, site: str, specs: list[HostSpec]) -> list[Host]:
         return await self._calls.write(caller, site, REGISTER, specs)
@@ -96,17 +98,30 @@ class HostAdmin:
         """The hosts, and the sites that could not be asked."""
         return await self._calls.read_everywhere(caller, LIST)
 
+    async def search(
+        self, caller: Caller | None, is_wanted: Callable[[Host], bool]
+    ) -> tuple[list[Host], list[str]]:
+        """As `everywhere`, but a result with no wanted host proves that the fleet has none."""
+        topology = self._homes.topology
+        asked = {site.name for site in topology.sites()}
+        found, silent = await self.everywhere(caller)
+        if not silent and not any(map(is_wanted, found)):
+            await self._calls.learn_of_new_sites()
+            if any(site.name not in asked for site in topology.sites()):
+                found, silent = await self.everywhere(caller)
+        if silent and not any(map(is_wanted, found)):
+            raise Unavailable(f"The host may be at {silent[0]}, which is unreachable.")
+        return found, silent
+
     async def find(self, caller: Caller | None, wanted: str) -> HostDetail:
-        """By name, UUID or number. A name that does not begin with its site's is looked for."""
+        """By name, UUID or number. The site that it seems to name is only the first one asked."""
         if site := self._site_named_by(wanted):
             with suppress(NotFound):
                 return await self._calls.read(caller, site, FIND, wanted)
-        found, silent = await self.everywhere(caller)
+        found, _ = await self.search(caller, lambda host: host.answers_to(wanted))
         for host in found:
-            if host.name == wanted:
+            if host.answers_to(wanted):
                 return await self.detail(caller, host)
-        if silent and site is None:
-            raise Unavailable(f"Host {wanted[:255]} may be at {silent[0]}, which is unreachable.")
         raise NotFound(f"Compute host {wanted[:255]} could not be found.")
 
     async def detail(self, caller: Caller | None, host: Host) -> HostDetail:

@@ -66,7 +66,7 @@ def _check(spec: HostSpec) -> None:
 
 def detail(reader: Reader, wanted: str) -> HostDetail:
     """`wanted` is the host's name, its UUID or its number."""
-    by_id = reader.query(Host).keep(lambda host: wanted in (host.id, str(host.number)))
+    by_id = reader.query(Host).keep(lambda host: host.answers_to(wanted))
     host = reader.get(Host, wanted) or by_id.first() or existing(reader, wanted)
     return HostDetail(host, tuple((s.id, s.name) for s in servers_on(reader, host.name)))
 

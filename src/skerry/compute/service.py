@@ -1,6 +1,5 @@
 """The compute service of one node. Any site takes any call, and sends it to the server's home."""
 
-import asyncio
 from collections.abc import Awaitable
 from typing import TypeVar
 
@@ -54,8 +53,8 @@ class Compute:
         self._clock, self._copy = homes.runtime.clock, tokens.copy
         self._siting, self._keys = Siting(homes), keys.EntryKeys(homes)
         self._site_number = homes.topology.group(homes.site).number
-        self.hosts = HostAdmin(homes)
-        self.aggregates = Aggregates(homes)
+        self.hosts = HostAdmin(homes, tokens.copy)
+        self.aggregates = Aggregates(homes, tokens.copy)
 
         scheduler = Scheduler(homes.site)
         progress = Progress(quota, scheduler)
@@ -154,7 +153,7 @@ class Compute:
             raise no_such_server(server_id)
         if topology.site_by_number(number) is None:
             # The site may have joined a moment ago, and "not found" must never be a guess.
-            await asyncio.gather(*(self._copy.catch_up(region) for region in topology.regions()))
+            await self._copy.catch_up_everywhere()
         site = topology.site_by_number(number)
         if site is None or site.retired:
             raise no_such_server(server_id)

@@ -66,6 +66,10 @@ class Copy:
             cause = outcome.result() if outcome.done() else "it did not answer in time."
             raise Unavailable(f"Cannot bring this site's directory level with {home.name}: {cause}")
 
+    async def catch_up_everywhere(self) -> None:
+        """Return once the fleet map has every site that joined before the call."""
+        await asyncio.gather(*map(self.catch_up, self._homes.topology.regions()))
+
     def cursors(self, origins: list[Group]) -> list[Cursor]:
         local = self._homes.local
         return [Cursor.at(log.position(local, origin.number)) for origin in origins]

@@ -68,6 +68,9 @@ class Host(Record, kw_only=True, frozen=True):
     def takes_guests(self) -> bool:
         return self.up and not (self.disabled or self.fenced or self.tombstones)
 
+    def answers_to(self, name_or_id: str) -> bool:
+        return name_or_id in (self.name, self.id, str(self.number))
+
 
 class GuestOptions(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a server and its flavor ask of the hypervisor, which alone gives it meaning."""

@@ -99,7 +99,9 @@ async def delete(call: Call) -> Response:
 async def run_action(call: Call) -> Response:
     match call.request.json(_Action):
         case _Action(add_host=_Host(host=host), remove_host=None, set_metadata=None):
-            return await _change(call, AggregateChange(add_host=host))
+            aggregates = call.services.compute.aggregates
+            changed = await aggregates.add_host(call.request.caller, _id(call), host)
+            return json_response({"aggregate": _render(call, changed)})
         case _Action(add_host=None, remove_host=_Host(host=host), set_metadata=None):
             return await _change(call, AggregateChange(remove_host=host))
         case _Action(add_host=None, remove_host=None, set_metadata=_Metadata(metadata=metadata)):

@@ -44,9 +44,10 @@ async def list_services(call: Call) -> Response:
         # Nova's reference promises this, and Tempest holds it to that on this one route.
         sent = {name: value for name, value in sent.items() if name in _Filters.__struct_fields__}
     filters = convert(sent, _Filters, "query parameter")
+    is_named = None if filters.host is None else lambda host: host.name == filters.host
     hosts = [
         host
-        for host in await all_hosts(call)
+        for host in await all_hosts(call, is_named)
         if filters.host in (None, host.name) and filters.binary in (None, BINARY)
     ]
     return json_response({"services": [_render(call, host) for host in hosts]})

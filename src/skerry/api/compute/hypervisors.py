@@ -1,6 +1,7 @@
 """Hosts, as Nova's hypervisors."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Any
 
 from msgspec import UNSET, UnsetType
@@ -37,11 +38,18 @@ def add_routes(routes: ComputeRoutes) -> None:
     routes.add("GET", path + "/{host}/servers", search_with_servers, Access.ADMIN, until=52)
 
 
-async def all_hosts(call: Call) -> list[Host]:
-    """The hosts of every site that answers. The reply counts the sites that do not."""
-    hosts, unreachable = await call.services.compute.hosts.everywhere(call.request.caller)
+async def all_hosts(call: Call, is_wanted: Callable[[Host], bool] | None = None) -> list[Host]:
+    """The hosts of every site that answers. The reply counts the sites that do not.
+
+    Raises Unavailable if none is wanted, but one of those sites may have one that is.
+    """
+    admin, caller = call.services.compute.hosts, call.request.caller
+    hosts, unreachable = await (
+        admin.everywhere(caller) if is_wanted is None else admin.search(caller, is_wanted)
+    )
     call.request.reply_headers["Skerry-Unavailable-Sites"] = str(len(unreachable))
-    return sorted(hosts, key=lambda host: host.number)
+    # Not by number alone: a site's number depends on where its region keeps quota rights.
+    return sorted(hosts, key=lambda host: (host.site, host.number))
 
 
 async def find_host(call: Call, name_or_id: str) -> Host:
@@ -88,12 +96,12 @@ async def show_statistics(call: Call) -> Response:
 
 
 async def search(call: Call) -> Response:
-    hosts = _matching(await all_hosts(call), call.request.params["host"])
+    hosts = await _matching(call, call.request.params["host"])
     return json_response({"hypervisors": await _rows(call, hosts)})
 
 
 async def search_with_servers(call: Call) -> Response:
-    hosts = _matching(await all_hosts(call), call.request.params["host"])
+    hosts = await _matching(call, call.request.params["host"])
     return json_response({"hypervisors": await _rows(call, hosts, with_servers=True)})
 
 
@@ -103,9 +111,12 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     with_servers = filters.with_servers is not UNSET and switch(
         filters.with_servers, "with_servers"
     )
-    hosts = await all_hosts(call)
     if filters.hypervisor_hostname_pattern is not UNSET:
-        hosts = _matching(hosts, filters.hypervisor_hostname_pattern)
+        hosts = await _matching(call, filters.hypervisor_hostname_pattern, filters.marker)
+    elif marker := filters.marker:
+        hosts = await all_hosts(call, lambda host: host.answers_to(marker))
+    else:
+        hosts = await all_hosts(call)
     links: dict[str, object] = {}
     if call.version >= 33:
         if with_servers:
@@ -121,8 +132,11 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     )
 
 
-def _matching(hosts: list[Host], part: str) -> list[Host]:
-    if found := [host for host in hosts if part in host.name]:
+async def _matching(call: Call, part: str, marker: str | None = None) -> list[Host]:
+    def is_wanted(host: Host) -> bool:
+        return part in host.name and (marker is None or host.answers_to(marker))
+
+    if found := [host for host in await all_hosts(call, is_wanted) if part in host.name]:
         return found
     raise NotFound(f"No hypervisor's name contains {part[:255]!r}.")
 
