@@ -54,3 +54,32 @@ directions. An exclusion list would go stale unseen, and would hide how much is 
 - In one early run, a cut site deleted its only server and then lacked the rights to launch the same
   size again. That is safe but unhelpful, and 36 simulated runs on later code did not repeat it. A
   site now gives up rights only when a lender tells it to, and the client test asserts that launch.
+
+## A 404 for a host that exists
+
+Six aggregate tests, which 0.1.0 passed, got "Compute host site-003-host-01 could not be found" in
+one run on a busy machine. The first guesses were about timing: a slow site, a late summary, a
+lagging index. All were wrong. The tests failed again on an idle machine, and no look-up of a host
+reads a summary or the index.
+
+The clue was the name. Tempest takes the first host listed, so why was that at the third site? Hosts
+were listed by number, and a change to quota (1b05444) had given a region's first number to its most
+central site. Tempest's aggregate has no zone, so it lived at the endpoint's site, whose transaction
+knew only its own hosts. With that one line of renumbering removed, the old code passed all six. So
+the wrong answer was as old as aggregates, and the order of a list had hidden it. CI runs only
+`--core`, which has no aggregates.
+
+Two things changed. Another site's host now gets 409, with the site's name. And hosts are listed by
+their site's name, which is what makes the six tests pass: through another endpoint they would meet
+the 409. Listing the endpoint's own hosts first would suit them everywhere, but a page's marker
+would then skip hosts after a change of endpoint. An aggregate that spans sites would suit them too,
+but its metadata is copied onto its hosts in one transaction, and there is no cross-site commit.
+
+The other look-ups had the same habit of taking part of the fleet for the whole:
+
+- A search by part of a name, a marker and `os-services?host=` ignored the sites that were silent.
+- A name such as `site-002-spare` was called missing on site-002's word, while its real site was cut.
+- A node that had not yet heard of a new site called that site's hosts and aggregates missing.
+
+A miss now counts only when every region has confirmed the list of sites, and for a host, when every
+site has answered. The price is that a mistyped name gets 503 while any site is cut.
