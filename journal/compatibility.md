@@ -59,7 +59,7 @@ directions. An exclusion list would go stale unseen, and would hide how much is 
 
 Six aggregate tests, which 0.1.0 passed, got "Compute host site-003-host-01 could not be found" in
 one run on a busy machine. The first guesses were about timing: a slow site, a late summary, a
-lagging index. All were wrong. The tests failed again on an idle machine, and no look-up of a host
+lagging index. All were wrong. The tests failed again when run on their own, and no look-up of a host
 reads a summary or the index.
 
 The clue was the name. Tempest takes the first host listed, so why was that at the third site? Hosts
