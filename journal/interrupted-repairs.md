@@ -1,0 +1,48 @@
+# Repairs that are interrupted
+
+The chaos run injects faults, and the repair tests run repairs. This check, at commit `33c1959`, did both at once. It left
+out `group restore`.
+
+## Method
+
+A fault at a random time seldom falls between two steps of a command that takes a second. So the command ran in a wrapper
+that froze it after a chosen step: the first reply to each kind of call, a commit to the register, or a file's rename.
+Then the command was killed, or a node was killed for 1 s or paused for 3 s. A command that failed was run again, and its
+end state was checked. Each step was tried once, in labs of three sites (ten for `site retire`).
+
+| command | faults | under the recorded load |
+|---|---|---|
+| `group vouch`, of three replicas and of five | the command; a survivor | yes |
+| `group replace`, at a site and a region | the command; a peer; the old machine wakes beside a peer that missed its revocation | yes |
+| `group add`, `promote`, `remove` | the command. For the last two also the leader, and a follower or the newcomer, whose disk was also wiped. | yes |
+| `group backup`, `hand-over` | the command; the leader; a follower | yes |
+| `host drain`, `evacuate` | the command; the leader; the agent; a fence in the middle of a drain | yes |
+| `restart` | the command; a follower | yes |
+| `rotate certificates` | the command; a site's leader; a region's | yes |
+| `rotate authority` | the command; a site's leader | the leader's faults |
+| `revoke` | the command; a site's leader; a region's | yes |
+| `rotate token-keys`, `site retire`, `host remove` | the command. For the first two also a leader. | no |
+
+## What it found
+
+No acknowledged write was lost, no limit was exceeded, and every history was linearizable. Each backup held the write that
+was acknowledged just before it. The faults were in the commands:
+
+| finding | cause |
+|---|---|
+| `host remove`, from an old copy of the operator's directory, made a revoked node's token good again. | It published the map without the check for an old copy. It is refused by commit `a002ee1`. |
+| `rotate authority`, killed between two renames, could not be run again, and left the operator with a certificate that no node accepted. | The new key was in place with the old certificate. The next run signed the operator's certificate with that pair before it finished the move. |
+| `group remove` and `group add`, killed after their commit, refused to run again. A removed node's tokens stayed good until `fleet publish`. | The register already showed the change, so they stopped before publishing it. |
+| `host remove`, killed after the host was forgotten, refused to run again. The agent was not revoked, and brought the host back when it restarted. | The host must exist for the command to begin. |
+| A node that was down during `rotate token-keys` gave 401 to good tokens as it came back, and a cut site did until it healed. | A node asks about an unknown signer, but not about a known signer's unknown key. |
+| The fifth `rotate token-keys` in a token's life voided it, and said that it stayed good. So did the fifth `group replace` and enrolment of one name. | A node keeps four old keys. A rotation that is repeated for one dead node rotates all the others again. |
+| `group replace` revoked the only replica that answered, after which `backup --from` could not reach it. | Its guard applies only to a replica that has a leader. |
+| `group vouch` asked for `--accept-loss` because of an added replica's empty disk, and then timed out though the site served. | It counts and waits for replicas that do not vote. |
+| A repeated `host drain` said that servers stay which were in fact leaving. | It knows only of the moves that it began itself. |
+| `group hand-over --to` exited with 0 and named another leader, when the chosen one died or froze just after taking over. | It does not compare the two. |
+
+Two histories failed the check, because the load never logs in again. One met the fifth replacement above. In the other,
+`revoke` voided the load's tokens, as it should. Both were clean with at most four replacements of a name, and with an agent
+as the revoked machine.
+
+`tests/operations/test_interrupted_repairs.py` keeps the wrapper and some of the scenarios.

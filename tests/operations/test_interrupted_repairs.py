@@ -1,0 +1,197 @@
+"""Repairs that meet a fault at an exact step, and are then run again.
+
+Run as a program, this file is `skerry`, except that it stops itself after the step that its first
+argument names: a call's method, `renamed FILE`, or `committed` for a change to the register.
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from skerry.cli import main
+from skerry.lab.client import SERVERS
+from skerry.net.rpc import Rpc
+from skerry.node.install.register import Register
+from skerry.node.repair.backup_files import decrypt
+from tests.lab.waiting import eventually
+from tests.operations.desk import free_address
+
+pytestmark = pytest.mark.slow
+SITE = "site-002"
+NODES = [f"{SITE}/node-{number}" for number in (1, 2, 3)]
+ADDED = f"{SITE}/node-4"
+
+
+def stop_after(wanted):
+    waiting = {wanted}
+
+    def passed(step):
+        if step in waiting:
+            waiting.clear()
+            os.kill(os.getpid(), signal.SIGSTOP)
+
+    def watched(send):
+        async def call(rpc, to, method, *more, **options):
+            reply = await send(rpc, to, method, *more, **options)
+            if method.name in waiting:
+                passed(method.name)
+                await asyncio.sleep(0.2)  # It notices the connections that closed meanwhile.
+            return reply
+
+        return call
+
+    def rename(source, target, real=os.replace):
+        real(source, target)
+        passed(f"renamed {Path(target).name}")
+
+    @contextlib.contextmanager
+    def transaction(register, real=Register.transaction):
+        with real(register):
+            yield
+        if not register.db.in_transaction:
+            passed("committed")
+
+    Rpc.call, Rpc.call_group = watched(Rpc.call), watched(Rpc.call_group)
+    Register.transaction, os.replace = transaction, rename
+
+
+@contextlib.contextmanager
+def held_after(desk, step, *words):
+    """The command stands still inside the block, and has ended after it."""
+    command = [sys.executable, "-m", __name__, step, *map(str, words)]
+    environment = os.environ | {"SKERRY_FLEET": str(desk.folder.fleet)}
+    with subprocess.Popen(command, env=environment, cwd=Path(__file__).parents[2]) as process:
+        change = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        assert change.si_code == os.CLD_STOPPED, f"{words} never came to {step}"
+        try:
+            yield process
+        finally:
+            process.send_signal(signal.SIGCONT)
+
+
+def kill_after(desk, step, *words):
+    with held_after(desk, step, *words) as process:
+        process.kill()
+
+
+def adding():
+    return "group", "add", ADDED, "--address", free_address(), "--api", f"http://{free_address()}"
+
+
+def unpublished(desk):
+    with Register(desk.folder.fleet) as register:
+        return [group.name for group in register.groups(unpublished=True)]
+
+
+def test_no_backup_is_written_from_a_leader_that_came_back_with_an_old_disk(desk, tmp_path):
+    tenant, backups = desk.fleet.new_tenant("careful"), tmp_path / "backups"
+    server, leader = tenant.boot(SITE), desk.fleet.leader(SITE)
+    others = [name for name in NODES if name != leader]
+    desk.lab.pause(leader)
+    old_disk = shutil.copytree(desk.folder.data_dir(leader), tmp_path / "old-disk")
+    desk.lab.resume(leader)
+    desk.until_well(SITE)
+    renaming = {"server": {"name": "acknowledged"}}
+    tenant.at(leader).send("PUT", f"{SERVERS}/{server}", renaming).expect(200)
+    desk.run("group", "hand-over", SITE, "--to", leader)
+
+    backup = ("group", "backup", SITE, "--to", backups)
+    with held_after(desk, "store.find_leader", *backup) as command:
+        # Without its peers, it cannot catch up before it is asked.
+        desk.lab.kill(leader, *others)
+        shutil.rmtree(desk.folder.data_dir(leader))
+        old_disk.rename(desk.folder.data_dir(leader))
+        desk.lab.start(leader, rebooted=True)
+    assert (command.returncode, list(backups.iterdir())) == (1, [])
+
+    desk.lab.start(*others)
+    desk.until_well(SITE)
+    with Register(desk.folder.fleet) as register:
+        file = Path(desk.run(*backup)["files"][SITE])
+        assert b"acknowledged" in decrypt(register, file.read_bytes())
+
+
+def test_vouching_first_for_a_replica_that_was_behind_loses_nothing(desk):
+    behind, ahead, dead = NODES
+    tenant, vouch = desk.fleet.new_tenant("careful"), ("group", "vouch", SITE, "--yes")
+
+    def repair():
+        desk.run("group", "hand-over", SITE, "--to", dead)
+        desk.lab.kill(behind)
+        made = eventually(lambda: (reply := tenant.launch(dead)).status != 409 and reply)
+        server = made.expect(202).json["server"]["id"]
+        desk.lab.kill(ahead, dead)
+        desk.lab.start(behind, ahead, rebooted=True)
+        # The only other replica with that launch dies before it can be copied from.
+        with held_after(desk, "store.vouch", *vouch) as command:
+            desk.lab.kill(ahead)
+        assert command.returncode == 1
+        desk.lab.start(ahead, rebooted=True)
+        assert ahead in desk.run(*vouch)["vouched"]
+        tenant.wait_for(behind, server, "ACTIVE")
+        tenant.delete(behind, server)
+        desk.lab.start(dead, rebooted=True)
+        desk.until_well(SITE)
+
+    desk.under_load(repair)
+
+
+def test_a_replica_is_promoted_and_removed_although_leaders_and_commands_die(desk):
+    def interrupt(*words):
+        with held_after(desk, "store.members", *words) as command:
+            desk.lab.kill(leader := desk.fleet.leader(SITE))
+            command.kill()
+        desk.lab.start(leader, rebooted=True)
+        eventually(lambda: all(desk.fleet.health(name) == "ok" for name in NODES))
+        return sorted(desk.run(*words)["voters"])
+
+    def repair():
+        desk.run(*adding())
+        desk.spawn("node", "run", desk.enrol(ADDED), log=desk.folder.log(ADDED))
+        assert interrupt("group", "promote", ADDED) == [*NODES, ADDED]
+        assert interrupt("group", "remove", ADDED, "--yes") == NODES
+        assert unpublished(desk) == []
+
+    desk.under_load(repair)
+
+
+def test_a_host_is_evacuated_although_the_leader_dies_after_the_first_batch(desk):
+    def repair():
+        host = max(desk.run("host", "list", SITE), key=lambda row: row["guests"])["name"]
+        evacuate = ("host", "evacuate", host, "--yes")
+        desk.run("host", "fence", host, "--yes")
+        with held_after(desk, "store.write", *evacuate):
+            desk.lab.kill(leader := desk.fleet.leader(SITE), f"{SITE}/agent")
+        desk.lab.start(leader, f"{SITE}/agent")
+        # The load fills each site now and then, and nothing can move meanwhile.
+        eventually(lambda: desk.attempt(*evacuate).returncode == 0)
+        assert {row["name"]: row["guests"] for row in desk.run("host", "list", SITE)}[host] == 0
+        desk.run("host", "unfence", host)
+
+    desk.under_load(repair, admin_moves=True, fullness=0.4)
+
+
+@pytest.mark.parametrize("step", ["renamed authority.crt.next", "committed"])
+def test_a_killed_rotation_of_the_authority_goes_on(desk, step):
+    before = desk.run("rotate", "status")[0]["authority"]
+    kill_after(desk, step, "rotate", "authority")
+    desk.run("rotate", "authority")
+    # Each machine closes its connections once, just after the command has ended.
+    done = eventually(
+        lambda: (status := desk.attempt("rotate", "status", "--json")).returncode == 0 and status
+    )
+    (after,) = {row["authority"] for row in json.loads(done.stdout)}
+    assert after != before
+
+
+if __name__ == "__main__":
+    stop_after(sys.argv[1])
+    main(sys.argv[2:], prog_name="skerry")
