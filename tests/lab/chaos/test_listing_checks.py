@@ -1,5 +1,6 @@
 import pytest
 
+from skerry.lab.bench.client import BROKEN
 from tests.lab.chaos.stories import row
 
 
@@ -110,3 +111,69 @@ def test_a_row_that_only_its_forwarder_or_its_home_has_listed_may_be_in_no_index
     assert not story.broken
     story.listing(8, row("a", "UNKNOWN"), node=1, **unknown)
     assert story.broken == {"listings"}
+
+
+def is_missed_after_one_page(story, as_of: float) -> bool:
+    """The first node of site 1 lists "a" at 20 s, while its home is cut off. Later it is gone."""
+    story.out("site-0", "cut", 14, 99)
+    age_ms = round((20 - as_of) * 1000)
+    story.listing(20, row("a", "UNKNOWN"), unavailable=[0], row_ages_ms=[age_ms])
+    assert not story.broken
+    story.listing(60, site=2, unavailable=[0])
+    return "listings" in story.broken
+
+
+@pytest.mark.parametrize(
+    ("outage", "is_due"),
+    [
+        (("site-1/node-0", "kill", 12, 13), True),
+        (("site-1/node-0", "kill", 8, 9), False),
+        (("site-1/node-0", "kill", 22, 23), False),
+        (("site-1/node-0", "pause", 12, 13), False),
+        (("site-1/node-1", "kill", 12, 13), False),
+    ],
+)
+def test_a_forwarder_that_has_restarted_lists_only_an_indexs_rows(story, outage, is_due):
+    story.launch(10, "a", site=1)
+    story.out(*outage)
+    assert is_missed_after_one_page(story, as_of=9) == is_due
+
+
+@pytest.mark.parametrize(
+    ("action", "status", "is_due"),
+    [("mark", 504, True), ("mark", 503, True), ("mark", 200, False), ("rebuild", 504, False)],
+)
+def test_a_write_that_failed_leaves_no_row_at_its_forwarder(story, action, status, is_due):
+    story.launch(10, "a")
+    story.change(14, "a", action, status, site=1)
+    assert is_missed_after_one_page(story, as_of=9) == is_due
+
+
+@pytest.mark.parametrize(("as_of", "is_due"), [(10.2, True), (10.05, False)])
+def test_a_forwarders_row_is_an_indexs_if_its_age_is_past_the_write(story, as_of, is_due):
+    story.launch(10, "a", site=1)
+    assert is_missed_after_one_page(story, as_of) == is_due
+
+
+def test_a_write_with_no_answer_may_reach_its_forwarder_at_any_later_time(story):
+    story.launch(1, "a")
+    story.out("site-1/node-0", "pause", 2, 13)
+    story.change(2, "a", "mark", BROKEN, site=1)
+    assert not is_missed_after_one_page(story, as_of=3)
+
+
+def test_a_forwarded_change_does_not_hide_that_a_fresh_index_had_the_launch(story):
+    story.out("site-0", "cut", 14, 99)
+    story.launch(1, "a")
+    story.change(10, "a", "mark", 200, site=1)
+    story.listing(10.2, row("a"))
+    assert not story.broken
+    story.listing(60, site=2, unavailable=[0])
+    assert story.broken == {"listings"}
+
+
+@pytest.mark.parametrize(("node", "is_due"), [(0, False), (1, True)])
+def test_a_node_that_forwarded_a_keyed_repeat_is_no_index(story, node, is_due):
+    story.launch(10, "a", key="key")
+    story.launch(11, "a", key="key", site=1, node=node)
+    assert is_missed_after_one_page(story, as_of=9) == is_due

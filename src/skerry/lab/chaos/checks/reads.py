@@ -6,13 +6,15 @@ filed, for each stretch between the VM's changes.
 
 from bisect import bisect
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import pairwise
 
 from sortedcontainers import SortedList
 
+from skerry.lab.bench.client import BROKEN
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.servers import Server, describe
-from skerry.lab.chaos.history import NO_SITE, Change, Launch, Read, Row, Run
+from skerry.lab.chaos.history import NO_SITE, Change, Launch, Outage, Read, Row, Run
 
 BOUND_MS = 5000
 # Ages are whole milliseconds.
@@ -89,15 +91,45 @@ class Reads:
                 self._wrong(read, f"shows {row} while sites {read.unavailable} are unavailable")
             if row.site not in unavailable:
                 age_ms = min(age_ms, read.age_ms)
-            if age_ms and answered < server.indexed_at and _is_from_an_index(server, read):
-                server.indexed_at = answered
             begins = read.sent - (age_ms / 1000 + ROUNDING_S if age_ms else 0)
+            if age_ms and answered < server.indexed_at and self._is_indexed(server, read, begins):
+                server.indexed_at = answered
             if turns := self._turns.get(server):
                 self._file(
                     (number, bisect(turns, begins), bisect(turns, answered)), begins, answered
                 )
             else:
                 self._file(number, begins, answered)
+
+    def _is_indexed(self, server: Server, read: Read, as_of: float) -> bool:
+        """Whether a row that is dated `as_of` proves that an index held its VM.
+
+        The VM's own site proves nothing: it adds its replica's rows, and its index may be cut off
+        with it. A forwarder adds rows too. If it names their site, even their age may be its own.
+        """
+        if read.server or read.site == server.site:
+            return False
+        if server.known_at < as_of and server.site not in read.unavailable:
+            return True
+        writes: list[Launch | Change] = [*server.attempts, *server.changes]
+        return not any(self._may_add_row(write, read, as_of) for write in writes)
+
+    def _may_add_row(self, write: Launch | Change, read: Read, as_of: float) -> bool:
+        """A node lists the home's reply to a write until the index is later, or it restarts."""
+        if (write.site, write.node) != (read.site, read.node) or write.sent > read.answered:
+            return False
+        # Only a rebuild has a step that can fail after that reply.
+        is_rebuild = isinstance(write, Change) and write.action == "rebuild"
+        if not write.may_act or (write.status == 504 and not is_rebuild):
+            return False
+        # If the client got no answer, the node may have had the reply at any later time.
+        if write.status != BROKEN and write.answered < as_of:
+            return False
+        return not any(write.sent < o.began and o.ended < read.sent for o in self._kills(read))
+
+    def _kills(self, read: Read) -> Iterator[Outage]:
+        node = self._run.sites[read.site].nodes[read.node]
+        return (o for o in self._run.outages if o.name == node and o.how == "kill")
 
     def _file(self, key: object, begins: float, ends: float) -> None:
         if (spans := self._spans.get(key)) is None:
@@ -151,11 +183,9 @@ class Reads:
         """A node lists its own forwarded writes at once, unless it has restarted since."""
         if not (launch.is_done and launch.answered < read.sent and self._run.knows_faults):
             return False
-        node = self._run.sites[read.site].nodes[read.node]
         return (launch.site, launch.node) == (read.site, read.node) and not any(
-            outage.name == node and outage.began <= read.sent and launch.sent <= outage.ended
-            for outage in self._run.outages
-            if outage.how == "kill"
+            outage.began <= read.sent and launch.sent <= outage.ended
+            for outage in self._kills(read)
         )
 
     def _catch_up(self, now: float) -> None:
@@ -171,16 +201,3 @@ class Reads:
 
     def _wrong(self, read: Read, fault: str) -> None:
         self._findings.violation("listings", f"{describe(read)}, age {read.age_ms} ms, {fault}")
-
-
-def _is_from_an_index(server: Server, read: Read) -> bool:
-    """A node also lists its own site's VMs and those that it forwarded, which no index may have."""
-    if read.server or read.site == server.site:
-        return False
-    writes: list[Launch | Change] = [server.launch, *server.changes]
-    return not any(
-        (write.site, write.node) == (read.site, read.node)
-        and write.may_act
-        and write.sent < read.answered
-        for write in writes
-    )

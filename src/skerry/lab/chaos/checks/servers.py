@@ -15,7 +15,7 @@ class Server:
     id: str
     tenant: int
     site: int
-    launch: Launch
+    attempts: list[Launch]  # Its launch and any keyed repeats, unless they were refused.
     asked_at: float  # It did not exist before this,
     known_at: float  # and did by this.
     changes: list[Change] = field(default_factory=list)
@@ -23,6 +23,10 @@ class Server:
     doomed_at: float = NEVER  # When the first delete that was not refused was sent.
     gone_at: float = NEVER  # When it was first answered with 404.
     indexed_at: float = NEVER  # When it was first listed from an index.
+
+    @property
+    def launch(self) -> Launch:
+        return self.attempts[0]
 
 
 def gather_servers(part: Part, findings: Findings) -> dict[str, Server]:
@@ -40,9 +44,9 @@ def gather_servers(part: Part, findings: Findings) -> dict[str, Server]:
         if attempts := _account_for(label, sites, launches.get(label, []), findings):
             asked_at = min(attempt.sent for attempt in attempts)
             known_at = min((a.answered for a in attempts if a.is_done), default=NEVER)
+            tenant = attempts[0].tenant
             for id, site in sites.items():
-                first = attempts[0]
-                servers.setdefault(id, Server(id, first.tenant, site, first, asked_at, known_at))
+                servers.setdefault(id, Server(id, tenant, site, attempts, asked_at, known_at))
     findings.checked["refusals"] += sum(
         not any(attempt.may_act for attempt in attempts) for attempts in launches.values()
     )
