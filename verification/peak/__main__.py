@@ -86,7 +86,7 @@ def digest(history: Path, logs: Path, out: Path) -> None:
 def judge_all(digests: Path, records: Path, logs: Path, parts: int | None) -> None:
     """Judge the whole run. The exit status is 1 if a promise was broken."""
     all_digests, all_logs = list(map(Digest.load, digests.glob("digest-*.zst"))), load_logs(logs)
-    verdict = judge(all_digests, all_logs, records, parts or len(all_logs))
+    verdict = judge(all_digests, all_logs, records, parts or all_logs[0].machines)
     click.echo("\n".join([*timeline_lines(all_digests, all_logs[0].seconds), str(verdict)]))
     sys.exit(0 if verdict.is_clean else 1)
 

@@ -22,6 +22,7 @@ ASK_LEADER_BEFORE_S, KNOW_LEADER_BEFORE_S = 0.8, 0.15
 
 class Log(Struct):
     machine: int
+    machines: int  # In the whole lab.
     start_at: float
     seconds: float
     planned: int  # In the whole fleet.
@@ -36,7 +37,8 @@ async def inflict(directory: Path, machine: int, seed: int, start_at: float, sec
     levers = Levers(lab, time.time)
     faults = plan_faults(lab.cluster, levers.index_nodes(), seed, seconds)
     own = {process.name for process in lab.processes()}
-    log = Log(machine, start_at, seconds, len(faults), levers.outages)
+    machines = len(lab.cluster["settings"]["machines"]) or 1
+    log = Log(machine, machines, start_at, seconds, len(faults), levers.outages)
     async with operate(lab.folder.fleet) as operator:
         share = _Share(levers, operator, own, log)
         await asyncio.gather(*map(share.take, faults))

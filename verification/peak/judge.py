@@ -38,8 +38,7 @@ def judge(digests: list[Digest], logs: list[Log], records: Path, parts: int) -> 
     )
     check_resumption(run, findings)
     _check_schedule(run, logs, findings)
-    if len(digests) != parts:
-        findings.violation("progress", f"there are {len(digests)} digests of {parts} parts")
+    _check_digests(digests, parts, findings)
     # Each part has tenants of its own under the same numbers, so they are numbered by project.
     numbers = {id: number for number, id in enumerate(run.projects)}
     limits: dict[int, tuple[int, int]] = {}
@@ -96,12 +95,21 @@ def _episodes(
         )
 
 
+def _check_digests(digests: list[Digest], parts: int, findings: Findings) -> None:
+    """No two parts of the load have a project in common."""
+    if len(digests) != parts:
+        findings.violation("progress", f"there are {len(digests)} digests of {parts} parts")
+    projects = Counter(id for digest in digests for id in digest.run.projects)
+    if shared := sum(count > 1 for count in projects.values()):
+        findings.violation("progress", f"a digest repeats another: {shared} projects are in both")
+
+
 def _check_schedule(run: Run, logs: list[Log], findings: Findings) -> None:
     findings.counts["faults planned"] = logs[0].planned
     findings.counts["faults skipped"] = sum(len(log.skipped) for log in logs)
     flaws = [f"machine {log.machine}: {failure}" for log in logs for failure in log.failures]
-    if sorted(log.machine for log in logs) != list(range(len(logs))):
-        flaws.append(f"there are logs of machines {[log.machine for log in logs]}")
+    if (logged := sorted(log.machine for log in logs)) != list(range(logs[0].machines)):
+        flaws.append(f"there are logs of machines {logged}, and the lab has {logs[0].machines}")
     if not findings.counts[FRESH_AFTER_HEAL]:
         flaws.append("no listing was answered after a heal")
     for nodes in [site.nodes for site in run.sites] + list(run.regions.values()):

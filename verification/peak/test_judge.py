@@ -42,11 +42,11 @@ class Story:
             Outage(leader[0], "kill", *leader[1:]),
             Outage("site-2", "cut", START + 40, START + HEALED_S),
         ]
-        self.log = Log(0, START, 300, 2, outages, [Episode("kill_leader", *leader)])
+        self.log = Log(0, 1, START, 300, 2, outages, [Episode("kill_leader", *leader)])
         self.write = call(Change, STRUCK_S + 0.1, 200, 0.3, server="vm", home=0, action="mark")
         self.reads = [call(Read, HEALED_S + 11, 200, label="none")]
         self.guests = [guest("running"), guest("absent")]
-        self.parts = 1
+        self.parts = self.copies = 1
 
     def judge(self, folder):
         sites = [
@@ -62,7 +62,8 @@ class Story:
         record = zstandard.compress(msgspec.json.Encoder().encode_lines(self.guests))
         (folder / "site-1.jsonl.zst").write_bytes(record)
         (folder / "site-2.jsonl.zst").write_bytes(zstandard.compress(b""))
-        return judge([Digest.load(folder / "digest")], [self.log], folder, self.parts).findings
+        digests = [Digest.load(folder / "digest")] * self.copies
+        return judge(digests, [self.log], folder, self.parts).findings
 
 
 def test_the_true_story_passes(tmp_path):
@@ -83,6 +84,8 @@ DOCTORED = {
     "a node that did not mend": ("progress", lambda s: s.log.failures.append("recovering")),
     "no listing after the heal": ("progress", lambda s: s.reads.clear()),
     "a missing digest": ("progress", lambda s: setattr(s, "parts", 2)),
+    "a digest in place of another": ("progress", lambda s: vars(s).update(parts=2, copies=2)),
+    "no log of the last machine": ("progress", lambda s: setattr(s.log, "machines", 2)),
     "a majority struck": (
         "progress",
         lambda s: s.log.outages.append(Outage("site-1/node-2", "kill", START + 21, START + 22)),
