@@ -6,7 +6,6 @@ import sys
 from pathlib import Path
 
 import click
-import msgspec
 import zstandard
 
 from skerry.lab.chaos.guests import GuestsCopy, copying
@@ -38,7 +37,7 @@ def faults(
 ) -> None:
     """Inflict this machine's share of the schedule, and log it."""
     log = asyncio.run(inflict(directory, machine, seed, start_at, seconds))
-    out.write_bytes(msgspec.json.encode(log))
+    log.save(out)
     click.echo(f"{len(log.episodes)} faults, {len(log.skipped)} skipped, failures: {log.failures}")
 
 

@@ -1,11 +1,13 @@
 """One machine's share of the schedule, and its log. Times are Unix times."""
 
 import asyncio
+import sys
 import time
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.lab.chaos.history import Episode, Outage
 from skerry.lab.chaos.levers import Levers
@@ -30,6 +32,11 @@ class Log(Struct):
     episodes: list[Episode] = []
     skipped: list[str] = []
     failures: list[str] = []
+
+    def save(self, path: Path) -> None:
+        # A fault that could not be undone never ends, and JSON has no infinity.
+        outages = [replace(o, ended=min(o.ended, sys.float_info.max)) for o in self.outages]
+        path.write_bytes(msgspec.json.encode(replace(self, outages=outages)))
 
 
 async def inflict(directory: Path, machine: int, seed: int, start_at: float, seconds: float) -> Log:

@@ -6,6 +6,7 @@ import zstandard
 
 from skerry.lab.chaos.checks.hosts import Guest
 from skerry.lab.chaos.history import (
+    NEVER,
     Change,
     Episode,
     Host,
@@ -18,7 +19,7 @@ from skerry.lab.chaos.history import (
     Site,
 )
 from verification.peak.digest import Digest, digest_part
-from verification.peak.inflict import Log
+from verification.peak.inflict import Log, load_logs
 from verification.peak.judge import judge
 
 # The machine's history begins this long before the schedule does.
@@ -58,12 +59,14 @@ class Story:
         limit = call(Limit, 0, 200, instances=9, cores=2)
         launch = call(Launch, 1, 202, server="vm", home=0, label="vm-0", cores=1)
         part = Part([limit, launch, self.write], [], self.reads)
-        digest_part(run, part, [self.log]).save(folder / "digest")
+        self.log.save(folder / "faults-0.json")
+        logs = load_logs(folder)
+        digest_part(run, part, logs).save(folder / "digest")
         record = zstandard.compress(msgspec.json.Encoder().encode_lines(self.guests))
         (folder / "site-1.jsonl.zst").write_bytes(record)
         (folder / "site-2.jsonl.zst").write_bytes(zstandard.compress(b""))
         digests = [Digest.load(folder / "digest")] * self.copies
-        return judge(digests, [self.log], folder, self.parts).findings
+        return judge(digests, logs, folder, self.parts).findings
 
 
 def test_the_true_story_passes(tmp_path):
@@ -83,6 +86,7 @@ DOCTORED = {
     "a guest left behind": ("leaks", lambda s: s.guests.pop()),
     "a node that did not mend": ("progress", lambda s: s.log.failures.append("recovering")),
     "no listing after the heal": ("progress", lambda s: s.reads.clear()),
+    "a cut that never healed": ("progress", lambda s: setattr(s.log.outages[1], "ended", NEVER)),
     "a missing digest": ("progress", lambda s: setattr(s, "parts", 2)),
     "a digest in place of another": ("progress", lambda s: vars(s).update(parts=2, copies=2)),
     "no log of the last machine": ("progress", lambda s: setattr(s.log, "machines", 2)),
