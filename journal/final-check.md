@@ -203,9 +203,18 @@ The new one affects only pages that name the VM's site. It is the only check or 
 
 - **It still fails when it should.** In 19 of C's 20 histories, `UNKNOWN` rows were taken out of the pages sent from 160 to 178 s. The old rule and the new each reported 45,550 of the 66,771; the rest were not due under either.
   They counted 831,505 and 831,466 VMs as indexed. Seven doctored histories fail under both. C itself has no missing row under the old rule either.
-- **It is slightly weaker than the promise.** It ignores a forwarder's pages for ever: after that node has restarted, after a write that got 504 and so left no row there, and when the page's age shows
-  that the index is later than the write. In a doctored history of each kind, a row that only such a page showed can vanish unreported.
-- **One false alarm remains.** Only a launch's first attempt counts as forwarded. A node that forwarded a keyed repeat also lists the VM, and is taken for an index.
+- **It was slightly weaker than the promise.** It ignored a forwarder's pages for ever: after that node has restarted, after a write that got 504 and so left no row there, and when the page's age shows
+  that the index is later than the write. In a doctored history of each kind, a row that only such a page showed could vanish unreported.
+- **One false alarm remained.** Only a launch's first attempt counted as forwarded. A node that forwarded a keyed repeat also lists the VM, and was taken for an index.
+
+Both were mended after run C. A forwarder's page now counts unless that node can still have added the row itself. Keyed repeats count as forwarded, and the page is an index's if:
+
+- The node has restarted since the write, or the write was refused or got 504. A rebuild's 504 is excepted, as it can come from a step after the home's reply.
+- The row's age dates the index after the write's answer. A write with no answer has no such date, since a frozen node may forward it later.
+- The page does not name the VM's site, and its age dates the index after the launch.
+
+A page at the VM's own site still proves nothing, because its index may be cut off with it. Five doctored histories tell this rule from the last. It raised no alarm in 59,000 listings
+of four chaos runs on six sites (seeds 71001 to 71004, 112 faults). The histories of A, B and C were not checked again.
 
 A second reading of A's and B's histories agrees that those rows were in no index, though it cannot prove it. On the page that was taken for an index's, the row's own age dates the index's copy before the launch was
 acknowledged: 114.7 s against 117.8 in A, and 0.9 s against 1.5 and 2.1 in B. In A, three pages of 1,000 at other sites lacked the VM from 130 to 147 s. In B, only one of the two VMs was traced.
