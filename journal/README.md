@@ -71,6 +71,7 @@ are in [experiments/](../experiments).
 - [The authority stays with the operator](enrolment.md)
 - [Revoking certificates when some sites hear nothing for a month](revocation.md)
 - [Repairs with nobody at the site](remote-repairs.md)
+- [Repairs that are interrupted](interrupted-repairs.md)
 - [Watching 300 sites that are idle most of the time](monitoring.md)
 - [An audit trail that a launch does not wait for](audit.md)
 

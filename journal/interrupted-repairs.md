@@ -30,7 +30,7 @@ was acknowledged just before it. The faults were in the commands:
 
 | finding | cause |
 |---|---|
-| `host remove`, from an old copy of the operator's directory, made a revoked node's token good again. | It published the map without the check for an old copy. It is refused by commit `a002ee1`. |
+| `host remove`, from an old copy of the operator's directory, made a revoked node's token good again. | It published the map without the check for an old copy. |
 | `rotate authority`, killed between two renames, could not be run again, and left the operator with a certificate that no node accepted. | The new key was in place with the old certificate. The next run signed the operator's certificate with that pair before it finished the move. |
 | `group remove` and `group add`, killed after their commit, refused to run again. A removed node's tokens stayed good until `fleet publish`. | The register already showed the change, so they stopped before publishing it. |
 | `host remove`, killed after the host was forgotten, refused to run again. The agent was not revoked, and brought the host back when it restarted. | The host must exist for the command to begin. |
@@ -45,4 +45,5 @@ Two histories failed the check, because the load never logs in again. One met th
 `revoke` voided the load's tokens, as it should. Both were clean with at most four replacements of a name, and with an agent
 as the revoked machine.
 
-`tests/operations/test_interrupted_repairs.py` keeps the wrapper and some of the scenarios.
+All ten are fixed. `tests/operations/test_interrupted_repairs.py` keeps the wrapper and most of their scenarios. We had believed that every command
+could be run again because every order to a node can. But most of these faults lay between the register and the fleet, where no order is involved.

@@ -152,6 +152,16 @@ def test_a_drain_moves_what_it_can_and_names_the_rest(site):
     assert site.cores_that_fit() == 12
 
 
+def test_a_repeated_drain_counts_the_servers_that_are_already_leaving(site):
+    (server_id,) = boot_on_first_host(site, 1)
+    for _ in range(2):
+        emptied = site.run(site.hosts.drain(None, site.host(HOST_1)))
+        assert (emptied.moving, emptied.staying) == ((server_id,), {})
+    site.tenant.wait_for(server_id, "ACTIVE")
+    assert list(site.guests_of(server_id)) == [HOST_2]
+    site.assert_books_balance()
+
+
 def test_a_crowded_host_is_drained_whole(make_site):
     site = make_site(host_vcpus=40)
     site.admin.launch(1, f"{site.name}:{HOST_1}", min_count=40).expect(202)

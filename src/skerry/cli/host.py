@@ -8,13 +8,12 @@ import click
 
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
-from skerry.cli.repairs import confirm, finish, wait_option, with_crew, yes_option
+from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with_crew, yes_option
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Emptied, HostChange
 from skerry.models.hosts import Host
 from skerry.node.repair import removal
 from skerry.node.repair.crew import PATIENCE_S, Crew
-from skerry.runtime.errors import NotFound
 
 T = TypeVar("T")
 host_argument = click.argument("name", metavar="HOST")
@@ -121,21 +120,13 @@ def evacuate(fleet_dir: Path, as_json: bool, patience_s: int, yes: bool, name: s
 @host.command()
 @fleet_option
 @json_option
+@publishes_map
 @yes_option
 @host_argument
 def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
     """Forget an empty HOST, and revoke its agent if that runs no other."""
     confirm(yes, f"Remove {name} for good?")
-
-    async def work(crew: Crew, admin: HostAdmin, found: Host) -> None:
-        await admin.remove(None, found)
-        # Or the agent would register its host again.
-        agents = [m for m in crew.register.machines() if [h.name for h in m.hosts] == [name]]
-        for agent in agents:
-            await removal.revoke(crew, [agent])
-            crew.register.remove_machine(agent.name)
-
-    _on_host(fleet_dir, name, work)
+    with_crew(fleet_dir, lambda crew: removal.remove_host(crew, name))
     finish(as_json, f"Removed {name}.", removed=name)
 
 
@@ -162,11 +153,7 @@ def _on_host(
 ) -> T:
     async def run(crew: Crew) -> T:
         admin = HostAdmin(crew.operator.homes)
-        try:
-            found = await admin.find(None, name)
-        except NotFound:
-            raise NotFound(f"The fleet has no host {name}. See `skerry host list`.") from None
-        return await work(crew, admin, found.host)
+        return await work(crew, admin, await removal.host_named(admin, name))
 
     return with_crew(fleet_dir, run, patience_s)
 

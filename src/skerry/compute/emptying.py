@@ -33,6 +33,8 @@ def drain(tx: Transaction, progress: Progress, batch: Batch) -> Emptied:
     tx.put(replace(host, disabled=True, disabled_reason=host.disabled_reason or "drained"))
 
     def migrate(server: Server) -> Server:
+        if (move := server.move) and move.confirms_itself and move.target != host.name:
+            return server  # An earlier drain is moving it.
         allowed_step(server, "migrate")
         return progress.move(tx, server, None, confirms_itself=True)
 
@@ -77,6 +79,8 @@ def _send_away(
         except (Conflict, NoCapacity) as refusal:
             staying[server.id] = refusal.message
         else:
-            history.record(tx, server, action)
-            moving.append(progress.save(tx, leaving).id)
+            if leaving is not server:
+                history.record(tx, server, action)
+                progress.save(tx, leaving)
+            moving.append(server.id)
     return Emptied(tuple(moving), staying)

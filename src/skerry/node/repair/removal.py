@@ -2,10 +2,12 @@
 
 from msgspec.structs import replace
 
+from skerry.compute.host_admin import HostAdmin
+from skerry.models.hosts import Host
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with
 from skerry.node.repair.crew import Crew, listed
-from skerry.runtime.errors import Conflict, Invalid
+from skerry.runtime.errors import Conflict, Invalid, NotFound
 from skerry.store.interface import Status
 
 
@@ -30,6 +32,34 @@ def regions_stopped_by_revoking(crew: Crew, machines: list[Machine]) -> list[str
         for group in crew.operator.topology.regions()
         if 2 * sum(member.name in names for member in group.members) >= len(group.members)
     ]
+
+
+async def host_named(admin: HostAdmin, name: str) -> Host:
+    try:
+        return (await admin.find(None, name)).host
+    except NotFound:
+        raise NotFound(f"The fleet has no host {name}. See `skerry host list`.") from None
+
+
+async def remove_host(crew: Crew, name: str) -> None:
+    """An agent that runs no other host is revoked, or it would register this one again."""
+    admin = HostAdmin(crew.operator.homes)
+    try:
+        host = await host_named(admin, name)
+    except NotFound:
+        # An earlier run may have stopped before it revoked the agent.
+        if not _sole_agents(crew, name):
+            raise
+    else:
+        name = host.name
+        await admin.remove(None, host)
+    for agent in _sole_agents(crew, name):
+        await revoke(crew, [agent])
+        crew.register.remove_machine(agent.name)
+
+
+def _sole_agents(crew: Crew, host: str) -> list[Machine]:
+    return [m for m in crew.register.machines() if [each.name for each in m.hosts] == [host]]
 
 
 async def retire(crew: Crew, name: str) -> None:

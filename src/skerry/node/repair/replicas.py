@@ -35,11 +35,12 @@ async def vouch(crew: Crew, name: str, *, accept_loss: bool) -> list[str]:
         raise Conflict(
             f"No replica of {name} that answers has any data. See `skerry group restore`."
         )
-    if 2 * sum(status.name in voters for status in heard) <= len(voters):
+    heard = [status for status in heard if status.name in voters]
+    if 2 * len(heard) <= len(voters):
         raise Unavailable(
-            f"Only {len(heard)} of the {len(statuses)} replicas of {name} answer, and vouching "
-            "needs a majority. Nothing was changed. Start the others; if they are lost, see "
-            "`skerry group backup --from` and `skerry group restore`."
+            f"Only {len(heard)} of the {len(voters or statuses)} replicas of {name} answer, and "
+            "vouching needs a majority. Nothing was changed. Start the others; if they are lost, "
+            "see `skerry group backup --from` and `skerry group restore`."
         )
     waiting = [status for status in heard if status.recovering]
     if not accept_loss and (damaged := [status.name for status in waiting if status.is_damaged]):
@@ -59,18 +60,23 @@ async def hand_over(crew: Crew, name: str, to: str | None) -> str:
     if to is not None and to not in [member.name for member in crew.group(name).members]:
         raise NotFound(f"{name} has no replica {to}. See `skerry group status {name}`.")
     await crew.rpc.call_group(crew.group(name).name, HAND_OVER, to, CALL_TIMEOUT_S)
-    return (await _leader(crew, name)).name
+    leader = (await _leader(crew, name)).name
+    if to not in (None, leader):
+        raise Conflict(f"{to} did not keep the lead, and {leader} has it. Run the command again.")
+    return leader
 
 
 async def add(crew: Crew, machine: Machine) -> None:
     """Make room in the map for a replica. It counts for nothing until it is promoted."""
     with crew.register.transaction():
         group = crew.group(machine.group)
-        if any(member.name == machine.name for member in group.members):
-            raise Conflict(f"{machine.name} exists. To move it, see `skerry group replace`.")
-        if len(group.members) >= MAX_VOTERS:
-            raise Conflict(f"A group has at most {MAX_VOTERS} replicas. Remove one first.")
-        _place(crew, group, machine, machine.keeps_index)
+        is_repeat = machine in crew.register.machines(unenrolled=True)
+        if not is_repeat:
+            if any(member.name == machine.name for member in group.members):
+                raise Conflict(f"{machine.name} exists. To move it, see `skerry group replace`.")
+            if len(group.members) >= MAX_VOTERS:
+                raise Conflict(f"A group has at most {MAX_VOTERS} replicas. Remove one first.")
+            _place(crew, group, machine, machine.keeps_index)
     await _spread_before_enrolment(crew, group.name)
 
 
@@ -98,6 +104,19 @@ async def promote(crew: Crew, name: str) -> Status:
 
 
 async def remove(crew: Crew, name: str) -> Status:
+    if not _was_removed(crew, name):
+        await _take_out(crew, name)
+    await _spread(crew, group_of(name))
+    return await _leader(crew, group_of(name))
+
+
+def _was_removed(crew: Crew, name: str) -> bool:
+    group = crew.operator.topology.find(group_of(name))
+    is_revoked = group is not None and name in dict(group.revoked)
+    return is_revoked and all(machine.name != name for machine in crew.register.machines())
+
+
+async def _take_out(crew: Crew, name: str) -> None:
     group = crew.group(node_named(crew, name).group)
     voters = (await _leader(crew, group.name)).voters
     if name in voters and len(voters) <= MIN_VOTERS:
@@ -114,20 +133,18 @@ async def remove(crew: Crew, name: str) -> Status:
         group = crew.group(group.name).revoking(name)
         crew.save(replace(group, members=tuple(m for m in group.members if m.name != name)))
         crew.register.remove_machine(name)
-    await _spread(crew, group.name)
-    return await _leader(crew, group.name)
 
 
 async def replace_machine(crew: Crew, machine: Machine) -> None:
     """Give a replica's name and vote to a new machine, which recovers like any empty disk."""
     status = (await crew.operator.statuses([machine.name]))[machine.name]
-    if isinstance(status, Status) and status.can_serve:
+    if isinstance(status, Status) and not status.is_damaged:
         others = await crew.statuses(machine.group)
         del others[machine.name]
         if unwell := first_unwell(others):
             raise Conflict(
-                f"{machine.name} is serving, and its group needs it. Nothing was changed. First "
-                f"mend this: {unwell}"
+                f"{machine.name} is running, and its group may need its data. Nothing was changed. "
+                f"First mend this: {unwell}"
             )
     with crew.register.transaction():
         group = crew.group(machine.group).revoking(machine.name)
