@@ -141,6 +141,7 @@ The judge was changed after that result, in `f318f10`. It wants exactly as many 
 
 Without `--parts`, the new rule fails whatever the old one failed, and also a surplus of digests. But it only counts, and trusts the number that it is given. Three doctored copies of C pass:
 one without a digest, under `--parts 19`; one with a digest in place of another; and one without the last machine's log. The old rule only counted too, and did not notice the loss of B's last log, which the new one does.
+The judge has since learned to report the second and third of those copies.
 
 ### What was excused
 

@@ -70,6 +70,8 @@ class Compute:
         deadline = self._clock.monotonic() + TIMEOUT_S
         caller.require("member" if order.host is None else "admin")
         check_order(order)
+        if order.site is not None and self._homes.topology.find(order.site) is None:
+            await self._copy.catch_up_everywhere()  # It may have joined a moment ago.
         site = None if order.site is None else known_site(self._homes, order.site)
         launch = await self._resolve(caller, order, request_id)
         if site is None:

@@ -170,3 +170,10 @@ def test_an_aggregate_is_found_at_a_site_that_has_just_joined(fleet, unheard_of_
     fleet.admin.get(f"{AGGREGATES}/1000001").expect(404)
     fleet.cut("site-001")
     fleet.admin.get(f"{AGGREGATES}/1000001").expect(503)
+
+
+def test_a_launch_finds_a_site_that_has_just_joined(fleet, unheard_of_site):
+    fleet.tenant.at("site-001").launch(site=unheard_of_site).expect(202)
+    fleet.tenant.at("site-001").launch(site="nowhere").expect(400)
+    fleet.cut("site-001")
+    fleet.tenant.at("site-001").launch(site="nowhere").expect(503)
