@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from skerry.net.certificates import Authority, key_from_pem, key_to_pem
 from skerry.net.topology import Group, Identity
+from skerry.node.care import keyring
 from skerry.node.config import Tls
 from skerry.node.install.inventory import Inventory, Machine
 from skerry.node.install.new_groups import plan_additions
@@ -96,8 +97,9 @@ class Register:
 
     @cached_property
     def authority(self) -> Authority:
-        key = key_from_pem(require_private(self.path / "authority.key").read_bytes())
-        return Authority(key, (self.path / "authority.crt").read_bytes())
+        certificate, key = self.path / "authority.crt", self.path / "authority.key"
+        keyring.settle(certificate, key)  # A rotation may have been killed between the two.
+        return Authority(key_from_pem(require_private(key).read_bytes()), certificate.read_bytes())
 
     @cached_property
     def web_authority(self) -> WebAuthority:
