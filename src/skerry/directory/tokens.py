@@ -4,8 +4,12 @@ A token names the state of the directory that its signer saw. It is good unless 
 evidence against it, so a token from a site that is ahead of this one needs no call to anybody.
 An elevated token, which is or can become an admin's, counts only if a region signed it, or at
 the one site that did.
+
+A token that none of its signer's keys fits is forged, or is from a key that this node has not heard
+of. Only the home of the signer's group can tell which, so it is refused only on that home's word.
 """
 
+import asyncio
 from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -13,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.directory import claims as token_format
 from skerry.directory import log, sealing
 from skerry.directory.caller import Caller
-from skerry.directory.claims import Claims
+from skerry.directory.claims import Claims, Unverified
 from skerry.directory.copy import Copy
 from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Reader
@@ -25,10 +29,13 @@ from skerry.models.directory import (
     Revocation,
     User,
 )
-from skerry.net.topology import group_of
+from skerry.net.topology import Group, group_of
 from skerry.runtime.errors import Unauthenticated, Unavailable
 
 MAX_CACHED_TOKENS = 8192
+MAX_DOUBTED_TOKENS = 1024
+ASK_EVERY_S = 1.0
+"""Anybody can send a token that fits no key, so a node asks each home about them this seldom."""
 
 
 class UnknownSigner(Unavailable):
@@ -44,12 +51,22 @@ class _Verified:
     """When it was last found to be unrevoked."""
 
 
+@dataclass(slots=True)
+class _Doubted:
+    keys: tuple[bytes, ...]
+    """None of these signed it."""
+    is_refused: bool = False
+    """Whether the home has since had no other key to offer."""
+
+
 class Tokens:
     def __init__(self, homes: Homes, signing_key: Ed25519PrivateKey) -> None:
         self.copy = Copy(homes)
         self._homes, self._signing_key = homes, signing_key
         self._wall = homes.runtime.clock.wall
         self._verified: dict[str, _Verified] = {}
+        self._doubted: dict[str, _Doubted] = {}
+        self._pauses: dict[str, asyncio.Task[None]] = {}
         self._generation = 0
         homes.watch(LogPosition, self._directory_changed)
         homes.topology.watch(self._directory_changed)
@@ -59,7 +76,7 @@ class Tokens:
         """The token's caller, or Unauthenticated. Never waits, so a transaction may call it."""
         entry = self._verified.get(token) or self._verify(token)
         if entry.expires_at_s <= self._wall():
-            raise Unauthenticated("The token has expired. Log in again.")
+            raise _expired()
         if entry.generation != self._generation:
             claims = entry.caller.claims
             if entry.public_key not in self._keys_for(claims):
@@ -70,15 +87,16 @@ class Tokens:
         return entry.caller
 
     async def authenticate(self, token: str) -> Caller:
-        """Like `check`, but asks about a signer that this node has not heard of."""
+        """Like `check`, but asks about a signer or a key that this node has not heard of."""
         try:
             return self.check(token)
         except UnknownSigner as unknown:
-            await self.copy.catch_up(home_of(self._homes.topology, unknown.details["group"]))
+            await self._ask(home_of(self._homes.topology, unknown.details["group"]))
         try:
             return self.check(token)
         except UnknownSigner:
-            raise Unauthenticated("The token was not issued by this fleet.") from None
+            self._doubted[token].is_refused = True
+            raise _badly_signed() from None
 
     def sign(self, claims: Claims) -> str:
         return token_format.sign(claims, self._signing_key)
@@ -107,27 +125,50 @@ class Tokens:
         claims = unverified.claims
         group_name = group_of(claims.signer)
         group = self._homes.topology.find(group_name)
-        keys = self._keys_for(claims)
-        if not keys and not (group and group.retired):
-            raise UnknownSigner(
-                "This node does not know the token's signer yet. Try again.", group=group_name
-            )
-        self._homes.runtime.counts["token_signatures_checked"] += 1
-        public_key = unverified.signing_key(keys)
+        if claims.expires_at_s <= self._wall():
+            raise _expired()
+        if group and group.retired:
+            raise _badly_signed()
+        public_key = self._signing_key_of(token, unverified)
         if public_key is None or group is None:
-            raise Unauthenticated("The token's signature is not valid. Log in again.")
+            raise UnknownSigner(
+                "This node does not know the token's key yet. Try again.", group=group_name
+            )
         is_elevated = claims.elevated or claims.role == "admin"
         if is_elevated and group.kind != "region" and group_name != self._homes.group:
             raise Unauthenticated(
                 f"This admin token is good only at {group_name}, which issued it while it could "
                 "reach no region. Log in again."
             )
-        if len(self._verified) >= MAX_CACHED_TOKENS:
-            for oldest in list(self._verified)[: MAX_CACHED_TOKENS // 8]:
-                del self._verified[oldest]
+        _make_room(self._verified, MAX_CACHED_TOKENS)
         entry = _Verified(Caller.of(token, claims), public_key, claims.expires_at_s, -1)
         self._verified[token] = entry
         return entry
+
+    def _signing_key_of(self, token: str, unverified: Unverified) -> bytes | None:
+        """None while it is in doubt. A failure is remembered until the signer's keys change."""
+        keys, doubted = self._keys_for(unverified.claims), self._doubted.get(token)
+        if doubted is not None and doubted.keys == keys:
+            if doubted.is_refused:
+                raise _badly_signed()
+            return None
+        self._homes.runtime.counts["token_signatures_checked"] += 1
+        public_key = unverified.signing_key(keys)
+        if public_key is None:
+            _make_room(self._doubted, MAX_DOUBTED_TOKENS)
+            self._doubted[token] = _Doubted(keys)
+        return public_key
+
+    async def _ask(self, home: Group) -> None:
+        """Catch up with the home. All who come during the pause after that share the next round."""
+        pause = self._pauses.get(home.name)
+        if pause is not None and not pause.done():
+            await asyncio.wait([pause])
+        if self._pauses.get(home.name) is pause:
+            self._pauses[home.name] = self._homes.runtime.spawn(
+                asyncio.sleep(ASK_EVERY_S), f"pause before asking {home.name} about keys"
+            )
+        await self.copy.catch_up(home)
 
     def _keys_for(self, claims: Claims) -> tuple[bytes, ...]:
         member = self._homes.topology.member(claims.signer)
@@ -166,3 +207,19 @@ class Tokens:
 
     def _directory_changed(self, _change: object) -> None:
         self._generation += 1
+
+
+def _make_room(cache: dict[str, _Verified] | dict[str, _Doubted], limit: int) -> None:
+    if len(cache) >= limit:
+        for oldest in list(cache)[: limit // 8]:
+            del cache[oldest]
+
+
+def _expired() -> Unauthenticated:
+    return Unauthenticated("The token has expired. Log in again.")
+
+
+def _badly_signed() -> Unauthenticated:
+    return Unauthenticated(
+        "The token was not signed by this fleet, or its key was withdrawn. Log in again."
+    )

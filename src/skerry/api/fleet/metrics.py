@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
+from skerry.directory.tokens import UnknownSigner
 from skerry.monitoring.access import SCRAPE_PROJECT
 from skerry.monitoring.metrics import METRICS, Family
 from skerry.runtime.errors import NotFound, OutcomeUnknown, Unauthenticated, Unavailable
@@ -78,7 +79,7 @@ class MetricsRoutes:
             raise Unauthenticated("Cannot read the Authorization header.") from None
         key = hashlib.sha256(pair).digest()
         if key in self._logins:
-            with suppress(Unauthenticated):
+            with suppress(Unauthenticated, UnknownSigner):
                 return self._services.tokens.check(self._logins[key]).token
         sign_in = self._services.directory.sign_in
         caller = await sign_in.with_password(name, password, SCRAPE_PROJECT)
