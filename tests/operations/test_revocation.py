@@ -1,6 +1,7 @@
 """The parts of a rotation or a revocation that need no real processes."""
 
 import dataclasses
+import time
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from simulation.fleet.layout import signing_key
 from skerry.directory import claims
 from skerry.directory.membership import Memberships
+from skerry.directory.sign_in import TOKEN_LIFE_S
 from skerry.net.certificates import Authority, identity_in, key_to_pem
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Identity, Topology
@@ -18,8 +20,11 @@ from skerry.node.install.enrolment import issue_secret, redeem
 from skerry.node.install.inventory import Inventory, Machine, Site
 from skerry.node.install.machine import MachineKeys
 from skerry.node.install.register import Register
+from skerry.node.install.token_keys import CLOCK_MARGIN_S, signing_with
 from skerry.node.private_files import write_private
 from skerry.node.process import open_network
+from skerry.node.repair.certificates import renew_operator
+from skerry.node.repair.token_keys import MAX_LAPSING_KEYS, without_room
 from skerry.runtime.errors import Conflict
 
 NODE = Identity("site", "oslo", "oslo/n1")
@@ -76,6 +81,42 @@ def test_a_replaced_token_key_cannot_sign_a_token_that_outlives_its_last_real_on
     for extra_s, status in ((0, 200), (1, 401)):
         later = replace(real, signer=signer.name, expires_at_s=real.expires_at_s + extra_s)
         dataclasses.replace(tenant, token=signer.program.tokens.sign(later)).list().expect(status)
+
+
+def test_old_token_keys_are_kept_until_their_tokens_expire_and_then_make_room(
+    register, monkeypatch
+):
+    keys = []
+    for _ in range(MAX_LAPSING_KEYS + 3):
+        is_full = NODE.name in without_room(register.groups())
+        assert is_full == (len(keys) > MAX_LAPSING_KEYS)
+        enrol(register, NODE.name)
+        member = register.group("oslo").members[0]
+        assert [key for key, _ in member.lapsing_token_keys] == keys
+        keys.insert(0, *member.token_keys)
+    assert "again in 13 h" in without_room(register.groups())[NODE.name]
+
+    later = time.time() + TOKEN_LIFE_S + CLOCK_MARGIN_S
+    monkeypatch.setattr(time, "time", lambda: later)
+    assert without_room(register.groups()) == {}
+    assert signing_with(member, keys[0]).lapsing_token_keys == ()
+
+
+@pytest.mark.parametrize("steps_done", range(3))
+def test_a_crash_while_the_authority_is_replaced_leaves_one_that_can_sign(register, steps_done):
+    old, new = Authority.create(), Authority.create()
+    certificate, key = register.path / "authority.crt", register.path / "authority.key"
+    write_private(certificate, old.certificate_pem)
+    write_private(key, key_to_pem(old.key))
+    write_private(keyring.next_to(key), key_to_pem(new.key))
+    if steps_done > 0:
+        write_private(keyring.next_to(certificate), new.certificate_pem)
+    if steps_done > 1:
+        keyring.next_to(key).replace(key)
+    renew_operator(register)
+    (issuer,) = keyring.read_certificates((new if steps_done else old).certificate_pem)
+    (issued,) = keyring.read_certificates(register.tls.certificate.read_bytes())
+    issued.verify_directly_issued_by(issuer)
 
 
 @pytest.fixture

@@ -138,7 +138,8 @@ def token_keys_(
         patience_s,
     )
     fate = "are void" if withdraw_old else "stay good"
-    finish(as_json, f"Rotated the token keys. Tokens that the old ones signed {fate}.", failures)
+    done = "Rotated the token keys" + (", except on the nodes below" if failures else "")
+    finish(as_json, f"{done}. Tokens that the old ones signed {fate}.", failures)
 
 
 @click.command()

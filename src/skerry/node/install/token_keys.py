@@ -9,16 +9,19 @@ from skerry.net.topology import Member
 
 # A signer's clock may be ahead of the operator's.
 CLOCK_MARGIN_S = 3600
-# Checking a token may try each of its signer's keys.
-MAX_LAPSING_KEYS = 4
+
+
+def still_lapsing(member: Member) -> list[tuple[bytes, int]]:
+    """Its old keys whose tokens may not have expired yet, each with its end, the latest first."""
+    now_s = time.time()
+    return [entry for entry in member.lapsing_token_keys if entry[1] > now_s]
 
 
 def signing_with(member: Member, *keys: bytes) -> Member:
-    now_s = int(time.time())
-    ends_s = now_s + TOKEN_LIFE_S + CLOCK_MARGIN_S
+    """Every token that is good stays good."""
+    ends_s = int(time.time()) + TOKEN_LIFE_S + CLOCK_MARGIN_S
     lapsing = [(key, ends_s) for key in member.token_keys if key not in keys]
-    lapsing += [entry for entry in member.lapsing_token_keys if entry[1] > now_s]
-    return replace(member, token_keys=keys, lapsing_token_keys=tuple(lapsing[:MAX_LAPSING_KEYS]))
+    return replace(member, token_keys=keys, lapsing_token_keys=(*lapsing, *still_lapsing(member)))
 
 
 def only_signing_with(member: Member, *keys: bytes) -> Member:

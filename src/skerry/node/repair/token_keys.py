@@ -4,18 +4,25 @@ A new key is in every reachable node's map before it signs anything, and an old 
 as long as a token that it signed can live.
 """
 
+import math
+import time
 from collections.abc import Callable
 
 from skerry.net.topology import Group, Member, group_of
 from skerry.node.care.orders import Inspect, MakeTokenKey, Report, UseTokenKey
 from skerry.node.install.inventory import Machine
-from skerry.node.install.token_keys import only_signing_with, signing_with
+from skerry.node.install.token_keys import only_signing_with, signing_with, still_lapsing
 from skerry.node.repair.crew import Crew, Failures, listed
+
+# A forged token is tried against each of its signer's keys, so rotations must not pile them up.
+MAX_LAPSING_KEYS = 8
 
 
 async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Failures:
     nodes = [machine for machine in crew.machines(groups) if machine.group]
-    offers, failures = await crew.order_all(nodes, MakeTokenKey())
+    full = {} if withdraw_old else without_room(groups)
+    due = [node for node in nodes if node.name not in full]
+    offers, failures = await crew.order_all(due, MakeTokenKey())
     await _publish_keys(crew, offers, signing_with)
     await _until_fleet_knows(crew)
 
@@ -25,7 +32,21 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
     switched, late = await crew.each([node for node in nodes if node.name in offers], switch)
     crew.tell(f"{len(switched)} of {len(nodes)} nodes sign with a new key")
     await _publish_keys(crew, switched, only_signing_with if withdraw_old else signing_with)
-    return failures | late
+    return full | failures | late
+
+
+def without_room(groups: list[Group]) -> Failures:
+    """The nodes that cannot keep another old key, and what to do about each."""
+    full: Failures = {}
+    for member in (member for group in groups for member in group.members):
+        ends = sorted(ends_s for _, ends_s in still_lapsing(member))
+        if len(ends) >= MAX_LAPSING_KEYS:
+            hours = math.ceil((ends[-MAX_LAPSING_KEYS] - time.time()) / 3600)
+            full[member.name] = (
+                f"It keeps its key, as tokens from {len(ends)} earlier ones may still be good. "
+                f"Run the command again in {hours} h, or give --withdraw-old to void them."
+            )
+    return full
 
 
 async def _publish_keys(
