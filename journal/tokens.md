@@ -21,6 +21,25 @@ however wrong a site's clock is.
 Any directory change marks every cached verdict for re-reading, and keeps the verified signature.
 At 11 µs, tracking which tokens a change affects is not worth its code.
 
+## A key that the node has not heard of
+
+A node that missed a rotation gave 401 to good tokens, as it asked only about unknown signers. It now
+asks about any token that fits no key. Anybody can make such a token, so the node asks each home once a
+second at most, and remembers each failure until the signer's keys change.
+
+| alternative | why not |
+|---|---|
+| Name the key in the token | A forger names an unknown one, so the node must still ask. |
+| Refuse at once if the node asked a moment ago | A key can be published and used within that moment. |
+| Compare the token's time of issue with the last answer | A forger picks the time, and a wrong clock would refuse good tokens. |
+
+The price is 503 for a forged token at a cut site, which cannot tell it from a good one.
+
+A forged token is tried against each of its signer's keys, so their number needs a bound. Keeping only
+the latest four voided live tokens in silence. The bound is now on the rotation, which a timer or a
+retry can repeat: it leaves out a node that has eight old keys. A replacement or an enrolment is never
+refused for this, as it may be urgent, and each takes an operator's one-time token.
+
 ## Ways up from a site's key
 
 "A region signs admin tokens" is not enough, as a site can sign a member's token in an admin's name.
