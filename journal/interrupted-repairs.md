@@ -28,7 +28,7 @@ end state was checked. Each step was tried once, in labs of three sites (ten for
 No acknowledged write was lost, no limit was exceeded, and every history was linearizable. Each backup held the write that
 was acknowledged just before it. The faults were in the commands:
 
-| finding | cause |
+| finding | its cause, in that commit |
 |---|---|
 | `host remove`, from an old copy of the operator's directory, made a revoked node's token good again. | It published the map without the check for an old copy. |
 | `rotate authority`, killed between two renames, could not be run again, and left the operator with a certificate that no node accepted. | The new key was in place with the old certificate. The next run signed the operator's certificate with that pair before it finished the move. |
@@ -45,5 +45,5 @@ Two histories failed the check, because the load never logs in again. One met th
 `revoke` voided the load's tokens, as it should. Both were clean with at most four replacements of a name, and with an agent
 as the revoked machine.
 
-All ten are fixed. `tests/operations/test_interrupted_repairs.py` keeps the wrapper and most of their scenarios. We had believed that every command
+All ten are fixed; [tokens](tokens.md#a-key-that-the-node-has-not-heard-of) has the two that needed a decision. `tests/operations/test_interrupted_repairs.py` keeps the wrapper and most of their scenarios. We had believed that every command
 could be run again because every order to a node can. But most of these faults lay between the register and the fleet, where no order is involved.

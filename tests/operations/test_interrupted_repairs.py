@@ -179,7 +179,9 @@ def test_a_host_is_evacuated_although_the_leader_dies_after_the_first_batch(desk
     desk.under_load(repair, admin_moves=True, fullness=0.4)
 
 
-@pytest.mark.parametrize("step", ["renamed authority.crt.next", "committed"])
+@pytest.mark.parametrize(
+    "step", ["renamed authority.crt.next", "renamed authority.key", "committed"]
+)
 def test_a_killed_rotation_of_the_authority_goes_on(desk, step):
     before = desk.run("rotate", "status")[0]["authority"]
     kill_after(desk, step, "rotate", "authority")
@@ -190,6 +192,77 @@ def test_a_killed_rotation_of_the_authority_goes_on(desk, step):
     )
     (after,) = {row["authority"] for row in json.loads(done.stdout)}
     assert after != before
+
+
+def log_in(desk, where):
+    return desk.fleet.admin.at(desk.fleet.api(where)).log_in(**desk.lab.cluster["demo"])
+
+
+def status_at(desk, where, client):
+    return client.at(desk.fleet.api(where)).get("/compute/v2.1/flavors").status
+
+
+def test_a_killed_addition_and_a_killed_removal_are_published_when_run_again(desk):
+    for words in (adding(), ("group", "remove", ADDED, "--yes")):
+        kill_after(desk, "committed", *words)
+        desk.run(*words)
+        assert unpublished(desk) == []
+
+
+def test_a_killed_removal_of_a_host_revokes_its_agent_when_run_again(make_desk):
+    desk, remove = make_desk(hosts=1), ("host", "remove", f"{SITE}-host-01", "--yes")
+    kill_after(desk, "store.write", *remove)
+    desk.run(*remove)
+    assert [row["name"] for row in desk.run("rotate", "status", SITE)] == NODES
+
+
+def test_a_host_is_not_removed_from_an_old_copy_of_the_directory(make_desk, tmp_path):
+    desk = make_desk(hosts=1)
+    old = shutil.copytree(desk.folder.fleet, tmp_path / "old")
+    desk.run("revoke", NODES[2], "--yes")
+    assert "old copy" in desk.refusal("host", "remove", f"{SITE}-host-01", "--yes", "--fleet", old)
+
+
+def test_a_node_that_missed_a_rotation_does_not_call_a_good_token_invalid(desk):
+    late, *peers = (f"site-003/node-{number}" for number in (1, 2, 3))
+    desk.lab.kill(late)
+    desk.run("rotate", "token-keys", SITE)
+    client = log_in(desk, SITE)
+    desk.lab.kill(*peers)
+    desk.lab.start(late)
+    assert status_at(desk, late, client) in (200, 503)
+
+
+def test_tokens_stay_good_however_often_an_unfinished_rotation_is_run(desk):
+    client = log_in(desk, NODES[0])
+    desk.lab.kill(NODES[2])
+    for _ in range(6):
+        assert desk.attempt("rotate", "token-keys", SITE).returncode == 1
+    assert status_at(desk, NODES[0], client) == 200
+
+
+def test_a_replica_that_was_added_but_not_promoted_does_not_hinder_vouching(desk):
+    desk.run(*adding())
+    config = desk.enrol(ADDED)
+    desk.lab.kill(*NODES)
+    desk.lab.start(*NODES[:2], rebooted=True)
+    desk.spawn("node", "run", config, log=desk.folder.log(ADDED))
+    eventually(lambda: '"started"' in desk.folder.log(ADDED).read_text())
+    assert desk.run("group", "vouch", SITE, "--yes")["vouched"] == NODES[:2]
+
+
+def test_the_only_replica_that_answers_is_not_replaced(desk):
+    survivor, *dead = NODES
+    desk.lab.kill(*dead)
+    eventually(lambda: desk.fleet.health(survivor) == "no leader")
+    assert "Nothing was changed" in desk.refusal("group", "replace", survivor, "--yes")
+
+
+def test_a_hand_over_fails_if_another_replica_ends_up_leading(desk):
+    chosen = next(name for name in NODES if name != desk.fleet.leader(SITE))
+    with held_after(desk, "store.hand_over", "group", "hand-over", SITE, "--to", chosen) as command:
+        desk.lab.kill(chosen)
+    assert command.returncode == 1
 
 
 if __name__ == "__main__":
