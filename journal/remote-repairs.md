@@ -34,12 +34,17 @@ the order was not restored at all, and the command reported success. `tests/oper
 
 | option | why not |
 |---|---|
-| Let the operator choose one term and revision for all | The late replica is then only an old disk, which recovery handles. But two late ones that still hold the old data can elect each other over the restored one. |
+| Let the operator choose one term and revision for all | Not enough alone. The late replica is then only an old disk, which recovery handles. But two late ones that still hold the old data can elect each other over the restored one. |
 | Put the restore's identity in every message, and ignore other identities | It changes the protocol and the files. An empty replacement must also be able to join, so the rule needs exceptions. |
 | Wait longer between the order and the restart | A frozen node outlasts any wait. |
 | Stop every replica first, durably, and only then restore | Chosen. To the store, a stopped replica is just cut off. |
 
-The price is that an interrupted restore leaves the group stopped until the command is run again. Only the chosen option was built.
+The price is that an interrupted restore leaves the group stopped until the command is run again.
+
+We took the first option for a substitute, and left it out. An independent review then froze or killed a node at its last order, and vouched for the other two, as their status
+advises. When the third restored, its own clock again put it ahead, and the group diverged or lost an acknowledged launch in four runs of four. So both are needed, and the command now
+chooses the revision. Moving that rule showed a further fault: it took the greater of the clock and the backup's revision plus 2^32. For 68 minutes after a restore the second is greater, so
+two restores of a new backup began at the same revision. The clock now decides whenever it is ahead.
 
 ## Two wrong copies
 

@@ -4,7 +4,7 @@ import pytest
 
 from skerry.mapper import replace
 from skerry.runtime.errors import NotFound
-from skerry.store import restore_replica
+from skerry.store import restore_replica, restored_revision
 from skerry.store.operations import download_backup
 from tests.compute.sites import cores_used, listed
 
@@ -22,6 +22,7 @@ def back_up(site):
 def restore(site, backup):
     nodes = site.fleet.nodes(site.name)
     voters = [node.name for node in nodes]
+    revision = restored_revision(backup, nodes[0].runtime.clock.wall())
     for node in nodes:
         node.power_off()
         node.drive.wipe()
@@ -29,7 +30,7 @@ def restore(site, backup):
 
         async def main(process, run_node=node.main):
             disk, memory, runtime = process.disk, process.boot_memory, process.runtime
-            await restore_replica(disk, memory, site.name, voters, runtime, backup)
+            await restore_replica(disk, memory, site.name, voters, runtime, backup, revision)
             process.main = run_node
             return await run_node(process)
 

@@ -6,7 +6,7 @@ from simulation.fleet.client import COMPUTE
 from skerry.directory import log
 from skerry.directory.placement import home_of
 from skerry.models.directory import Project
-from skerry.store import restore_replica
+from skerry.store import restore_replica, restored_revision
 from skerry.store.operations import download_backup
 
 REGION = "region-01"
@@ -39,12 +39,14 @@ def back_up_then_change_then_restore(fleet):
 
     nodes = fleet.nodes(REGION)
     voters = [node.name for node in nodes]
+    revision = restored_revision(backup, fleet.operator.runtime.clock.wall())
     for node in nodes:
         node.kill()
         node.drive.wipe()
         main, node.main = node.main, None
         node.start()
-        node.run(restore_replica(node.disk, node.boot_memory, REGION, voters, node.runtime, backup))
+        founding = node.disk, node.boot_memory, REGION, voters, node.runtime
+        node.run(restore_replica(*founding, backup, revision))
         node.kill()
         node.main = main
     for node in nodes:

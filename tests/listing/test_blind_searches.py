@@ -38,6 +38,12 @@ def test_a_create_that_names_its_zone_or_another_name_is_served(tenant):
     tenant.launch(name="scales").expect(202)
 
 
+def test_a_keyed_create_is_repeated_after_a_search_for_it(tenant):
+    first = tenant.launch(name="scales", key="once").expect(202)
+    tenant.list("name=scales").expect(200)
+    assert tenant.launch(name="scales", key="once").expect(202).id == first.id
+
+
 def test_a_search_of_one_zone_is_not_blind(tenant):
     tenant.list("name=scales&availability_zone=site-003").expect(200)
     tenant.launch(name="scales").expect(202)

@@ -28,7 +28,7 @@ def test_repeated_orders_have_one_effect(hold, tmp_path):
     assert [restoring.release(tmp_path, 1) for _ in range(2)] == [True, False]
     with pytest.raises(FileNotFoundError):
         hold(1, upload=False)
-    assert [file.name for file in tmp_path.iterdir()] == [restoring.PENDING]
+    assert [file.name for file in tmp_path.iterdir()] == [f"{restoring.PENDING_PREFIX}-1"]
 
 
 def test_an_earlier_attempt_does_not_release_a_later_one(hold, tmp_path):

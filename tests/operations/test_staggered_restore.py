@@ -101,3 +101,21 @@ def test_an_unfinished_restore_serves_nothing_until_it_is_run_again(desk, tenant
     eventually(lambda: rename(tenant, server, "new").status == 200)
     assert names_at_every_node(tenant, server) == {"new"}
     assert not list(desk.folder.data_dir(LATE).glob("backup.*"))
+
+
+def test_a_replica_that_restores_after_the_others_were_vouched_for_catches_up(
+    desk, tenant, backed_up
+):
+    server, file = backed_up
+
+    def go_on_without_it():
+        desk.lab.pause(LATE)
+        desk.run("group", "vouch", SITE, "--yes")
+        rename(tenant, server, "new").expect(200)
+        desk.lab.resume(LATE)
+
+    restore_with_one_late(desk, file, go_on_without_it)
+
+    assert names_at_every_node(tenant, server) == {"new"}
+    desk.run("group", "hand-over", SITE, "--to", LATE)
+    assert names_at_every_node(tenant, server) == {"new"}

@@ -15,7 +15,7 @@ from skerry.compute.host_admin import HostAdmin
 from skerry.models.hosts import Guest
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology
-from skerry.store import open_store, restore_replica
+from skerry.store import open_store, restore_replica, restored_revision
 from skerry.store.frames import FORMAT_VERSION
 from tests.operations.stored_fleet import (
     LAUNCH_KEY,
@@ -65,7 +65,8 @@ def open_fleet(world, archive, from_backup):
 
 def restoring(run_node, voters, backup):
     async def main(node):
-        await restore_replica(node.disk, node.boot_memory, SITE, voters, node.runtime, backup)
+        founding = node.disk, node.boot_memory, SITE, voters, node.runtime
+        await restore_replica(*founding, backup, restored_revision(backup, wall_s=0))
         return await run_node(node)
 
     return main

@@ -5,7 +5,7 @@ import pytest
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory.membership import Memberships
 from skerry.mapper import replace
-from skerry.store import restore_replica
+from skerry.store import restore_replica, restored_revision
 from skerry.store.operations import download_backup
 from tests.quota.probes import (
     FAR,
@@ -37,6 +37,7 @@ def back_up(fleet, group):
 def restore(fleet, group, backup):
     nodes = fleet.nodes(group)
     names = [node.name for node in nodes]
+    revision = restored_revision(backup, fleet.operator.runtime.clock.wall())
     for node in nodes:
         node.power_off()
         node.drive.wipe()
@@ -46,7 +47,7 @@ def restore(fleet, group, backup):
         async def restore_first(process, main=main):
             process.main = main
             disk, memory = process.disk, process.boot_memory
-            await restore_replica(disk, memory, group, names, process.runtime, backup)
+            await restore_replica(disk, memory, group, names, process.runtime, backup, revision)
             return await main(process)
 
         node.main = restore_first

@@ -1,7 +1,7 @@
 import pytest
 
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, Unavailable
-from skerry.store import restore_replica
+from skerry.store import restore_replica, restored_revision
 from skerry.store.operations import (
     CHANGE_MEMBERS,
     HAND_OVER,
@@ -27,12 +27,13 @@ def back_up(group):
     return operator.run(download_backup(operator.runtime, operator.program.rpc, group.name))
 
 
-def restore(group, backup):
+def restore(group, backup, revision=None):
+    revision = revision or restored_revision(backup, group.operator.runtime.clock.wall())
     for node in group.nodes:
         node.kill()
     for node in group.nodes:
         node.drive.wipe()
-        group.offline(node, lambda n: restore_replica(*group.founding(n), backup))
+        group.offline(node, lambda n: restore_replica(*group.founding(n), backup, revision))
         group.world.run_for(0.7)
     for node in group.nodes:
         node.start()
@@ -122,8 +123,11 @@ def test_only_an_operator_may_vouch(group):
         one.run(one.program.rpc.call(other.name, VOUCH, Vouch(), 1))
 
 
-def test_every_restore_is_ahead_of_all_earlier_revisions(group):
+@pytest.mark.parametrize("was_restored_before", [False, True])
+def test_every_restore_is_ahead_of_all_earlier_revisions(group, was_restored_before):
     group.do("add")
+    if was_restored_before:
+        restore(group, back_up(group))
     backup = back_up(group)
     for _ in range(2):
         revision = int(group.do("put", b"later=1"))
@@ -151,5 +155,5 @@ def test_a_damaged_backup_is_refused(group):
     backup = back_up(group)
     for damaged in (backup[:-1], backup[:-1] + b"?", b"", backup + b"\0"):
         with pytest.raises(Invalid):
-            restore(group, damaged)
+            restore(group, damaged, revision=1 << 40)
         assert not group.nodes[0].drive.files

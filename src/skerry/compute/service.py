@@ -74,7 +74,8 @@ class Compute:
             await self._copy.catch_up_everywhere()  # It may have joined a moment ago.
         site = None if order.site is None else known_site(self._homes, order.site)
         launch = await self._resolve(caller, order, request_id)
-        if site is None:
+        # With a key, it may be the repeat of a create that has to get its first answer.
+        if site is None and order.idempotency_key is None:
             self._listing.blind_searches.refuse_twin(caller.project_id, order.name)
         if launch.group is not None and launch.group.policy == "affinity":
             site = await self._site_of_group(launch, launch.group.id)

@@ -5,13 +5,20 @@ from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, Disk
 from skerry.store import timing
 from skerry.store.files import ReplicaFiles
-from skerry.store.founding import init_replica, restore_replica
+from skerry.store.founding import init_replica, restore_replica, restored_revision
 from skerry.store.interface import Store
 from skerry.store.operations import Operations
 from skerry.store.replica import Replica
 from skerry.store.routing import RoutingStore
 
-__all__ = ["Store", "client_store", "init_replica", "open_store", "restore_replica"]
+__all__ = [
+    "Store",
+    "client_store",
+    "init_replica",
+    "open_store",
+    "restore_replica",
+    "restored_revision",
+]
 
 
 async def open_store(runtime: Runtime, rpc: Rpc, disk: Disk, boot_memory: BootMemory) -> Store:

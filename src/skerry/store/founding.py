@@ -4,7 +4,7 @@ Neither sets the boot mark. Founders start by recovering, so one that is initial
 mistake is only a replica with an old disk, and copies the group's log before it counts.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -19,8 +19,9 @@ from skerry.store.tables import RESTORED_AT
 
 # A restored group must be ahead of every revision and term that its former self handed out, also
 # after an earlier restore of the same backup. No group commits a million entries a second.
-RESTORE_JUMP = 1 << 32
 REVISIONS_PER_SECOND = 1 << 20
+# For when the clock is plainly behind.
+RESTORE_JUMP = 1 << 32
 
 
 async def init_replica(
@@ -33,6 +34,13 @@ async def init_replica(
     boot_memory.write(b"")
 
 
+def restored_revision(backup: bytes, wall_s: float, known: Iterable[int] = ()) -> int:
+    """Where a restored group begins. `known` has terms and revisions of its former self."""
+    head = read_snapshot(backup).head
+    highest, by_clock = max(head.base.index, head.term, *known), int(wall_s * REVISIONS_PER_SECOND)
+    return by_clock if by_clock > highest else highest + RESTORE_JUMP + by_clock % RESTORE_JUMP
+
+
 async def restore_replica(
     disk: Disk,
     boot_memory: BootMemory,
@@ -40,26 +48,25 @@ async def restore_replica(
     voters: Sequence[str],
     runtime: Runtime,
     backup: bytes,
-) -> int:
-    """Every member runs this in place of `init_replica`. Returns the revision that it jumped to."""
+    revision: int,
+) -> None:
+    """Every member runs this in place of `init_replica`, all with the same `restored_revision`.
+
+    One that runs it late is then only a replica with an old disk. With a revision of its own, its
+    bare backup could outrank what the others had committed meanwhile.
+    """
     config = _config(group_name, voters)
     head, values = read_snapshot(backup)
     if head.group != group_name:
         raise Invalid(f"This is a backup of {head.group}, not of {group_name}.")
     files = await _empty_files(disk, boot_memory, group_name, runtime)
-    wall_s = int(runtime.clock.wall())
-    index = max(head.base.index + RESTORE_JUMP, wall_s * REVISIONS_PER_SECOND)
-    term = max(head.term + RESTORE_JUMP, wall_s * REVISIONS_PER_SECOND)
-    base = Base(index, term, config)
-    head = replace(
-        head, base=base, term=term, stamp_floor_ms=max(head.stamp_floor_ms, wall_s * 1000)
-    )
-    values[RESTORED_AT] = b"%d" % index
-    head = replace(head, keys=len(values))
+    base = Base(revision, revision, config)
+    floor_ms = max(head.stamp_floor_ms, int(runtime.clock.wall()) * 1000)
+    values[RESTORED_AT] = b"%d" % revision
+    head = replace(head, base=base, term=revision, stamp_floor_ms=floor_ms, keys=len(values))
     await files.prepare(Snapshot(head, values).pieces(files.new_salt()))
-    await files.append(Write(HardState(term=term), index, [], index, base))
+    await files.append(Write(HardState(term=revision), revision, [], revision, base))
     boot_memory.write(b"")
-    return index
 
 
 def _config(group_name: str, voters: Sequence[str]) -> Config:

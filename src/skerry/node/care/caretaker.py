@@ -153,6 +153,7 @@ class Caretaker:
             trusts=keyring.authority_names(tls.authorities.read_bytes()),
             map_version=sum(group.version for group in self._rpc.topology.groups()),
             next_tls_key=keyring.raw_public_key(next_to(tls.key)),
+            now=self._runtime.clock.wall(),
         )
 
     def _seconds_left(self) -> float:
@@ -214,11 +215,11 @@ class NodeCaretaker(Caretaker):
             case orders.CheckUpload(sha256):
                 await offload(restoring.check_upload, data_dir, self._rpc.group, sha256)
                 await self._check_installation()
-            case orders.Hold(attempt, sha256):
-                await offload(restoring.hold, data_dir, self._rpc.group, attempt, sha256)
+            case orders.Hold(revision, sha256):
+                await offload(restoring.hold, data_dir, self._rpc.group, revision, sha256)
                 self._node.homes.replica.withdraw(restoring.WHY_HELD)
-            case orders.Restore(attempt):
-                if await offload(restoring.release, data_dir, attempt) and not self._is_leaving:
+            case orders.Restore(revision):
+                if await offload(restoring.release, data_dir, revision) and not self._is_leaving:
                     self._leave()
             case _:
                 await super()._carry_out(order)

@@ -59,16 +59,17 @@ class CheckUpload(_Order, frozen=True):
 
 
 class Hold(_Order, frozen=True):
-    """Take no part in the group, also after a restart, until this attempt's `Restore`."""
+    """Take no part in the group, also after a restart, until the `Restore` that matches."""
 
-    attempt: int
+    # Where the restored group will begin. No two attempts have the same.
+    revision: int
     sha256: bytes
 
 
 class Restore(_Order, frozen=True):
-    """Restart from the backup that this attempt holds. Send it only once every member holds."""
+    """Restart from the backup that is held. Send it only once every member holds."""
 
-    attempt: int
+    revision: int
 
 
 Order = (
@@ -104,6 +105,7 @@ class Report(Struct, frozen=True, kw_only=True):
     token_key: bytes | None = None
     token_key_age_s: float = 0.0
     next_token_key: bytes | None = None
+    now: float = 0.0
 
 
 CARE = Method[Order, Report]("care.order", Order, Report)

@@ -20,13 +20,13 @@ from skerry.node.private_files import rename_durably
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, DirectoryDisk, sync_directory
 from skerry.runtime.errors import Conflict, Invalid
-from skerry.store import restore_replica
+from skerry.store import restore_replica, restored_revision
 from skerry.store.frames import Damaged
 from skerry.store.snapshot import read_snapshot
 
 UPLOAD = "backup.upload"
 HELD_PREFIX = "backup.held-"
-PENDING = "backup.pending"
+PENDING_PREFIX = "backup.pending"
 KEPT_PREFIX = "before-restore-"
 WHY_HELD = "it is stopped for a restore; if that was interrupted, run `skerry group restore` again"
 
@@ -60,9 +60,9 @@ def check_backup(backup: bytes, group: str) -> None:
         raise Invalid(f"This is a backup of {found}, not of {group}. Nothing was changed.")
 
 
-def hold(data_dir: Path, group: str, attempt: int, sha256: bytes) -> None:
-    """The attempt is in the file's name, so a late order from an earlier one releases nothing."""
-    held = data_dir / f"{HELD_PREFIX}{attempt}"
+def hold(data_dir: Path, group: str, revision: int, sha256: bytes) -> None:
+    """The revision is in the file's name, so a late order from an earlier try releases nothing."""
+    held = data_dir / f"{HELD_PREFIX}{revision}"
     if not held.exists():
         check_upload(data_dir, group, sha256)
         (data_dir / UPLOAD).replace(held)
@@ -75,27 +75,28 @@ def why_held(data_dir: Path) -> str | None:
     return WHY_HELD if any(data_dir.glob(f"{HELD_PREFIX}*")) else None
 
 
-def release(data_dir: Path, attempt: int) -> bool:
-    """Returns False if that attempt holds nothing here, as when the order is a repeat."""
-    held = data_dir / f"{HELD_PREFIX}{attempt}"
+def release(data_dir: Path, revision: int) -> bool:
+    """Returns False if nothing is held for that revision, as when the order is a repeat."""
+    held = data_dir / f"{HELD_PREFIX}{revision}"
     if is_held := held.exists():
-        rename_durably(held, data_dir / PENDING)
+        rename_durably(held, data_dir / f"{PENDING_PREFIX}-{revision}")
     return is_held
 
 
 async def restore_if_pending(
     runtime: Runtime, data_dir: Path, boot_memory: BootMemory, group: Group
 ) -> None:
-    pending = data_dir / PENDING
-    if not pending.exists():
-        return
-    kept = Path(tempfile.mkdtemp(prefix=KEPT_PREFIX, dir=data_dir))
-    for file in [*data_dir.glob("log-*"), *data_dir.glob("snapshot-*")]:
-        file.replace(kept / file.name)
-    voters = [member.name for member in group.members]
-    disk = DirectoryDisk(data_dir)
-    await restore_replica(disk, boot_memory, group.name, voters, runtime, pending.read_bytes())
-    pending.unlink()
-    # Were the file to come back after a power cut, the next start would restore again.
-    sync_directory(data_dir)
-    log.warning("restored from a backup; the replica that it replaces is in %s", kept)
+    for pending in sorted(data_dir.glob(f"{PENDING_PREFIX}*")):
+        backup, named = pending.read_bytes(), pending.name.partition("-")[2]
+        # A node that was upgraded by this very restart has left a file that names no revision.
+        revision = int(named) if named else restored_revision(backup, runtime.clock.wall())
+        kept = Path(tempfile.mkdtemp(prefix=KEPT_PREFIX, dir=data_dir))
+        for file in [*data_dir.glob("log-*"), *data_dir.glob("snapshot-*")]:
+            file.replace(kept / file.name)
+        voters = [member.name for member in group.members]
+        disk = DirectoryDisk(data_dir)
+        await restore_replica(disk, boot_memory, group.name, voters, runtime, backup, revision)
+        pending.unlink()
+        # Were the file to come back after a power cut, the next start would restore again.
+        sync_directory(data_dir)
+        log.warning("restored from a backup; the replica that it replaces is in %s", kept)

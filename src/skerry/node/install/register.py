@@ -177,6 +177,10 @@ class Register:
                 "UPDATE groups SET published = 1 WHERE name = ? AND body = ?",
                 [(group.name, msgspec.json.encode(group)) for group in groups],
             )
+            self.db.execute(_FORMER)
+            self.db.execute(
+                "DELETE FROM former WHERE name IN (SELECT name FROM groups WHERE published)"
+            )
 
     def machines(self, *, unenrolled: bool = False) -> list[Machine]:
         rows = self.db.execute(

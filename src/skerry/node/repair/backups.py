@@ -8,6 +8,7 @@ from skerry.node.install.inventory import Machine
 from skerry.node.repair.backup_files import decrypt
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
+from skerry.store import restored_revision
 from skerry.store.interface import Status
 
 UPLOAD_BYTES = 128 << 10
@@ -18,25 +19,28 @@ async def restore(crew: Crew, name: str, file: bytes, *, even_if_serving: bool) 
     backup = decrypt(crew.register, file)
     group, digest = crew.group(name), hashlib.sha256(backup).digest()
     check_backup(backup, name)
-    statuses = (await crew.statuses(name)).values()
-    if not even_if_serving and any(isinstance(s, Status) and s.can_serve for s in statuses):
+    statuses = [s for s in (await crew.statuses(name)).values() if isinstance(s, Status)]
+    if not even_if_serving and any(status.can_serve for status in statuses):
         raise Conflict(
             f"{name} is serving, and a restore drops all that it has done since the backup. "
             "Nothing was changed. If that is what you want, give --discard-current."
         )
     nodes = [crew.register.machine(member.name) for member in group.members]
 
-    async def stage(node: Machine) -> None:
+    async def stage(node: Machine) -> float:
         for offset in range(0, len(backup), UPLOAD_BYTES):
             await crew.order(node, Upload(offset, backup[offset : offset + UPLOAD_BYTES]))
-        await crew.order(node, CheckUpload(digest))
+        report = await crew.order(node, CheckUpload(digest))
         crew.tell(f"{node.name} has checked the backup")
+        return report.now
 
     # The backup's own copy of the map may name members and keys that are long gone.
     _require_all(await crew.brief(name, whole_map=True))
-    _require_all((await crew.each(nodes, stage))[1])
-    attempt = crew.rpc.runtime.random.getrandbits(62)
-    for order in (Hold(attempt, digest), Restore(attempt)):
+    clocks, failures = await crew.each(nodes, stage)
+    _require_all(failures)
+    known = [max(status.term, status.commit) for status in statuses]
+    revision = restored_revision(backup, max(clocks.values()), known)
+    for order in (Hold(revision, digest), Restore(revision)):
         if failures := (await crew.order_all(nodes, order))[1]:
             raise OutcomeUnknown(
                 f"{listed(failures)} did not confirm its step, so {name} may be stopped: "
@@ -63,6 +67,7 @@ def _require_all(failures: Failures) -> None:
     if failures:
         raise Unavailable(
             f"A restore needs every replica running, and {listed(failures)} is not ready: "
-            f"{next(iter(failures.values()))} No data was changed. For a lost machine, run "
-            "`skerry group replace`, enrol and start the new one, and try again."
+            f"{next(iter(failures.values()))} No data was changed. Try again once it runs, with "
+            "this version. For a lost machine, run `skerry group replace`, and enrol and start "
+            "the new one."
         )
