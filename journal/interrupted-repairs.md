@@ -47,3 +47,16 @@ as the revoked machine.
 
 All ten are fixed; [tokens](tokens.md#a-key-that-the-node-has-not-heard-of) has the two that needed a decision. `tests/operations/test_interrupted_repairs.py` keeps the wrapper and most of their scenarios. We had believed that every command
 could be run again because every order to a node can. But most of these faults lay between the register and the fleet, where no order is involved.
+
+## Two commands at once
+
+A later review, by a model that wrote none of the code, overlapped commands as well. It also put 60 faults into restores, of regions and sites with three and five replicas.
+Five lost writes, all by repeating `--discard-current` after a frozen node had finished the restore by itself, so the message now says to leave that out at first.
+
+| finding | fix |
+|---|---|
+| Two `rotate certificates` both exited with 0, and the operator then reached none of 11 machines. Each issued certificates below the floor that the other published. Two `rotate token-keys` published a stale key. | One lock on the operator's directory, for rotations and restores. `revoke` does not take it, as nothing may hold that up. |
+| A replica that restored late read its voters from a map that had changed. | The voters are stored with the held backup. |
+| A restore that was begun by 0.2.0, and whose restart upgraded the nodes, still took each node's clock. | Such a node stays stopped until the new command is run. |
+
+Left alone: `vouch` exits with 1 while any replica is stopped for a restore, and a rerun is refused for the seconds in which nodes restart.

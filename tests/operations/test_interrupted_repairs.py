@@ -265,6 +265,14 @@ def test_a_hand_over_fails_if_another_replica_ends_up_leading(desk):
     assert command.returncode == 1
 
 
+def test_no_rotation_begins_while_another_is_under_way(desk):
+    with held_after(desk, "committed", "rotate", "certificates") as first:
+        for words in (("certificates",), ("token-keys",), ("authority", "--yes")):
+            assert "Another rotation" in desk.refusal("rotate", *words)
+    assert first.returncode == 0
+    desk.run("rotate", "token-keys")
+
+
 if __name__ == "__main__":
     stop_after(sys.argv[1])
     main(sys.argv[2:], prog_name="skerry")

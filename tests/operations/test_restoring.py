@@ -1,10 +1,12 @@
 """Orders that come twice, or late, cannot make one node restore by itself."""
 
+import asyncio
 import hashlib
 
 import pytest
 
 from skerry.node.care import restoring
+from skerry.node.care.orders import Hold
 from tests.store.group import SimulatedGroup
 from tests.store.test_operations import back_up
 
@@ -17,7 +19,9 @@ def hold(world, tmp_path):
     def hold(attempt, upload=True):
         if upload:
             restoring.receive(tmp_path, 0, backup)
-        restoring.hold(tmp_path, group.name, attempt, hashlib.sha256(backup).digest())
+        restoring.hold(
+            tmp_path, group.name, Hold(attempt, group.voters, hashlib.sha256(backup).digest())
+        )
 
     return hold
 
@@ -28,7 +32,7 @@ def test_repeated_orders_have_one_effect(hold, tmp_path):
     assert [restoring.release(tmp_path, 1) for _ in range(2)] == [True, False]
     with pytest.raises(FileNotFoundError):
         hold(1, upload=False)
-    assert [file.name for file in tmp_path.iterdir()] == [f"{restoring.PENDING_PREFIX}-1"]
+    assert [file.name for file in tmp_path.iterdir()] == [restoring.RELEASED]
 
 
 def test_an_earlier_attempt_does_not_release_a_later_one(hold, tmp_path):
@@ -38,3 +42,9 @@ def test_an_earlier_attempt_does_not_release_a_later_one(hold, tmp_path):
     assert restoring.why_held(tmp_path)
     assert restoring.release(tmp_path, 2)
     assert not restoring.why_held(tmp_path)
+
+
+def test_a_restore_that_an_earlier_version_began_stays_stopped(tmp_path):
+    (tmp_path / "backup.pending").write_bytes(b"a backup")
+    asyncio.run(restoring.restore_if_released(None, tmp_path, None, "site-1"))
+    assert restoring.why_held(tmp_path)

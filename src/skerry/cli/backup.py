@@ -13,6 +13,7 @@ from skerry.cli.repairs import (
     group_argument,
     groups_argument,
     publishes_map,
+    run_alone,
     wait_option,
     with_crew,
     yes_option,
@@ -110,6 +111,7 @@ def restore(
       skerry group restore oslo backups/oslo.20270105T020000Z.backup
     """
     confirm(yes, f"Have {name} forget all that it did after {file.name} was taken?")
+    run_alone(fleet_dir)
     data = file.read_bytes()
     with_crew(
         fleet_dir,

@@ -1,6 +1,7 @@
 """What the repair commands share: their options, their way into the fleet, and their endings."""
 
 import asyncio
+import os
 import sys
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
@@ -9,7 +10,9 @@ from typing import TypeVar
 import click
 
 from skerry.cli.output import echo_json, echo_table, progress
+from skerry.node.install.register import Register
 from skerry.node.operator import operate
+from skerry.node.private_files import lock_directory
 from skerry.node.repair.crew import PATIENCE_S, Crew
 
 T = TypeVar("T")
@@ -55,6 +58,17 @@ def with_crew(
             return await work(crew)
 
     return asyncio.run(run())
+
+
+def run_alone(fleet_dir: Path) -> None:
+    """For the rest of this command. Two rotations at once would revoke each other's new keys."""
+    with Register(fleet_dir) as register:
+        handle = lock_directory(
+            register.path,
+            f"Another rotation or restore is running from {fleet_dir}. Nothing was changed. "
+            "Wait for it, or stop it.",
+        )
+    click.get_current_context().call_on_close(lambda: os.close(handle))
 
 
 def confirm(yes: bool, question: str) -> None:

@@ -14,6 +14,7 @@ from skerry.cli.repairs import (
     finish,
     groups_argument,
     publishes_map,
+    run_alone,
     wait_option,
     with_crew,
     yes_option,
@@ -132,6 +133,7 @@ def token_keys_(
     fleet_dir: Path, as_json: bool, patience_s: int, names: tuple[str, ...], withdraw_old: bool
 ) -> None:
     """Have the nodes of each GROUP, or of all, sign tokens with new keys."""
+    run_alone(fleet_dir)
     failures = with_crew(
         fleet_dir,
         lambda crew: token_keys.rotate(crew, crew.groups(names), withdraw_old=withdraw_old),
@@ -187,6 +189,7 @@ def _prepare(fleet_dir: Path, days: float, yes: bool) -> None:
         raise click.BadParameter("it is not a number.", param_hint="--days")
     if days * _DAY_S < WARN_BEFORE_EXPIRY_S:
         confirm(yes, f"A machine not renewed within {days:g} days will need a visit. Go on?")
+    run_alone(fleet_dir)
     with Register(fleet_dir) as register:
         certificates.renew_operator(register)
 

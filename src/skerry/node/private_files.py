@@ -1,12 +1,13 @@
 """Files that hold secrets: written for their owner alone, and refused if anyone could read them."""
 
+import fcntl
 import os
 import stat
 import tempfile
 from pathlib import Path
 
 from skerry.runtime.disk import sync_directory
-from skerry.runtime.errors import Invalid
+from skerry.runtime.errors import Conflict, Invalid
 
 
 def make_private_directory(path: Path) -> Path:
@@ -31,6 +32,17 @@ def rename_durably(source: Path, target: Path) -> None:
     """Within one directory. A bare rename can be undone by a power cut."""
     source.replace(target)
     sync_directory(target.parent)
+
+
+def lock_directory(directory: Path, if_taken: str) -> int:
+    """Held until the returned descriptor is closed, or the process ends."""
+    handle = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(handle, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(handle)
+        raise Conflict(if_taken) from None
+    return handle
 
 
 def refuse_root_in(directory: Path) -> Path:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import ctypes
-import fcntl
 import gc
 import hashlib
 import logging
@@ -31,7 +30,7 @@ from skerry.node.care import keyring
 from skerry.node.care.agents import AgentDesk, take_orders
 from skerry.node.care.caretaker import Caretaker, NodeCaretaker
 from skerry.node.care.fleet_map import load_topology
-from skerry.node.care.restoring import restore_if_pending, why_held
+from skerry.node.care.restoring import restore_if_released, why_held
 from skerry.node.config import (
     AgentConfig,
     Api,
@@ -41,11 +40,16 @@ from skerry.node.config import (
     load_config,
 )
 from skerry.node.logs import log_as
-from skerry.node.private_files import make_private_directory, refuse_root_in, require_private
+from skerry.node.private_files import (
+    lock_directory,
+    make_private_directory,
+    refuse_root_in,
+    require_private,
+)
 from skerry.node.wiring import SiteNode, start_node
 from skerry.runtime import Runtime, real_runtime
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
-from skerry.runtime.errors import Conflict, Invalid, SkerryError
+from skerry.runtime.errors import Invalid, SkerryError
 
 # Nearly all garbage goes by reference counting, so collections can be rare. A full one walks the
 # whole heap and stalls every request, and is made rarer still.
@@ -166,8 +170,8 @@ async def _node(
     signing_key = _signing_key(config)
     api_context = _api_context(config.api) if config.api else None
     disk, boot_memory = DirectoryDisk(config.data_dir), open_boot_memory(config)
-    group = topology.group(group_of(network.identity.name))
-    await restore_if_pending(runtime, config.data_dir, boot_memory, group)
+    group = group_of(network.identity.name)
+    await restore_if_released(runtime, config.data_dir, boot_memory, group)
     held = why_held(config.data_dir)
     node = await start_node(
         runtime, network, disk, boot_memory, topology, signing_key, config.listen, withdrawn=held
@@ -219,7 +223,8 @@ def _run(
     services: Callable[[Runtime, Topology], contextlib.AbstractAsyncContextManager[None]],
 ) -> None:
     topology = _admitting_topology(config, network)
-    _lock(config.data_dir)
+    data_dir = refuse_root_in(make_private_directory(config.data_dir))
+    lock_directory(data_dir, f"Another process is running on {data_dir}. Stop it first.")
     os.umask(0o077)
     allow_many_files()
     log_as(network.identity.name, config.log_level)
@@ -251,15 +256,6 @@ def _reload(network: TlsNetwork) -> None:
         log.error("cannot read the new certificates: %s", error)
     else:
         log.info("read the certificates again")
-
-
-def _lock(data_dir: Path) -> None:
-    """Hold the directory until the process ends."""
-    handle = os.open(refuse_root_in(make_private_directory(data_dir)), os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fcntl.flock(handle, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise Conflict(f"Another process is running on {data_dir}. Stop it first.") from None
 
 
 def notify(state: str) -> None:

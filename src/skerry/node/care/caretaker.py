@@ -215,8 +215,8 @@ class NodeCaretaker(Caretaker):
             case orders.CheckUpload(sha256):
                 await offload(restoring.check_upload, data_dir, self._rpc.group, sha256)
                 await self._check_installation()
-            case orders.Hold(revision, sha256):
-                await offload(restoring.hold, data_dir, self._rpc.group, revision, sha256)
+            case orders.Hold():
+                await offload(restoring.hold, data_dir, self._rpc.group, order)
                 self._node.homes.replica.withdraw(restoring.WHY_HELD)
             case orders.Restore(revision):
                 if await offload(restoring.release, data_dir, revision) and not self._is_leaving:

@@ -63,6 +63,7 @@ class Hold(_Order, frozen=True):
 
     # Where the restored group will begin. No two attempts have the same.
     revision: int
+    voters: list[str]
     sha256: bytes
 
 

@@ -5,7 +5,7 @@ and the second restore would then drop what they had acknowledged. So the file h
 
 1. UPLOAD: it is received and checked while the node serves.
 2. HELD: the replica takes no part in its group, also after a restart.
-3. PENDING, once every member holds: it takes effect at the next start. That step can be repeated
+3. RELEASED, once every member holds: it takes effect at the next start. That step can be repeated
    after a crash, and it keeps the replica that it replaces.
 """
 
@@ -15,22 +15,34 @@ import os
 import tempfile
 from pathlib import Path
 
-from skerry.net.topology import Group
-from skerry.node.private_files import rename_durably
+import msgspec
+
+from skerry.node.care.orders import Hold
+from skerry.node.private_files import rename_durably, write_private
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, DirectoryDisk, sync_directory
 from skerry.runtime.errors import Conflict, Invalid
-from skerry.store import restore_replica, restored_revision
+from skerry.store import restore_replica
 from skerry.store.frames import Damaged
 from skerry.store.snapshot import read_snapshot
 
 UPLOAD = "backup.upload"
 HELD_PREFIX = "backup.held-"
-PENDING_PREFIX = "backup.pending"
+RELEASED = "backup.released"
+# Version 0.2.0 leaves this if a restore's restart also upgrades it. It lacks the common plan.
+UNPLANNED = "backup.pending"
 KEPT_PREFIX = "before-restore-"
 WHY_HELD = "it is stopped for a restore; if that was interrupted, run `skerry group restore` again"
 
 log = logging.getLogger(__name__)
+
+
+class _Plan(msgspec.Struct, frozen=True):
+    """The same on every member, however late it restores."""
+
+    revision: int
+    voters: list[str]
+    backup: bytes
 
 
 def receive(data_dir: Path, offset: int, data: bytes) -> None:
@@ -44,11 +56,12 @@ def receive(data_dir: Path, offset: int, data: bytes) -> None:
         os.fsync(file.fileno())
 
 
-def check_upload(data_dir: Path, group: str, sha256: bytes) -> None:
+def check_upload(data_dir: Path, group: str, sha256: bytes) -> bytes:
     backup = (data_dir / UPLOAD).read_bytes()
     if hashlib.sha256(backup).digest() != sha256:
         raise Conflict("The uploaded backup is not the one that was sent. Run the command again.")
     check_backup(backup, group)
+    return backup
 
 
 def check_backup(backup: bytes, group: str) -> None:
@@ -60,12 +73,13 @@ def check_backup(backup: bytes, group: str) -> None:
         raise Invalid(f"This is a backup of {found}, not of {group}. Nothing was changed.")
 
 
-def hold(data_dir: Path, group: str, revision: int, sha256: bytes) -> None:
+def hold(data_dir: Path, group: str, order: Hold) -> None:
     """The revision is in the file's name, so a late order from an earlier try releases nothing."""
-    held = data_dir / f"{HELD_PREFIX}{revision}"
+    held = data_dir / f"{HELD_PREFIX}{order.revision}"
     if not held.exists():
-        check_upload(data_dir, group, sha256)
-        (data_dir / UPLOAD).replace(held)
+        backup = check_upload(data_dir, group, order.sha256)
+        write_private(held, msgspec.msgpack.encode(_Plan(order.revision, order.voters, backup)))
+        (data_dir / UPLOAD).unlink()
     for earlier in set(data_dir.glob(f"{HELD_PREFIX}*")) - {held}:
         earlier.unlink()
     sync_directory(data_dir)
@@ -79,24 +93,27 @@ def release(data_dir: Path, revision: int) -> bool:
     """Returns False if nothing is held for that revision, as when the order is a repeat."""
     held = data_dir / f"{HELD_PREFIX}{revision}"
     if is_held := held.exists():
-        rename_durably(held, data_dir / f"{PENDING_PREFIX}-{revision}")
+        rename_durably(held, data_dir / RELEASED)
     return is_held
 
 
-async def restore_if_pending(
-    runtime: Runtime, data_dir: Path, boot_memory: BootMemory, group: Group
+async def restore_if_released(
+    runtime: Runtime, data_dir: Path, boot_memory: BootMemory, group: str
 ) -> None:
-    for pending in sorted(data_dir.glob(f"{PENDING_PREFIX}*")):
-        backup, named = pending.read_bytes(), pending.name.partition("-")[2]
-        # A node that was upgraded by this very restart has left a file that names no revision.
-        revision = int(named) if named else restored_revision(backup, runtime.clock.wall())
-        kept = Path(tempfile.mkdtemp(prefix=KEPT_PREFIX, dir=data_dir))
-        for file in [*data_dir.glob("log-*"), *data_dir.glob("snapshot-*")]:
-            file.replace(kept / file.name)
-        voters = [member.name for member in group.members]
-        disk = DirectoryDisk(data_dir)
-        await restore_replica(disk, boot_memory, group.name, voters, runtime, backup, revision)
-        pending.unlink()
-        # Were the file to come back after a power cut, the next start would restore again.
-        sync_directory(data_dir)
-        log.warning("restored from a backup; the replica that it replaces is in %s", kept)
+    if (data_dir / UNPLANNED).exists():
+        rename_durably(data_dir / UNPLANNED, data_dir / f"{HELD_PREFIX}0")
+    released = data_dir / RELEASED
+    if not released.exists():
+        return
+    plan = msgspec.msgpack.decode(released.read_bytes(), type=_Plan)
+    kept = Path(tempfile.mkdtemp(prefix=KEPT_PREFIX, dir=data_dir))
+    for file in [*data_dir.glob("log-*"), *data_dir.glob("snapshot-*")]:
+        file.replace(kept / file.name)
+    disk = DirectoryDisk(data_dir)
+    await restore_replica(
+        disk, boot_memory, group, plan.voters, runtime, plan.backup, plan.revision
+    )
+    released.unlink()
+    # Were the file to come back after a power cut, the next start would restore again.
+    sync_directory(data_dir)
+    log.warning("restored from a backup; the replica that it replaces is in %s", kept)

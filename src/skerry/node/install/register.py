@@ -92,8 +92,10 @@ class Register:
     def __enter__(self) -> "Register":
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         self.db.close()
+        if isinstance(error, sqlite3.OperationalError):
+            raise Conflict(f"Cannot use {self.path / 'register.db'}: {error}.") from error
 
     @cached_property
     def authority(self) -> Authority:

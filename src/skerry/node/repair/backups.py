@@ -40,11 +40,12 @@ async def restore(crew: Crew, name: str, file: bytes, *, even_if_serving: bool) 
     _require_all(failures)
     known = [max(status.term, status.commit) for status in statuses]
     revision = restored_revision(backup, max(clocks.values()), known)
-    for order in (Hold(revision, digest), Restore(revision)):
+    for order in (Hold(revision, [node.name for node in nodes], digest), Restore(revision)):
         if failures := (await crew.order_all(nodes, order))[1]:
             raise OutcomeUnknown(
                 f"{listed(failures)} did not confirm its step, so {name} may be stopped: "
-                f"{next(iter(failures.values()))} Run the command again."
+                f"{next(iter(failures.values()))} Run the command again, at first without "
+                "--discard-current, as the group may yet finish by itself and take writes."
             )
     await crew.until_well(name)
     if group.kind == "region":
