@@ -1,14 +1,15 @@
 # The final check: faults under the full peak
 
-Three runs of one schedule, each made once with seed 662041, by checkers that wrote none of Skerry.
+Three runs of one schedule, each made once with seed 662041, by checkers that wrote none of Skerry. A fourth never started, so **no commit after `cfcbcf8` has been checked at the peak.**
 
 | run | commit | 8-core machines for the 300 sites | idle | result |
 |---|---|---|---|---|
 | [A](#runs-a-and-b) | `c4a3c14` | 20, which also sent the load | 5-21% | **Failed**: 1,782,476 violations in 11.7 million calls |
 | [B](#runs-a-and-b) | `c4a3c14` | 20, with the load on others | 6-28% | **Failed**: 111,197 in 11.5 million |
 | [C](#run-c) | `cfcbcf8` | 40, with the load on others | 40-66% | **No promise was broken** in 12.3 million. The judge of that commit exited with 1, as it [expected a part of the load for each machine](#the-one-report-is-about-the-runs-layout). Corrected afterwards, it exits with 0 on the same evidence |
+| [D](#run-d-never-started) | `5c452f6` | 40 planned, as in C | | **No result**: the machines could not be started |
 
-In all three, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable. A and B broke the promises of service and time throughout.
+In A, B and C, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable. A and B broke the promises of service and time throughout.
 They also reported 23 rows missing from listings, which are [almost surely false alarms](#the-missing-rows-are-a-fault-of-the-checker), and are counted all the same.
 
 A is the test of [the earlier runs](#the-earlier-runs), unchanged, which had 7 violations at `4acd5b0`. The machines had since become slower, by about 1.45 times in [our
@@ -17,7 +18,7 @@ its 7 violations, nor that they cost nothing under overload.** C does not replac
 
 ## The promises, and what checks each
 
-From the README, the changelog of 0.3.0 and `docs/`. "None" means that the check does not cover it; a test may.
+From the README, the changelog of 0.3.0 and `docs/` at `5c452f6`. "None" means that the check does not cover it; a test may.
 
 | promise | page | check |
 |---|---|---|
@@ -38,6 +39,8 @@ From the README, the changelog of 0.3.0 and `docs/`. "None" means that the check
 | A call goes around a frozen neighbour or region member, for about 1 s each | guarantees, store, changelog | The same. None for the 1 s |
 | A 404 frees room and quota | guarantees | *nothing leaks* at the end, and the 403 check meanwhile. None for room at that moment |
 | A cut site serves its own VMs, also after losing a node | guarantees | *a site with a majority keeps serving*. None for logins there, or for a restart of the whole site |
+| After a search by name that saw no other site, that node refuses a create of the name with no site and no key | lifecycle, guarantees, compatibility, changelog | None: the load never searches for a server by name. Tests cover it |
+| A launch finds a zone that has just joined; an unknown zone gets 503 while a region is out of reach | changelog | None: no site joins. A test covers the first half |
 | A lost minority gives no error elsewhere | guarantees | *a site with a majority keeps serving* |
 | A cut site launches within its rights | guarantees, quota | None: such launches are counted, and any 503 is excused |
 | Reads at home are linearizable, the quick 404 of a deleted VM too, and steps follow the life cycle | guarantees, lifecycle | *each VM's history is linearizable*, *a VM's home never shows it with an age*. None for pause, suspend, lock and tags |
@@ -58,11 +61,19 @@ From the README, the changelog of 0.3.0 and `docs/`. "None" means that the check
 | A late push is published as it arrives, and a stalled one is fetched from another replica | listings, changelog | None, for the same reason |
 | Filters, other orders, and their markers | listings, api | None |
 | Directory changes show within 5 s; tokens expire and are revoked; roles; what a stolen key allows | identity, repair | None |
+| A token that fits no known key gets 401 only on a region's word, and otherwise 503; a node asks each region once a second at most | identity, changelog | None: no key changes, and no token is forged. Tests cover it |
+| Rotations and replacements void no live token; a node with eight old keys is left out and named | identity, repair, changelog | None. Tests cover it |
+| A forwarded call gets no 403 while two nodes' maps differ | changelog | None: the map never changes. A test covers it |
+| A host or aggregate is never called missing while a site may hold it; another site's host gets 409; hosts are listed by site | compatibility, changelog | None. Tests cover it |
 | Affinity, aggregates, overcommit, retried boots, and an honest 409 for lack of room | lifecycle | None, but for the 409 in the refill of hosts |
 | Drain, fence, evacuate, replace, back up, restore, retire, upgrade and rotate | repair | None in the command; tests run most of them under its recorded load |
+| A restore stops every replica before it restores any, gives all one revision, and stays stopped if interrupted | repair, store, changelog | None. Tests cover a replica that is late, restarts or dies, on real processes |
+| A restore changes nothing unless the command and the nodes have 0.3.0 | changelog | None. A test covers only the file that a restore by 0.2.0 leaves behind |
+| An interrupted repair can be run again; `replace` keeps the last running replica; `vouch` counts only voters; `hand-over --to` fails if another leads | repair, changelog | None. Tests kill `group add`, `group remove`, `host remove` and `rotate authority` at chosen steps, and cover the rest |
+| One rotation or restore runs from a directory at a time | repair, changelog | None. A test covers rotations, but not a restore. Two copies of the directory do not share the lock |
 | Backups are encrypted, and a release's data opens in later versions | repair | None |
-| A repair that changes the map refuses an old copy of the operator's directory | repair, changelog | None. A test covers three of its commands |
-| `group backup --from` refuses a replica that holds less than the latest backup | repair, changelog | None. A test covers it |
+| A command that changes or sends the map refuses an old copy of the operator's directory | repair, operations, changelog | None. Tests cover seven of the commands |
+| `group backup --from` refuses a replica that holds less than any whole backup in its directory | repair, changelog | None. A test covers it |
 | Limits on input and pipelining; a flooding project is paced; a node short of CPU sheds with 429 and recovers | api | None: every 429 is excused |
 | A storm of HTTPS connections disturbs a node's other work less | changelog | None directly. The load's start is such a storm, and counts under *a site with a majority keeps serving* |
 | A node keeps an idle connection for 300 s | api | None: the load drops its own at 276 s |
@@ -119,6 +130,23 @@ These are the counts of the judge as it stood during each run.
 | Launches, changes and reads served at cut sites | 3,378; 4,109; 33,279 | 3,878; 4,831; 37,010 | 3,984; 5,313; 37,103 |
 | Answers of 429; 503; 504 | 210,329; 214,673; 23,706 | 118,875; 149,844; 12,195 | 526; 40,389; 2,705 |
 | Hand-overs logged for lack of CPU; for a slow disk | 573; 37 | 251; 28 | 0; 2 |
+
+## Run D never started
+
+D was to repeat C at `5c452f6`, after three timed runs on the same sixty machines. They could not be started, in two tries ten minutes apart. No call was sent and no fault inflicted.
+
+The code has changed since C on paths that the load uses: the checking of tokens, a launch's first steps, relayed calls, the ledger's polls and a replica's start. The checker's
+[rule for a forwarder's pages](#the-checkers-new-rule) has changed too, and has never judged a run at the peak.
+
+The table of promises was brought up to that commit by reading. Ten files of tests for the new promises were run there, and all 73 tests passed. Three cases were also tried, once each, in simulated fleets of four sites:
+
+| case | answer |
+|---|---|
+| A cut site's node finds no server of a name that exists elsewhere, and another node there gets the create | 202, so a twin is made |
+| The same node gets the create, with an idempotency key | 202, so a twin is made |
+| A launch at a connected site names an unknown zone, while another region's nodes are all dead | 503; with no fault it is 400 |
+
+[Servers](../docs/lifecycle.md#launching) gives the first two as limits. At that commit the changelog and `docs/guarantees.md` stated the refusal without them.
 
 ## Run C
 
