@@ -7,7 +7,7 @@ Three runs of one schedule, each made once with seed 662041, by checkers that wr
 | [A](#runs-a-and-b) | `c4a3c14` | 20, which also sent the load | 5-21% | **Failed**: 1,782,476 violations in 11.7 million calls |
 | [B](#runs-a-and-b) | `c4a3c14` | 20, with the load on others | 6-28% | **Failed**: 111,197 in 11.5 million |
 | [C](#run-c) | `cfcbcf8` | 40, with the load on others | 40-66% | **No promise was broken** in 12.3 million. The judge of that commit exited with 1, as it [expected a part of the load for each machine](#the-one-report-is-about-the-runs-layout). Corrected afterwards, it exits with 0 on the same evidence |
-| [D](#run-d-never-started) | `5c452f6` | 40 planned, as in C | | **No result**: the machines could not be started |
+| [D](#run-d-never-started) | `5c452f6` | 40 planned, as in C, then 30, then 20 | | **No result**: the machines could not be started |
 
 In A, B and C, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable. A and B broke the promises of service and time throughout.
 They also reported 23 rows missing from listings, which are [almost surely false alarms](#the-missing-rows-are-a-fault-of-the-checker), and are counted all the same.
@@ -133,7 +133,8 @@ These are the counts of the judge as it stood during each run.
 
 ## Run D never started
 
-D was to repeat C at `5c452f6`, after three timed runs on the same sixty machines. They could not be started, in two tries ten minutes apart. No call was sent and no fault inflicted.
+D was to repeat C at `5c452f6`, after three timed runs on the same sixty machines. They could not be started, in two tries ten minutes apart. Two smaller layouts were then tried once each, ten minutes apart:
+forty machines, of which ten were to send the load, and twenty that were to send it themselves, as in A. Those could not be started either. No call was sent and no fault inflicted.
 
 The code has changed since C on paths that the load uses: the checking of tokens, a launch's first steps, relayed calls, the ledger's polls and a replica's start. The checker's
 [rule for a forwarder's pages](#the-checkers-new-rule) has changed too, and has never judged a run at the peak.
