@@ -1,6 +1,7 @@
 # The final check: faults under the full peak
 
 Three runs of one schedule, each made once with seed 662041, by checkers that wrote none of Skerry. A fourth never started, so **no commit after `cfcbcf8` has been checked at the peak.**
+A fifth, at a third of the peak on one machine, failed.
 
 | run | commit | 8-core machines for the 300 sites | idle | result |
 |---|---|---|---|---|
@@ -8,6 +9,7 @@ Three runs of one schedule, each made once with seed 662041, by checkers that wr
 | [B](#runs-a-and-b) | `c4a3c14` | 20, with the load on others | 6-28% | **Failed**: 111,197 in 11.5 million |
 | [C](#run-c) | `cfcbcf8` | 40, with the load on others | 40-66% | **No promise was broken** in 12.3 million. The judge of that commit exited with 1, as it [expected a part of the load for each machine](#the-one-report-is-about-the-runs-layout). Corrected afterwards, it exits with 0 on the same evidence |
 | [D](#run-d-never-started) | `5c452f6` | 40 planned, as in C, then 30, then 20 | | **No result**: the machines could not be started |
+| [E](#run-e-a-third-of-the-peak) | `5c452f6` | **Only 100 sites**, on one 32-core machine that also sent the load | 2% | **Failed**: 159,232 in 3.9 million, all of service and time |
 
 In A, B and C, nothing was lost or exceeded, no 403 was false, and every VM's history was linearizable. A and B broke the promises of service and time throughout.
 They also reported 23 rows missing from listings, which are [almost surely false alarms](#the-missing-rows-are-a-fault-of-the-checker), and are counted all the same.
@@ -134,7 +136,7 @@ These are the counts of the judge as it stood during each run.
 ## Run D never started
 
 D was to repeat C at `5c452f6`, after three timed runs on the same sixty machines. They could not be started, in two tries ten minutes apart. Two smaller layouts were then tried once each, ten minutes apart:
-forty machines, of which ten were to send the load, and twenty that were to send it themselves, as in A. Those could not be started either. No call was sent and no fault inflicted.
+forty machines, of which ten were to send the load, and twenty that were to send it themselves, as in A. Those could not be started either, nor could the forty in a last try. No call was sent and no fault inflicted.
 
 The code has changed since C on paths that the load uses: the checking of tokens, a launch's first steps, relayed calls, the ledger's polls and a replica's start. The checker's
 [rule for a forwarder's pages](#the-checkers-new-rule) has changed too, and has never judged a run at the peak.
@@ -148,6 +150,38 @@ The table of promises was brought up to that commit by reading. Ten files of tes
 | A launch at a connected site names an unknown zone, while another region's nodes are all dead | 503; with no fault it is 400 |
 
 [Servers](../docs/lifecycle.md#launching) gives the first two as limits. At that commit the changelog and `docs/guarantees.md` stated the refusal without them.
+
+## Run E: a third of the peak
+
+**100 sites is a third of the peak, and E does not replace D.** It was made once at `5c452f6`, with the peak's rates per site, 1% loss, lab seed 2711 and seed 662042. One 32-core virtual machine (AMD EPYC) ran
+the lab, with its data on one disk, and the load, in 7 parts for 320 s. There were 3,914,302 calls. Of 342 planned faults, 299 were inflicted, among them the cut of 5 sites. The other 43 were skipped in the first 55 s, as a
+healthy majority could not be confirmed.
+
+**The judge exited with 1.** Nothing was lost or exceeded, no 403 was false, every history was linearizable, every listing was true as of its age, and everything mended.
+
+| | |
+|---|---|
+| Idle CPU | 2% on average, and 0% in the worst 10 s. Another 4.6% was waiting for the disk |
+| The load's lateness at p99 | 80-1,012 ms. No part left out calls |
+| *every request gets a proper answer within 10 s* | **104,993** broken: 70,773 late answers, and 34,220 calls with none. The longest took 28 s |
+| *a site with a majority keeps serving* | **54,232** broken: 42,666 with 503, 10,700 with 504, and 866 reads that named sites |
+| Writes resumed after a leader's death | **7 of 37 took over 1 s**. Median 0.57 s, worst 3.36 s. Four more had no write in time to tell |
+| After a freeze, which is not judged | Median 1.04 s, worst 2.65 s, of 23. Three more had no write in time |
+| Listings whole after the heal | After 6.1 s, but for **one at 13.6 s**, of 16,406 from 10 to 30 s. It named a site that had been cut |
+| Excused | 134,392 answers of 429, 19,973 of 503 and 1,119 of 504; 12,382 calls that a struck node did not answer; 66,337 listings that named sites |
+
+The 159,225 failed calls were grouped by message, place and time, and the groups compared with the faults and logs. A rarer cause could hide among them.
+
+| sent at | calls | what |
+|---|---|---|
+| 0-70 s | 153,411 | The fleet was overloaded from the start: 39,666 came before the first fault. Leaders began 180 hand-overs for lack of CPU |
+| 70-120 s | 2,336 | 2,211 were refusals for quota with 503, mostly because a ledger did not answer in time |
+| 83-111 s and 290-309 s | 3,327 | All entered at `site-002/node-2`, from 5 s after each of its two restarts. Its site is the busiest, with a tenth of the launches. The second time it recovered in 1.1 s, and then gave late answers and 503 for "no working majority", while its two neighbours broke no promise. Probably it could not work off its backlog; its CPU was not measured |
+| 120-320 s | 102 | 79 were refusals for quota, 62 of them at 190-198 s, while polls of `region-02` took 3 to 6 s. 20 were reads that named sites, at `site-065/node-3` after its restart |
+| The closing deletes | 49 | 47 were for `site-051`, whose leader was overloaded and then handed over |
+
+The promises of time ask for idle cores, and E had none. So it supports the promises of safety at this commit, and **shows neither that those of service and time hold, nor that the changes since C cost nothing.**
+No earlier commit was run in this layout. Linux also scheduled all the lab's nodes as one group and each part of the load as another, which favours the load; the effect was not measured.
 
 ## Run C
 
@@ -271,7 +305,7 @@ lost, late and repeated notes, stalls, forgetful leaders and changing limits, ag
 ## Not covered
 
 Twenty machines with idle cores, power cuts, five-replica sites, the loss of a majority, refilling the hosts, the peak's full ten minutes, every "None" above, and any
-commit after `cfcbcf8`. Every 429 is excused, and so is any 503 or 504 of a launch or a forwarded call during the cut.
+commit after `cfcbcf8` at the peak or with idle cores. Every 429 is excused, and so is any 503 or 504 of a launch or a forwarded call during the cut.
 
 ## The run at `4acd5b0`
 
