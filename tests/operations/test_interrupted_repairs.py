@@ -269,6 +269,7 @@ def test_no_rotation_begins_while_another_is_under_way(desk):
     with held_after(desk, "committed", "rotate", "certificates") as first:
         for words in (("certificates",), ("token-keys",), ("authority", "--yes")):
             assert "Another rotation" in desk.refusal("rotate", *words)
+        assert "Another rotation" in desk.refusal("group", "restore", SITE, __file__, "--yes")
     assert first.returncode == 0
     desk.run("rotate", "token-keys")
 
