@@ -95,7 +95,11 @@ the interpreter's free lists: a full collection freed 10,000 blocks but found on
 No limit of ours bounds fragmentation, and no real run has lasted hours. A node's files had not
 levelled off either, as the audit trail grew 1.2 MiB a minute and had reached 40 of its 256.
 
-Two faults turned up, and are fixed:
+An hour at `775a031` with `--load 50` gives no figure, as we confined it to six cores and it needed more. It shed about 26 million status calls, and the bench reported 115 wrong answers.
+It names the first 20, all resizes that "never ended". The sites' last snapshots hold all 20 in `VERIFY_RESIZE`, and no server in the middle of a resize, so
+the bench's polls were most likely all refused. In that hour of overload the largest node went from 94 to 121 MB by minute 35, and stayed between 115 and 121.
+
+Two faults turned up in the earlier runs, and are fixed:
 
 - glibc kept a password hash's 16 MiB in every pool thread that had ever run one. A login storm left
   nodes at 110 to 137 MB, and now leaves them at 59 to 69. A hash takes 68 ms in place of 57.
