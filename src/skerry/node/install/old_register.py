@@ -21,11 +21,10 @@ def refuse_old_register(register: Register, fleet_map: Iterable[Group]) -> None:
     A change takes its version from the clock, so one made in an old copy outranks what that copy
     missed. So the fleet's version has to be one that this register had, or older than all those.
     """
-    versions = register.versions()
 
     def is_missed(group: Group) -> bool:
-        own = versions.get(group.name)
-        return own is None or (group.version > min(own) and group.version not in own)
+        own = register.versions(group.name)
+        return not own or (group.version > min(own) and group.version not in own)
 
     if newer := {group.name for group in fleet_map if is_missed(group)}:
         others = f" and {len(newer) - 1} more" if len(newer) > 1 else ""

@@ -163,13 +163,16 @@ class Register:
         version = self.group(name).version if row else 0
         self.db.execute("INSERT OR IGNORE INTO former VALUES (?, ?)", (name, version))
 
-    def versions(self) -> dict[str, set[int]]:
-        """Each group's versions here, from the last published one on. A new group's begin at 0."""
-        versions = {group.name: {group.version} for group in self.groups()}
+    def versions(self, name: str) -> set[int]:
+        """The group's versions here, from the last published one on. A new group's begin at 0."""
+        try:
+            versions = {self.group(name).version}
+        except NotFound:
+            return set()
         if self.db.execute("SELECT 1 FROM sqlite_master WHERE name = 'former'").fetchone():
-            query = "SELECT name, version FROM former JOIN groups USING (name) WHERE NOT published"
-            for name, version in self.db.execute(query):
-                versions.setdefault(name, set()).add(version)
+            query = "SELECT version FROM former JOIN groups USING (name) WHERE name = ?"
+            rows = self.db.execute(f"{query} AND NOT published", (name,))
+            versions.update(version for (version,) in rows)
         return versions
 
     def mark_published(self, groups: list[Group]) -> None:
