@@ -59,4 +59,7 @@ Five lost writes, all by repeating `--discard-current` after a frozen node had f
 | A replica that restored late read its voters from a map that had changed. | The voters are stored with the held backup. |
 | A restore that was begun by 0.2.0, and whose restart upgraded the nodes, still took each node's clock. | Such a node stays stopped until the new command is run. |
 
+A lock for every command that publishes would have been simpler, but a stalled rotation would then block a revocation. The command could also have rewritten the backup with its
+voters before the upload, at the price of a second way to make a snapshot. Neither was built.
+
 Left alone: `vouch` exits with 1 while any replica is stopped for a restore, and a rerun is refused for the seconds in which nodes restart.
