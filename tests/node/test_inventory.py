@@ -34,6 +34,22 @@ def test_the_example_gives_nodes_with_https_and_hosts_with_sizes(read):
 
 
 @pytest.mark.parametrize(
+    ("written", "port"),
+    [("2001:db8::12", 7400), ("[2001:db8::12]", 7400), ("[2001:db8::12]:7401", 7401)],
+)
+def test_an_ipv6_address_gets_its_brackets_and_ports(read, written, port):
+    machines = {m.name: m for m in read(EXAMPLE.replace("198.51.100.12", written, 1)).machines}
+    node = machines["bergen/node-2"]
+    assert (node.address, node.api) == (f"[2001:db8::12]:{port}", "https://[2001:db8::12]:8774")
+
+
+@pytest.mark.parametrize("written", ["2001:db8::12:7400", "2001:db8::g", "a:b:c"])
+def test_a_doubtful_ipv6_address_is_refused(read, written):
+    with pytest.raises(Invalid, match=written):
+        read(EXAMPLE.replace("198.51.100.12", written, 1))
+
+
+@pytest.mark.parametrize(
     "saved",
     [
         "\ufeff" + EXAMPLE.replace("\n", "\r\n"),

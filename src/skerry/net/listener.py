@@ -10,16 +10,13 @@ import logging
 import socket
 from collections.abc import Callable, Coroutine
 
+from skerry.net.addresses import EVERY_INTERFACE, split_address
+
 BACKLOG = 1024
 ACCEPT_RETRY_S = 0.1
 log = logging.getLogger(__name__)
 
 Welcome = Callable[[socket.socket], Coroutine[None, None, None]]
-
-
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    return host.strip("[]"), int(port)
 
 
 class Listener:
@@ -75,7 +72,8 @@ class Listener:
 
 def _bind(host: str, port: int) -> list[socket.socket]:
     """A name may stand for several addresses, of which this machine may lack some."""
-    named = socket.getaddrinfo(host or None, port, 0, socket.SOCK_STREAM, 0, socket.AI_PASSIVE)
+    name = None if host == EVERY_INTERFACE else host
+    named = socket.getaddrinfo(name, port, 0, socket.SOCK_STREAM, 0, socket.AI_PASSIVE)
     families = {address: family for family, *_, address in named}
     bound: list[socket.socket] = []
     for tried, (address, family) in enumerate(families.items(), start=1):

@@ -10,11 +10,12 @@ from pathlib import Path
 
 from cryptography import x509
 
+from skerry.net import addresses
 from skerry.net.certificates import identity_in
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.link import Link
-from skerry.net.listener import Listener, split_address
-from skerry.net.tls_link import DROP_UNSENT, TlsLink, shake_hands
+from skerry.net.listener import Listener
+from skerry.net.tls_link import TlsLink, shake_hands
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
 
@@ -32,7 +33,7 @@ class TlsNetwork:
         self, authorities: Path, certificate: Path, key: Path, source_host: str | None = None
     ) -> None:
         self._files = (authorities, certificate, key)
-        self._source = (source_host, 0) if source_host else None
+        self._source_host = source_host
         self._listeners: list[Listener] = []
         self._handshakes = HandshakeQueue(HANDSHAKES_A_TURN)
         self.reload()
@@ -50,20 +51,7 @@ class TlsNetwork:
         self._listeners.append(Listener(address, welcome, MAX_HANDSHAKES))
 
     async def connect(self, address: str) -> Link:
-        loop, (host, port) = asyncio.get_running_loop(), split_address(address)
-        try:
-            found = socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST)
-        except socket.gaierror:
-            found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        family, *_, target = found[0]
-        with socket.socket(family) as plain:
-            plain.setblocking(False)
-            # An abandoned attempt is then reset, and its greeting is not sent again.
-            plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, DROP_UNSENT)
-            # A loopback source cannot reach another machine.
-            if self._source and self._source[0].startswith("127.") == host.startswith("127."):
-                plain.bind(self._source)
-            await loop.sock_connect(plain, target)
+        with await addresses.connect(address, self._source_host) as plain:
             return await self._secure(plain, self._client)
 
     def close(self) -> None:

@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skerry.net.addresses import EVERY_INTERFACE
 from skerry.net.certificates import key_to_pem
 from skerry.node.config import (
     AgentConfig,
@@ -88,6 +89,4 @@ async def install(
 def listen_address(advertised: str) -> str:
     """Every interface, unless it is loopback: an advertised name may be a NAT's or a proxy's."""
     host, port = parse_address(advertised)
-    if is_loopback(host):
-        return advertised
-    return f"[::]:{port}" if ":" in host else f"0.0.0.0:{port}"
+    return advertised if is_loopback(host) else f"{EVERY_INTERFACE}:{port}"

@@ -143,6 +143,10 @@ def _machine(row: Row, site: Site | None) -> Machine:
 
 
 def _with_port(address: str) -> str:
+    if address.count(":") > 1 and not address.startswith("["):
+        if re.search(r"::.+:[1-9]\d{3,4}$", address):
+            raise ValueError(f"{address} may end in a port; write [ADDRESS] or [ADDRESS]:PORT")
+        address = f"[{address}]"
     return address if re.search(r":[^\]]*$", address) else f"{address}:{NODE_PORT}"
 
 

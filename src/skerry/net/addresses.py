@@ -1,0 +1,66 @@
+"""Reaching HOST:PORT, where the host may stand for several addresses of either family."""
+
+import asyncio
+import ipaddress
+import socket
+from typing import Any
+
+from skerry.net.tls_link import DROP_UNSENT
+
+# As the host of an address to listen at: every interface, over both IPv4 and IPv6.
+EVERY_INTERFACE = "*"
+# How long one address has to itself before the next is tried as well, as RFC 8305 advises.
+HEAD_START_S = 0.25
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+async def connect(address: str, source_host: str | None) -> socket.socket:
+    """Connect to whichever of the host's addresses answers first."""
+    host, port = split_address(address)
+    try:
+        found = socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        found = await asyncio.to_thread(socket.getaddrinfo, host, port, 0, socket.SOCK_STREAM)
+    attempts: list[asyncio.Task[socket.socket]] = []
+    try:
+        while not (connected := [a for a in attempts if a.done() and not a.exception()]):
+            if found:
+                family, *_, target = found.pop(0)
+                attempts.append(asyncio.create_task(_connect_to(family, target, source_host)))
+            if not (waiting := [attempt for attempt in attempts if not attempt.done()]):
+                raise ConnectionError("; ".join(str(attempt.exception()) for attempt in attempts))
+            await asyncio.wait(
+                waiting,
+                timeout=HEAD_START_S if found else None,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+        attempts.remove(connected[0])
+        return connected[0].result()
+    finally:
+        for attempt in attempts:
+            if not attempt.cancel() and not attempt.cancelled() and not attempt.exception():
+                attempt.result().close()
+
+
+async def _connect_to(family: int, target: Any, source_host: str | None) -> socket.socket:
+    plain = socket.socket(family)
+    try:
+        plain.setblocking(False)
+        # An abandoned attempt is then reset, and its greeting is not sent again.
+        plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, DROP_UNSENT)
+        if source_host and _can_reach(source_host, target[0]):
+            plain.bind((source_host, 0))
+        await asyncio.get_running_loop().sock_connect(plain, target)
+    except BaseException:
+        plain.close()
+        raise
+    return plain
+
+
+def _can_reach(source_host: str, target_host: str) -> bool:
+    source, target = map(ipaddress.ip_address, (source_host, target_host))
+    return (source.version, source.is_loopback) == (target.version, target.is_loopback)
