@@ -54,7 +54,9 @@ class Register:
             key=path / "operator.key",
         )
         self.api_authority_file = path / "api-authority.crt"
-        self.db = sqlite3.connect(path / "register.db", LOCK_TIMEOUT_S, isolation_level=None)
+        self.db = sqlite3.connect(
+            path / "register.db", timeout=LOCK_TIMEOUT_S, isolation_level=None
+        )
         try:
             (version,) = self.db.execute("PRAGMA user_version").fetchone()
         except sqlite3.DatabaseError as error:
