@@ -40,20 +40,25 @@ async def serve_http(
 
     async def welcome(plain: socket.socket) -> None:
         with suppress(OSError), plain:
-            if tls is None or await handshakes.wait(plain):
+            if server.tls is None or await handshakes.wait(plain):
                 await connections.loop.connect_accepted_socket(
                     lambda: _Connection(handle, base_url, connections),
                     socket.socket(fileno=plain.detach()),
-                    ssl=tls,
-                    ssl_handshake_timeout=REQUEST_TIMEOUT_S if tls else None,
+                    ssl=server.tls,
+                    ssl_handshake_timeout=REQUEST_TIMEOUT_S if server.tls else None,
                 )
 
-    return HttpServer(Listener(address, welcome, MAX_CONNECTIONS), connections)
+    server = HttpServer(Listener(address, welcome, MAX_CONNECTIONS), connections, tls)
+    return server
 
 
 class HttpServer:
-    def __init__(self, listener: Listener, connections: "_Connections") -> None:
-        self._listener, self._connections = listener, connections
+    """`tls` may be replaced, and then holds for each new connection."""
+
+    def __init__(
+        self, listener: Listener, connections: "_Connections", tls: ssl.SSLContext | None
+    ) -> None:
+        self._listener, self._connections, self.tls = listener, connections, tls
         self.sockets = listener.sockets
 
     def close(self) -> None:
