@@ -89,3 +89,9 @@ def test_an_aggregates_zone_can_only_be_its_site(fleet):
     fleet.admin.put(url, {"aggregate": {"availability_zone": "site-001"}}).expect(400)
     added = fleet.admin.post(f"{url}/action", {"add_host": {"host": "site-002-host-01"}})
     assert added.json["aggregate"]["availability_zone"] == "site-002"
+
+
+def test_a_limit_of_zero_lists_every_server_group(fleet):
+    url, body = f"{COMPUTE}/os-server-groups", {"server_group": {"name": "a", "policy": "affinity"}}
+    fleet.tenant.post(url, body).expect(200)
+    assert len(fleet.tenant.get(f"{url}?limit=0").expect(200).json["server_groups"]) == 1

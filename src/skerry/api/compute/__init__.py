@@ -8,6 +8,7 @@ from skerry.api.compute import (
     history,
     host_services,
     hypervisors,
+    images,
     key_pairs,
     labels,
     launches,
@@ -28,7 +29,7 @@ def add_routes(routes: Routes, services: Services) -> None:
     compute_routes = ComputeRoutes(routes, services)
     for resource in (
         *(launches, servers, server_lists, actions, labels, history),
-        *(flavors, key_pairs, server_groups, quotas, zones),
+        *(flavors, images, key_pairs, server_groups, quotas, zones),
         *(hypervisors, host_services, aggregates, absent),
     ):
         resource.add_routes(compute_routes)

@@ -8,7 +8,6 @@ from skerry.api.routing import Access
 _PROXIES = "Nova's old proxies for other services; use the image and network APIs"
 COLLECTIONS = {
     "/extensions": "the old list of extensions",
-    "/images": _PROXIES,
     "/os-networks": _PROXIES,
     "/os-tenant-networks": _PROXIES,
     "/os-security-groups": _PROXIES,

@@ -1,7 +1,7 @@
 """The kinds of value that Nova's requests carry, and the limits on them."""
 
 import ipaddress
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -28,6 +28,8 @@ Count = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
 Numeral = int | Text
 Flag = bool | Text
 
+_EPOCH = datetime(1970, 1, 1)
+_MILLISECOND = timedelta(milliseconds=1)
 _FLAGS = dict.fromkeys(("1", "t", "true", "on", "y", "yes"), True) | dict.fromkeys(
     ("0", "f", "false", "off", "n", "no"), False
 )
@@ -98,7 +100,25 @@ def parse_time_ms(text: str, name: str) -> int:
         moment = datetime.fromisoformat(text)
     except ValueError:
         raise Invalid(f"{name} must be an ISO 8601 time, such as 2027-01-31T12:00:00Z.") from None
-    return int(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp() * 1000)
+    offset = moment.utcoffset() or timedelta()
+    return (moment.replace(tzinfo=None) - _EPOCH - offset) // _MILLISECOND
+
+
+def time_window_ms(
+    since: str | UnsetType | None, before: str | UnsetType, shown_to_ms: int = 1
+) -> tuple[int | None, int | None]:
+    """The first and last millisecond that `changes-since` and `changes-before` admit.
+
+    Both bounds are inclusive. Where times are shown cut to `shown_to_ms`, the upper bound covers
+    that whole step, so that a record is always found by the time that it shows.
+    """
+    first = parse_time_ms(since, "changes-since") if isinstance(since, str) else None
+    if before is UNSET:
+        return first, None
+    last = parse_time_ms(before, "changes-before")
+    if first is not None and first > last:
+        raise Invalid("changes-since must not be later than changes-before.")
+    return first, last - last % shown_to_ms + shown_to_ms - 1
 
 
 def show_time(ms: int) -> datetime:
@@ -108,4 +128,4 @@ def show_time(ms: int) -> datetime:
 
 def show_exact_time(ms: int) -> str:
     """Nova's other spelling: microseconds, in UTC but with no zone."""
-    return datetime.fromtimestamp(ms / 1000, UTC).isoformat(timespec="microseconds")[:-6]
+    return (_EPOCH + ms * _MILLISECOND).isoformat(timespec="microseconds")

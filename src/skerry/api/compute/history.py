@@ -5,7 +5,7 @@ from typing import Any
 from msgspec import UNSET, UnsetType, field
 
 from skerry.api.compute.calls import Call, ComputeRoutes
-from skerry.api.compute.fields import Text, parse_time_ms, query, show_exact_time
+from skerry.api.compute.fields import Text, query, show_exact_time, time_window_ms
 from skerry.api.compute.paging import Paged, page_of
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
@@ -27,12 +27,11 @@ def add_routes(routes: ComputeRoutes) -> None:
 async def list_actions(call: Call) -> Response:
     filters = query(call.request, _Filters)
     call.check_fields(filters, changes_since=58, changes_before=66)
+    since_ms, before_ms = time_window_ms(filters.changes_since, filters.changes_before)
     actions = await _history(call)
-    if filters.changes_since is not UNSET:
-        since_ms = parse_time_ms(filters.changes_since, "changes-since")
+    if since_ms is not None:
         actions = [action for action in actions if action.started_at >= since_ms]
-    if filters.changes_before is not UNSET:
-        before_ms = parse_time_ms(filters.changes_before, "changes-before")
+    if before_ms is not None:
         actions = [action for action in actions if action.started_at <= before_ms]
     page, links = page_of(call.request, filters, actions, lambda a: a.request_id, "links")
     return json_response({"instanceActions": [_render(call, action) for action in page]} | links)

@@ -63,8 +63,7 @@ async def show_usage(call: Call) -> Response:
 
 async def update(call: Call) -> Response:
     sent = call.request.json(_Update).quota_set
-    # A limit below current use is always allowed, which is all that `force` asks for.
-    flag(str(sent.pop("force", True)), "force")
+    is_forced = flag(str(sent.pop("force", True)), "force")
     fixed, changes = _fixed_limits(call), {}
     for name, value in sent.items():
         limit = number(str(value), name, least=UNLIMITED)
@@ -74,6 +73,8 @@ async def update(call: Call) -> Response:
             raise Invalid(
                 f"Only {', '.join(_SETTABLE)} can be set, not {name}. Nothing was changed."
             )
+    if changes and not is_forced:
+        await _check_use_fits(call, changes)
     limits = await _set(call, changes)
     return _reply(_quota_set(call, limits.enforced), limits)
 
@@ -118,6 +119,25 @@ _USE_LABELS = {
     "totalFloatingIpsUsed": "floating_ips",
     "totalSecurityGroupsUsed": "security_groups",
 }
+
+
+async def _check_use_fits(call: Call, changes: dict[str, int]) -> None:
+    """As in Nova, a launch may slip in between this check and the change."""
+    usage = await call.services.quota.show(call.request.caller, call.request.params["project"])
+    for name, unit in _SETTABLE.items():
+        limit = changes.get(unit, UNLIMITED)
+        if limit == UNLIMITED:
+            continue
+        if limit < (used := getattr(usage.used, unit)):
+            raise Invalid(
+                f"Quota limit {limit} for {name} must be at least the {used} already used. "
+                "Nothing was changed. Send force: true to set it anyway."
+            )
+        if usage.unavailable and not 0 <= getattr(usage.limits.enforced, unit) <= limit:
+            raise Unavailable(
+                f"The project's use cannot be counted without {', '.join(usage.unavailable)}. "
+                f"Nothing was changed. Send force: true to lower {name} anyway."
+            )
 
 
 async def _set(call: Call, changes: dict[str, int]) -> Limits:

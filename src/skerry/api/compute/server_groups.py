@@ -53,7 +53,7 @@ async def list_groups(call: Call) -> Response:
     if all_projects:
         caller.require("admin")
     groups = call.services.directory.server_groups.all(caller, all_projects)
-    groups = groups[filters.offset :][: min(filters.limit, MAX_PAGE_ROWS)]
+    groups = groups[filters.offset :][: min(filters.limit or MAX_PAGE_ROWS, MAX_PAGE_ROWS)]
     rows: list[dict[str, Any]] = []
     for start in range(0, len(groups), MAX_LOOKUPS_AT_ONCE):
         batch = groups[start : start + MAX_LOOKUPS_AT_ONCE]

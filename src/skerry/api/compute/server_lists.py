@@ -12,10 +12,10 @@ from skerry.api.compute.fields import (
     Fields,
     Text,
     flag,
-    parse_time_ms,
     query,
     reference,
     switch,
+    time_window_ms,
 )
 from skerry.api.compute.server_view import age_headers
 from skerry.api.messages import Response
@@ -144,11 +144,7 @@ def _list_query(call: Call, sent: _Filters) -> ListQuery:
     host, sort = sent.host or sent.node, _sort_key(call, sent)
     if (host or sort == "host") and not call.request.caller.is_admin:
         raise Forbidden("Only an admin may filter or sort servers by host.")
-    since, before = sent.changes_since, sent.changes_before
-    since_ms = None if since is None else parse_time_ms(since, "changes-since")
-    before_ms = None if before is UNSET else parse_time_ms(before, "changes-before")
-    if since_ms is not None and before_ms is not None and since_ms > before_ms:
-        raise Invalid("changes-since must not be later than changes-before.")
+    since_ms, before_ms = time_window_ms(sent.changes_since, sent.changes_before, shown_to_ms=1000)
     project_id, named = _project(call, sent), sent.project_id or sent.tenant_id
     return ListQuery(
         project_id=project_id,

@@ -9,7 +9,7 @@ from skerry.listing.renderings import Render, Styles
 from skerry.models.servers import Server
 
 # Raise it with any change to a row's JSON, so that nodes of two versions do not mix their rows.
-LAYOUT = 1
+LAYOUT = 2
 
 _AFTER_ID = len('{"id":"00000000-0000-0000-0000-000000000000",')
 _STATUS = b'"status":'

@@ -15,7 +15,7 @@ import msgspec
 from msgspec import UNSET, Raw, Struct, UnsetType, field
 
 from skerry.api.compute.calls import ROOT
-from skerry.api.compute.fields import show_time
+from skerry.api.compute.fields import show_exact_time, show_time
 from skerry.listing.query import Freshness
 from skerry.models.servers import Server, ServerFlavor
 
@@ -84,7 +84,7 @@ class Detail(Struct, gc=False):
     vm_state: str | UnsetType = field(default=UNSET, name="OS-EXT-STS:vm_state")
     task_state: str | UnsetType | None = field(default=UNSET, name="OS-EXT-STS:task_state")
     power_state: int | UnsetType = field(default=UNSET, name="OS-EXT-STS:power_state")
-    launched_at: datetime | UnsetType | None = field(default=UNSET, name="OS-SRV-USG:launched_at")
+    launched_at: str | UnsetType | None = field(default=UNSET, name="OS-SRV-USG:launched_at")
     terminated_at: UnsetType | None = field(default=UNSET, name="OS-SRV-USG:terminated_at")
     volumes: Raw | UnsetType = field(default=UNSET, name="os-extended-volumes:volumes_attached")
     key_name: str | UnsetType | None = UNSET
@@ -129,10 +129,7 @@ class ServerView:
         row.task_state = server.task
         row.power_state = server.power_state
         launched = server.launched_at
-        if launched == server.updated_at:
-            row.launched_at = row.updated
-        else:
-            row.launched_at = None if launched is None else _moment(launched // 1000, UTC)
+        row.launched_at = None if launched is None else show_exact_time(launched)
         row.terminated_at = None
         row.volumes = _NO_ITEMS
         row.key_name = server.key_name

@@ -1,0 +1,85 @@
+"""Nova's read-only view of the image catalog. It ended with 2.35, but older clients still use it."""
+
+from collections.abc import Callable
+from operator import attrgetter
+from typing import Any
+from urllib.parse import quote
+
+from msgspec import UNSET, field
+
+from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute.fields import Count, Text, query, show_time, time_window_ms
+from skerry.api.compute.paging import Paged, page_of
+from skerry.api.messages import Response, json_response
+from skerry.api.routing import Access
+from skerry.models.directory import Image
+
+LAST_VERSION = 35
+
+
+class _Filters(Paged):
+    name: Text | None = None
+    status: Text | None = None
+    min_ram: Count = field(default=0, name="minRam")
+    min_disk: Count = field(default=0, name="minDisk")
+    changes_since: Text | None = field(default=None, name="changes-since")
+
+
+def add_routes(routes: ComputeRoutes) -> None:
+    routes.add("GET", "/images", list_brief, Access.READER, until=LAST_VERSION, takes=None)
+    routes.add("GET", "/images/detail", list_detail, Access.READER, until=LAST_VERSION, takes=None)
+    routes.add("GET", "/images/{image}", show, Access.READER, until=LAST_VERSION)
+
+
+async def list_brief(call: Call) -> Response:
+    return _list(call, _brief)
+
+
+async def list_detail(call: Call) -> Response:
+    return _list(call, _detail)
+
+
+async def show(call: Call) -> Response:
+    request = call.request
+    image = await call.services.directory.images.get(request.caller, request.params["image"])
+    return json_response({"image": _detail(call, image)})
+
+
+def _list(call: Call, render: Callable[[Call, Image], dict[str, Any]]) -> Response:
+    wanted = query(call.request, _Filters)
+    since_ms, _ = time_window_ms(wanted.changes_since, UNSET)
+    images = [
+        image
+        for image in call.services.directory.images.all(call.request.caller)
+        if not image.hidden
+        and wanted.name in (None, image.name)
+        and (wanted.status is None or wanted.status.upper() == _status(image))
+        and image.min_ram_mb >= wanted.min_ram
+        and image.min_disk_gb >= wanted.min_disk
+        and (since_ms is None or image.updated_at >= since_ms)
+    ]
+    images.sort(key=attrgetter("created_at", "id"), reverse=True)
+    page, links = page_of(call.request, wanted, images, attrgetter("id"), "images_links")
+    return json_response({"images": [render(call, image) for image in page]} | links)
+
+
+def _status(image: Image) -> str:
+    """Nova has no word for a deactivated image."""
+    return "ACTIVE" if image.status == "active" else "UNKNOWN"
+
+
+def _brief(call: Call, image: Image) -> dict[str, Any]:
+    link = {"rel": "self", "href": f"{call.root_url}/images/{quote(image.id)}"}
+    return {"id": image.id, "name": image.name, "links": [link]}
+
+
+def _detail(call: Call, image: Image) -> dict[str, Any]:
+    return _brief(call, image) | {
+        "status": _status(image),
+        "progress": 100 if image.status == "active" else 0,
+        "minRam": image.min_ram_mb,
+        "minDisk": image.min_disk_gb,
+        "metadata": image.properties,
+        "created": show_time(image.created_at),
+        "updated": show_time(image.updated_at),
+    }
