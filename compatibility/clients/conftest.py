@@ -1,6 +1,7 @@
 import os
 import time
 from collections.abc import Callable, Iterator
+from typing import Any
 
 import pytest
 import three_sites
@@ -49,3 +50,10 @@ def wait_until_listed(lab, wait_until) -> Callable[[str, str, str], None]:
         wait_until(lambda: [s.status for s in compute.servers(name=f"^{name}$")] == [status])
 
     return wait
+
+
+@pytest.fixture
+def two_flavors(lab) -> list[Any]:
+    """The smallest, and one with more cores."""
+    flavors = sorted(lab.connect("demo", "site-001").compute.flavors(), key=lambda f: f.vcpus)
+    return [flavors[0], next(flavor for flavor in flavors if flavor.vcpus > flavors[0].vcpus)]

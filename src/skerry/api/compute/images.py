@@ -1,4 +1,4 @@
-"""Nova's read-only view of the image catalog. It ended with 2.35, but older clients still use it."""
+"""Nova's read-only view of the image catalog. It ended with 2.35, but older clients use it."""
 
 from collections.abc import Callable
 from operator import attrgetter
