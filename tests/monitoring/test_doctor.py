@@ -1,5 +1,7 @@
 import pytest
 
+from skerry.agent.fake import Faults
+from skerry.compute.cross_check import STUCK_AFTER_S
 from skerry.mapper import replace
 from skerry.models.hosts import Host
 from skerry.models.quota import Ledger
@@ -122,3 +124,18 @@ def test_it_warns_before_a_certificate_expires(make_fleet, days, severities):
     fleet["region-01/node-2"].runtime.gauges["certificate_seconds_left"] = lambda: days * 86_400
     fleet.world.run_for(3)
     assert [trouble.severity for trouble in examine(fleet).troubles] == severities
+
+
+def test_it_names_a_boot_and_a_delete_that_never_end_however_often_the_tenant_asks(fleet):
+    doomed = fleet.tenant.boot(site="site-002")
+    fleet.hypervisors["site-002"].faults = Faults(remove_fails_on=("*",))
+    fleet.hypervisors["site-003"].faults = Faults(boot_ms=3_000_000)
+    fleet.tenant.destroy(doomed).expect(204)
+    building = fleet.tenant.launch(site="site-003").id
+    fleet.world.run_for(STUCK_AFTER_S - 10)
+    assert troubles(fleet) == set()
+    fleet.tenant.destroy(doomed).expect(204)
+    fleet.world.run_for(20)
+    removal, boot = examine(fleet).troubles
+    assert (removal.kind, boot.kind) == ("stuck", "stuck")
+    assert doomed in removal.message and building in boot.message

@@ -8,6 +8,8 @@ guest with its claim, so it needs no memory of its own.
 import asyncio
 import logging
 
+from msgspec.structs import replace
+
 from skerry.agent.driver import Driver, GuestFailure
 from skerry.compute.lifecycle import STEPS
 from skerry.compute.protocol import (
@@ -95,13 +97,15 @@ class Agent:
             reporter.cancel()
 
     async def _attach(self, welcome: Welcome, host: str) -> list[tuple[str, Guest]]:
-        inventory = Inventory(welcome.session, host, self._driver.guests(host))
+        guests = self._driver.guests(host)
+        # The site compares no options, and they are all that can make a guest large.
+        inventory = Inventory(welcome.session, host, [replace(g, options=None) for g in guests])
         due = await self._rpc.call(welcome.leader, ATTACH, inventory, CALL_TIMEOUT_S)
         # The site now takes every guest that is not due to be as the inventory showed it.
         due_ids = {guest.server_id for guest in due}
         for key in [key for key in self._working if key[0] == host and key[1] not in due_ids]:
             self._working.pop(key)[1].cancel()
-        changed = set(inventory.guests) ^ set(self._driver.guests(host))
+        changed = set(guests) ^ set(self._driver.guests(host))
         if any(guest.server_id not in due_ids for guest in changed):
             raise Conflict(f"A guest on {host} changed while the host was attaching.")
         return [(host, guest) for guest in due]

@@ -30,12 +30,12 @@ def claims_of(reader: Reader, server: Server) -> list[Claim]:
 
 def hold(tx: Transaction, host: Host, claim: Claim) -> None:
     """Record a new claim. `host` must be its host's current record."""
-    tx.add(replace(claim, instructed_at=tx.revision))
+    tx.add(replace(claim, instructed_at=tx.revision, instructed_ms=tx.now_ms))
     tx.put(replace(host, used=host.used + claim.reserved, guests=host.guests + 1))
 
 
 def instruct(tx: Transaction, claim: Claim, guest: Guest) -> None:
-    tx.put(replace(claim, guest=guest, instructed_at=tx.revision))
+    tx.put(replace(claim, guest=guest, instructed_at=tx.revision, instructed_ms=tx.now_ms))
 
 
 def reserve(tx: Transaction, claim: Claim, shape: Shape) -> Claim:

@@ -5,17 +5,21 @@ from collections.abc import Iterator
 
 from skerry.compute.claims import claims_of
 from skerry.compute.orders import Finding
+from skerry.compute.progress import is_awaited
 from skerry.mapper import Reader
 from skerry.models.hosts import Address, Claim, Host
 from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
 
+STUCK_AFTER_S = 120
 
-def findings(reader: Reader, quota_used: dict[str, Size]) -> Iterator[Finding]:
+
+def findings(reader: Reader, quota_used: dict[str, Size], now_ms: int) -> Iterator[Finding]:
     servers = {server.id: server for server in reader.query(Server)}
     claims = reader.query(Claim).all()
     yield from _hosts(reader, claims)
     yield from _claims(reader, servers, claims)
+    yield from _stuck(reader, servers, claims, now_ms)
     yield from _addresses(reader, servers, claims)
     yield from _quota(servers, claims, quota_used)
 
@@ -60,6 +64,29 @@ def _claims(reader: Reader, servers: dict[str, Server], claims: list[Claim]) -> 
             yield Finding("unknown_guest", claim.server_id, message)
         elif not claim.tombstone and (claim.host, claim.server_id) not in owned:
             yield Finding("leaked_claim", claim.server_id, f"It holds room on {claim.host}.")
+
+
+def _stuck(
+    reader: Reader, servers: dict[str, Server], claims: list[Claim], now_ms: int
+) -> Iterator[Finding]:
+    """Every task waits for a report on some instruction, so this finds it whatever the cause."""
+    waits = defaultdict(list)
+    fenced = {host.name for host in reader.query(Host) if host.fenced}
+    for claim in claims:
+        server = None if claim.tombstone or claim.unknown else servers.get(claim.server_id)
+        if server and is_awaited(server, claim):
+            task, since_ms = server.task, claim.instructed_ms or server.updated_at
+        elif claim.is_removal and claim.instructed_ms and claim.host not in fenced:
+            task, since_ms = "removing", claim.instructed_ms
+        else:
+            continue
+        if now_ms - since_ms > STUCK_AFTER_S * 1000:
+            waits[claim.host, task].append((since_ms, claim.server_id))
+    for (host, task), found in waits.items():
+        since_ms, server_id = min(found)
+        message = f"{server_id} has been {task} for {(now_ms - since_ms) // 1000} s"
+        others = f", and {len(found) - 1} more for over {STUCK_AFTER_S} s" * (len(found) > 1)
+        yield Finding("stuck", host, f"{message}{others}.")
 
 
 def _addresses(

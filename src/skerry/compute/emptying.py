@@ -73,7 +73,8 @@ def _send_away(
     left = [server for server in hosts.servers_on(tx, batch.host) if server.id not in batch.skip]
     moving, staying = [], {}
     # The largest first, while the other hosts still have their biggest gaps.
-    for server in sorted(left, key=lambda s: -s.flavor.vcpus)[:SERVERS_PER_TRANSACTION]:
+    left.sort(key=lambda server: -server.flavor.vcpus)
+    for server in tx.while_room(left[:SERVERS_PER_TRANSACTION]):
         try:
             leaving = start(server)
         except (Conflict, NoCapacity) as refusal:

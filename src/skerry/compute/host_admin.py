@@ -26,7 +26,7 @@ from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S, Sessions
 from skerry.compute.summaries import SUMMARY, summarise
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
-from skerry.mapper import Homes, Procedure, Transaction, replace
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import nodes_and_operators
@@ -65,6 +65,10 @@ def serve_host_admin(
             sessions.reattach(host.name)
         return host
 
+    def check(reader: Reader, _: None) -> list[Finding]:
+        now_ms = int(homes.runtime.clock.wall() * 1000)
+        return list(cross_check.findings(reader, quota.used(reader), now_ms))
+
     site = homes.topology.group(homes.site)
     gate.write(REGISTER, lambda tx, specs: hosts.register(tx, site, specs))
     gate.read(LIST, lambda view, _: view.query(Host).all())
@@ -75,7 +79,7 @@ def serve_host_admin(
     gate.write(REMOVE, hosts.remove)
     gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, progress, *body))
     gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site.name, change))
-    gate.read(CROSS_CHECK, lambda view, _: list(cross_check.findings(view, quota.used(view))))
+    gate.read(CROSS_CHECK, check)
     homes.serve_read(SUMMARY, lambda view, _: summarise(view, site.name), nodes_and_operators)
     homes.serve_read(
         SETTINGS, lambda view, _: settings.settings_of(view, site.name), nodes_and_operators
@@ -198,6 +202,6 @@ class HostAdmin:
                     f"{len(total.moving)} servers are leaving {host.name}, but then: {error} "
                     "Repeat the request for the rest."
                 ) from None
-            total = Emptied(total.moving + part.moving, total.staying | part.staying)
-            if len(part.moving) + len(part.staying) < emptying.SERVERS_PER_TRANSACTION:
+            if not (part.moving or part.staying):
                 return total
+            total = Emptied(total.moving + part.moving, total.staying | part.staying)

@@ -4,7 +4,7 @@ import re
 
 from skerry.compute import claims
 from skerry.compute.orders import HostChange, HostDetail, HostSpec
-from skerry.compute.progress import Progress
+from skerry.compute.progress import Progress, is_awaited
 from skerry.compute.settings import next_serial, settings_of
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate, Claim, Host
@@ -83,10 +83,22 @@ def change(tx: Transaction, progress: Progress, name: str, wanted: HostChange) -
         host = replace(host, fenced=wanted.fenced, up=is_up)
     tx.put(host)
     if wanted.fenced:
-        for server in servers_on(tx, name):
-            if server.task is not None:
-                progress.save(tx, server)
+        write_off_tasks(tx, progress, name)
     return existing(tx, name)
+
+
+def awaiting_fenced(reader: Reader, name: str) -> list[Server]:
+    """The servers that wait for a report from that host, if it is fenced."""
+    if not existing(reader, name).fenced:
+        return []
+    servers = servers_on(reader, name)
+    return [s for s in servers if is_awaited(s, claims.claim_on(reader, name, s.id))]
+
+
+def write_off_tasks(tx: Transaction, progress: Progress, name: str) -> None:
+    """One batch of them. The leader's upkeep sees to any that are left."""
+    for server in tx.while_room(awaiting_fenced(tx, name)):
+        progress.save(tx, server)
 
 
 def remove(tx: Transaction, name: str) -> None:

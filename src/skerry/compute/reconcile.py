@@ -6,35 +6,49 @@ guests are the newer truth: nothing is destroyed or booted to make them match, a
 occupy is claimed so that it is not sold again.
 """
 
-from skerry.compute import claims
+from skerry.compute import claims, hosts
 from skerry.compute.lifecycle import DELETING, STATUS_AT_REST
 from skerry.compute.progress import Progress, in_error, is_awaited
 from skerry.compute.settings import settings_of
-from skerry.mapper import Transaction, replace
+from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Address, Claim, Guest
 from skerry.models.servers import Server
 from skerry.quota import SiteQuota
+
+# A server's id, and the guest that was found for it.
+Pair = tuple[str, Guest | None]
+
+
+def to_compare(reader: Reader, host: str, guests: list[Guest]) -> list[Pair]:
+    """Every claim on the host, and then the guests that have none."""
+    found = {guest.server_id: guest for guest in guests}
+    claimed = [claim.server_id for claim in reader.query(Claim).where(host=host)]
+    return [(server_id, found.pop(server_id, None)) for server_id in claimed] + list(found.items())
 
 
 class Reconciler:
     def __init__(self, quota: SiteQuota, progress: Progress) -> None:
         self._quota, self._progress = quota, progress
 
-    def reconcile(self, tx: Transaction, host: str, guests: list[Guest], up_to: int) -> list[Guest]:
-        """Returns the instructions given up to that revision that still await a report."""
-        found = {guest.server_id: guest for guest in guests}
-        due = []
-        for claim in tx.query(Claim).where(host=host).all():
-            guest = found.pop(claim.server_id, None)
-            is_due = self._check(tx, claim, guest)
-            if is_due and claim.guest and claim.instructed_at <= up_to:
-                due.append(claim.guest)
-        for guest in found.values():
-            self._adopt(tx, host, guest)
-        record = claims.host_named(tx, host)
-        if not record.up or record.reconciled_restore < tx.restored_at:
+    def reconcile(
+        self, tx: Transaction, host: str, pairs: list[Pair], up_to: int
+    ) -> tuple[list[Guest], list[Pair]]:
+        """Compare one batch of the pairs. The host counts as up after the last.
+
+        Returns the instructions up to that revision that await a report, and the pairs left.
+        """
+        hosts.existing(tx, host)
+        due, rest = [], iter(pairs)
+        for server_id, guest in tx.while_room(rest):
+            if claim := tx.get(Claim, host, server_id):
+                if self._check(tx, claim, guest) and claim.guest and claim.instructed_at <= up_to:
+                    due.append(claim.guest)
+            elif guest is not None:
+                self._adopt(tx, host, guest)
+        left, record = list(rest), claims.host_named(tx, host)
+        if not left and (not record.up or record.reconciled_restore < tx.restored_at):
             tx.put(replace(record, up=True, reconciled_restore=tx.restored_at))
-        return due
+        return due, left
 
     def _check(self, tx: Transaction, claim: Claim, guest: Guest | None) -> bool:
         """Whether the claim's instruction is still to be carried out."""

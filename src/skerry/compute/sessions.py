@@ -9,6 +9,8 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
+import msgspec
+
 from skerry.compute import hosts
 from skerry.compute.orders import HostSpec
 from skerry.compute.progress import Progress
@@ -25,7 +27,7 @@ from skerry.compute.protocol import (
     Setup,
     Welcome,
 )
-from skerry.compute.reconcile import Reconciler
+from skerry.compute.reconcile import Pair, Reconciler, to_compare
 from skerry.compute.settings import settings_of
 from skerry.directory import Tokens
 from skerry.mapper import Homes, RecordChange, Transaction, replace
@@ -33,6 +35,7 @@ from skerry.models.hosts import Claim, Guest, Host
 from skerry.models.servers import GuestSetup
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
+from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 
 # Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
@@ -59,6 +62,13 @@ class Session:
     # Hosts whose comparison with their claims is committed.
     reconciled: set[str] = field(default_factory=set)
     is_heard: bool = True
+    # The latest instruction for each guest, by host and server, until a reply has room for it.
+    unsent: dict[tuple[str, str], Guest] = field(default_factory=dict)
+
+    def send(self, keys: list[tuple[str, str]]) -> list[tuple[str, Guest]]:
+        """As many of those unsent instructions as suit one reply."""
+        taken = ((key[0], self.unsent.pop(key)) for key in keys)
+        return list(until_full(taken, lambda item: len(msgspec.msgpack.encode(item))))
 
 
 class Sessions:
@@ -107,14 +117,20 @@ class Sessions:
         if host not in session.unattached:
             raise Conflict(f"{host} is not waiting to attach in this session.")
         session.unattached.remove(host)
+        pairs: list[Pair] | None = None
+        due: dict[tuple[str, str], Guest] = {}
 
-        def reconcile(tx: Transaction) -> list[Guest]:
-            hosts.existing(tx, host)
-            return self._reconciler.reconcile(tx, host, inventory.guests, session.revision)
+        def reconcile(tx: Transaction) -> tuple[list[Guest], list[Pair]]:
+            self._session(peer, session.number)
+            left = to_compare(tx, host, inventory.guests) if pairs is None else pairs
+            return self._reconciler.reconcile(tx, host, left, session.revision)
 
-        due = await self._homes.write_now(reconcile)
+        while pairs != []:
+            guests, pairs = await self._homes.write_now(reconcile)
+            due |= {(host, guest.server_id): guest for guest in guests}
         session.reconciled.add(host)
-        return due
+        session.unsent |= due
+        return [guest for _, guest in session.send(list(due))]
 
     async def _exchange(self, peer: Identity, exchange: Exchange) -> News:
         homes, session = self._homes, self._session(peer, exchange.session)
@@ -123,10 +139,7 @@ class Sessions:
                 raise Forbidden(f"{peer.name} may report only on its own hosts.")
             are_removals = all(report.power == "absent" for report in exchange.reports)
             within_s = REMOVALS_WAIT_S if are_removals else REPORTS_WAIT_S
-            taken = homes.write_soon(
-                partial(self._take_reports, session, exchange.reports), within_s
-            )
-            taken.add_done_callback(partial(self._end_if_lost, session))
+            self._commit_reports(session, exchange.reports, within_s)
         instructions = []
         if exchange.after is not None:
             instructions = await self._await_instructions(peer, session, exchange.after)
@@ -154,15 +167,26 @@ class Sessions:
             "Rebuild the server, or create it again."
         )
 
-    def _take_reports(self, session: Session, reports: list[Report], tx: Transaction) -> None:
-        if session.number in self._sessions:
-            for report in reports:
-                self._progress.take_report(tx, report)
-
-    def _end_if_lost(self, session: Session, taken: asyncio.Future[None]) -> None:
+    def _commit_reports(self, session: Session, reports: list[Report], within_s: float) -> None:
         """The agent does not wait for the commit. Its next session makes up for lost reports."""
-        if taken.exception() and session.number in self._sessions:
-            self._end([session])
+
+        def take(tx: Transaction) -> list[Report]:
+            if session.number not in self._sessions:
+                return []
+            rest = iter(reports)
+            for report in tx.while_room(rest):
+                self._progress.take_report(tx, report)
+            return list(rest)
+
+        def carry_on(taken: asyncio.Future[list[Report]]) -> None:
+            try:
+                if rest := taken.result():
+                    self._commit_reports(session, rest, 0.0)
+            except SkerryError:
+                if session.number in self._sessions:
+                    self._end([session])
+
+        self._homes.write_soon(take, within_s).add_done_callback(carry_on)
 
     async def _await_instructions(
         self, peer: Identity, session: Session, after: int
@@ -187,15 +211,16 @@ class Sessions:
         if changes is None:
             raise Conflict("The agent is too far behind the feed, and must attach again.")
         latest = {change.stored.key: change for change in changes}
-        return [
-            (claim.host, claim.guest)
+        session.unsent |= {
+            (claim.host, claim.server_id): claim.guest
             for change in latest.values()
             if (claim := change.after)
             and claim.instructed_at > after
             and claim.guest
             and claim.host in session.hosts
             and (claim.is_removal or not claim.unknown)
-        ]
+        }
+        return session.send(list(session.unsent))
 
     def _wake(self, _changes: list[RecordChange[Claim]] | None = None) -> None:
         while self._waiting:
@@ -268,6 +293,6 @@ def _require_hosts(peer: Identity, names: frozenset[str]) -> None:
 
 def _mark_down(names: list[str], tx: Transaction) -> None:
     """It takes no new guests. Its claims stay: silence is no proof that its guests have stopped."""
-    for name in names:
+    for name in tx.while_room(names):
         if host := tx.get(Host, name):
             tx.put(replace(host, up=False))

@@ -1,6 +1,6 @@
-"""The leader's slow chores: confirming forgotten resizes, and forgetting old idempotency keys.
+"""The leader's slow chores: finishing fences, confirming forgotten resizes, forgetting old keys.
 
-Both measure age on this process's monotonic clock, from when it first saw the record. So a step of
+Age is measured on this process's monotonic clock, from when it first saw the record. So a step of
 the wall clock or a change of leader can make a chore late, but never early.
 """
 
@@ -8,12 +8,13 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.compute import history
+from skerry.compute import history, hosts
 from skerry.compute.claims import host_named
 from skerry.compute.lifecycle import STEPS
 from skerry.compute.progress import Progress
 from skerry.compute.settings import settings_of
 from skerry.mapper import Homes, Transaction
+from skerry.models.hosts import Host
 from skerry.models.servers import LaunchKey, LaunchRoute, PastAction, Server, UnconfirmedResize
 from skerry.runtime.errors import SkerryError
 
@@ -36,8 +37,16 @@ class Upkeep:
         while True:
             await asyncio.sleep(ROUND_S)
             with suppress(SkerryError):
+                await self._finish_fences()
                 await self._confirm_resizes()
                 await self._forget_keys()
+
+    async def _finish_fences(self) -> None:
+        homes = self._homes
+        for name in [host.name for host in homes.local.query(Host) if host.fenced and host.guests]:
+            write_off = partial(hosts.write_off_tasks, progress=self._progress, name=name)
+            while hosts.awaiting_fenced(homes.local, name):
+                await homes.write_now(write_off)
 
     async def _confirm_resizes(self) -> None:
         now, local = self._clock.monotonic(), self._homes.local

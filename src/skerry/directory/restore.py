@@ -70,22 +70,30 @@ class Restorer:
         )
         old = tx.query(LogEntry).where(origin=origin, sequence__lte=progress.floor)
         entries = old.limit(log.MAX_BATCH_ENTRIES).all()
-        for entry in entries:
+        for entry in tx.while_room(entries):
             if kind := log.KINDS.get(entry.kind):
                 key = log.entry_key(entry)
                 log.append(tx, origin, kind, key, tx.get(kind, *key))
             else:
                 tx.delete(entry)
-        if not entries:
-            self._reclaim_names(tx)
+        if entries:
+            return
+        names = self._unclaimed_names(tx)
+        for claim in tx.while_room(names):
+            tx.put(claim)
+        if not names:
             log.append_purge(tx, origin, progress.floor)
             tx.put(replace(progress, is_done=True))
 
-    def _reclaim_names(self, tx: Transaction) -> None:
+    def _unclaimed_names(self, tx: Transaction) -> list[NameClaim]:
+        owners = {}
         for label, kind in log.KINDS.items():
             for record in tx.query(kind).all():
                 name, owner_id = record.unique_name, log.key_of(record)[0]
                 if name and home_of(self._homes.topology, name).name == self._region.name:
-                    claim = tx.get(NameClaim, label, name)
-                    if claim is None or claim.owner_id != owner_id:
-                        tx.put(NameClaim(kind=label, name=name, owner_id=owner_id, basis=0))
+                    owners[label, name] = owner_id
+        return [
+            NameClaim(kind=label, name=name, owner_id=owner_id, basis=0)
+            for (label, name), owner_id in owners.items()
+            if (claim := tx.get(NameClaim, label, name)) is None or claim.owner_id != owner_id
+        ]

@@ -1,5 +1,6 @@
 """Reading and writing records. A row and its index entries always change together."""
 
+from collections.abc import Iterable, Iterator
 from random import Random
 from typing import Any, TypeVar
 
@@ -9,10 +10,12 @@ from skerry.mapper.keys import KeyPart, pack
 from skerry.mapper.query import Query
 from skerry.mapper.schema import Record, Schema, encode_record, with_revision
 from skerry.net.topology import Identity
+from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Conflict
 from skerry.store.interface import View, Writes
 
 R = TypeVar("R", bound=Record)
+T = TypeVar("T")
 
 
 class Reader:
@@ -47,12 +50,13 @@ class Reader:
 
 
 class Transaction(Reader):
-    __slots__ = ("_home", "_writes")
+    __slots__ = ("_home", "_writes", "_written_bytes")
 
     def __init__(self, writes: Writes, peer: Identity, home: str) -> None:
         self._view = self._writes = writes
         self.peer = peer
         self._home = home
+        self._written_bytes = 0
 
     @property
     def now_ms(self) -> int:
@@ -65,6 +69,15 @@ class Transaction(Reader):
     @property
     def was_postponed(self) -> bool:
         return self._writes.was_postponed
+
+    def while_room(self, items: Iterable[T]) -> Iterator[T]:
+        """The items, until what is written for them fills a batch. The rest are for another."""
+
+        def written_for(_: T) -> int:
+            size, self._written_bytes = self._written_bytes, 0
+            return size
+
+        return until_full(items, written_for)
 
     def add(self, record: R) -> R:
         """Like `put`, but a Conflict if the key is taken."""
@@ -87,6 +100,7 @@ class Transaction(Reader):
         if schema.indexes:
             self._reindex(schema, key, old_row and schema.decode(old_row), record)
         writes.put(key, row)
+        self._written_bytes += len(key) + len(row)
         return record
 
     def put_row(self, kind: type[Record], row: bytes) -> None:
@@ -103,6 +117,7 @@ class Transaction(Reader):
             if schema.indexes:
                 self._reindex(schema, key, schema.decode(old_row), None)
             self._writes.delete(key)
+            self._written_bytes += len(key)
 
     def _reindex(self, schema: Schema, key: bytes, old: Any, new: Record | None) -> None:
         moves = []

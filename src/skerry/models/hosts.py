@@ -125,6 +125,8 @@ class Claim(Record, kw_only=True, frozen=True):
     tombstone: bool = False
     # The agent found this guest, and no server accounts for it.
     unknown: bool = False
+    # When `guest` was last set, by the wall clock. Only the doctor reads it.
+    instructed_ms: int = 0
 
     @property
     def is_removal(self) -> bool:

@@ -22,7 +22,7 @@ from skerry.runtime.errors import SkerryError, Unavailable
 GROUPS_AT_ONCE = 128
 TIMEOUT_S = 5.0
 # The cross-check's other kinds mean that records contradict each other.
-_ROUTINE_FINDINGS = {"down", "fenced", "unchecked", "unknown_guest", "overcommit"}
+_ROUTINE_FINDINGS = {"down", "fenced", "unchecked", "unknown_guest", "overcommit", "stuck"}
 _UNFIT_TO_JUDGE = {"replica", "index"}
 
 
