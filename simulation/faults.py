@@ -268,6 +268,21 @@ def _fill_disk(storm: Storm) -> None:
     storm.later(lambda: setattr(process.drive, "full", False))
 
 
+def _fail_syncs(storm: Storm) -> None:
+    """The disk then works again, often for a process that never saw it fail."""
+    _, process = storm.victim()
+    storm.note("fail the syncs of %s", process.name)
+    process.drive.fails_syncs = True
+
+    def mend() -> None:
+        process.drive.fails_syncs = False
+        if process.running and not process.paused and storm.chance.random() < 0.5:
+            process.kill()
+            process.start()
+
+    storm.later(mend)
+
+
 def _jump_clock(storm: Storm) -> None:
     _, process = storm.victim()
     process.wall_skew_s = storm.chance.choice((-3600, -60, -2, 2, 60, 3600))
@@ -291,6 +306,7 @@ KINDS: dict[str, Callable[[Storm], None]] = {
     "slow_disks": _slow_disks,
     "stall_disk": _stall_disk,
     "fill_disk": _fill_disk,
+    "fail_syncs": _fail_syncs,
     "jump_clock": _jump_clock,
     "empty": lambda storm: storm.forget(lambda process: process.drive.wipe(), "emptied"),
     "corrupt": lambda storm: storm.forget(lambda process: process.drive.corrupt(), "corrupted"),

@@ -27,6 +27,14 @@ def commit_on_the_leaders_own_sync(flush, leadership, now):
     flush(leadership, now)
 
 
+@plant("store.files.ReplicaFiles.load", UNSYNCED, *LOSS)
+async def trust_the_page_cache_after_a_failed_sync(load, files):
+    loaded = await load(files)
+    if files._disk._drive.has_failed_writes:
+        files._loaded_frame = None
+    return loaded
+
+
 @plant("store.replica.Replica.after_sync", "reads are linearizable")
 def read_without_confirming_leadership(after_sync, replica, then, timeout_s):
     if replica.is_leader:

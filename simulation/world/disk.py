@@ -2,13 +2,16 @@
 
 A write lands in the page cache at once and is durable only when its call returns. So a killed
 process leaves its unfinished writes readable, and a later power cut may still take them away.
+As on Linux, a sync that fails leaves its bytes in the cache and marks them clean: they can be read,
+no later sync saves them, and only writing them again does.
 """
 
 import asyncio
 import errno
 import random
 from collections.abc import Callable, Iterable
-from typing import Any, NamedTuple
+from dataclasses import dataclass
+from typing import Any
 
 from simulation.world.loop import Loop
 
@@ -18,11 +21,14 @@ SECTOR_BYTES = 64
 DiskImage = dict[str, bytes]
 
 
-class _UnsyncedWrite(NamedTuple):
+@dataclass(eq=False)
+class _UnsyncedWrite:
     name: str
     offset: int
-    before: bytes
+    # What the medium holds there, which is shorter than `length` if the file ends sooner.
+    before: bytearray
     length: int
+    has_failed: bool = False
 
 
 class Drive:
@@ -32,12 +38,17 @@ class Drive:
         self.files: dict[str, bytearray] = {}
         self.sync_s = (0.0002, 0.002)
         self.full = False
+        self.fails_syncs = False
         self.stalled_until = 0.0
         self.syncs = 0
         self.was_tampered_with = False
         self.on_write: Callable[[], None] | None = None
         self.chance = chance
         self._unsynced: list[_UnsyncedWrite] = []
+
+    @property
+    def has_failed_writes(self) -> bool:
+        return any(write.has_failed for write in self._unsynced)
 
     def image(self) -> DiskImage:
         """What a backup taken now would hold."""
@@ -73,8 +84,10 @@ class Drive:
         for write in reversed(self._unsynced):
             content = self.files[write.name]
             written = content[write.offset : write.offset + write.length]
-            surviving = self._surviving_sectors(write.length)
-            content[write.offset : write.offset + write.length] = write.before
+            surviving = [] if write.has_failed else self._surviving_sectors(write.length)
+            is_last = write.offset + write.length >= len(content)
+            before = write.before if is_last else write.before.ljust(write.length, b"\0")
+            content[write.offset : write.offset + write.length] = before
             for start in surviving:
                 _overwrite(content, write.offset + start, written[start : start + SECTOR_BYTES])
         self._unsynced.clear()
@@ -86,20 +99,31 @@ class Drive:
             return [start for start in sectors if self.chance.random() < 0.5]
         return sectors[:kept]
 
-    def write(self, name: str, offset: int, data: bytes) -> None:
+    def write(self, name: str, offset: int, data: bytes) -> _UnsyncedWrite:
         content = self.file(name)
-        before = bytes(content[offset : offset + len(data)])
-        self._unsynced.append(_UnsyncedWrite(name, offset, before, len(data)))
+        write = _UnsyncedWrite(name, offset, content[offset : offset + len(data)], len(data))
+        self._unsynced.append(write)
         _overwrite(content, offset, data)
         if self.on_write is not None:
             self.on_write()
+        return write
 
-    def sync(self, name: str) -> None:
+    def sync(self, write: _UnsyncedWrite) -> None:
+        """Like O_DSYNC, it saves this write's own bytes and no others."""
         self.syncs += 1
-        self.flush(name)
+        content = self.file(write.name)
+        for other in [other for other in self._unsynced if other.name == write.name]:
+            end = other.offset + other.length
+            start, stop = max(other.offset, write.offset), min(end, write.offset + write.length)
+            if start < stop:
+                _overwrite(other.before, start - other.offset, content[start:stop])
+            if other.before == content[other.offset : end]:
+                self._unsynced.remove(other)
 
-    def flush(self, name: str) -> None:
+    def unlink(self, name: str) -> None:
+        self.syncs += 1
         self._unsynced = [write for write in self._unsynced if write.name != name]
+        self.files.pop(name, None)
 
     def file(self, name: str) -> bytearray:
         if name not in self.files:
@@ -119,7 +143,6 @@ class SimulatedDisk:
     def __init__(self, drive: Drive, loop: Loop) -> None:
         self._drive = drive
         self._loop = loop
-        self._opened: set[str] = set()
 
     def names(self) -> asyncio.Future[list[str]]:
         return self._later(lambda: sorted(self._drive.files))
@@ -130,19 +153,19 @@ class SimulatedDisk:
 
     def write_synced(self, name: str, offset: int, data: bytes) -> asyncio.Future[None]:
         drive = self._drive
-        fails = drive.full
+        is_full, write = drive.full, None
         if self._loop.alive and name in drive.files:
-            if name not in self._opened:
-                # Like the real disk, it first syncs what an earlier process left in the page cache.
-                self._opened.add(name)
-                drive.flush(name)
-            drive.write(name, offset, data[: drive.chance.randint(0, len(data))] if fails else data)
+            part = data[: drive.chance.randint(0, len(data))] if is_full else data
+            write = drive.write(name, offset, part)
 
         def finish() -> None:
             drive.file(name)
-            if fails:
+            if is_full:
                 raise _no_space(name)
-            drive.sync(name)
+            if drive.fails_syncs:
+                write.has_failed = True
+                raise OSError(errno.EIO, "Input/output error", name)
+            drive.sync(write)
 
         return self._later(finish)
 
@@ -154,17 +177,15 @@ class SimulatedDisk:
             content = bytearray().join(chunks)
             if drive.full:
                 raise _no_space(name)
-            drive.sync(name)
+            if drive.fails_syncs:
+                raise OSError(errno.EIO, "Input/output error", name)
+            drive.unlink(name)
             drive.files[name] = content
 
         return self._later(finish)
 
     def remove(self, name: str) -> asyncio.Future[None]:
-        def finish() -> None:
-            self._drive.sync(name)
-            self._drive.files.pop(name, None)
-
-        return self._later(finish)
+        return self._later(lambda: self._drive.unlink(name))
 
     def _later(self, operation: Callable[[], Any]) -> asyncio.Future[Any]:
         """Take effect after the drive's delay, and tell the process a moment after that."""

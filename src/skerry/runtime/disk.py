@@ -25,8 +25,8 @@ class Disk(Protocol):
     def write_synced(self, name: str, offset: int, data: bytes) -> asyncio.Future[None]:
         """Write into an existing file and sync it. A crash before the end may tear the write.
 
-        What an earlier process wrote to the file is synced first. Otherwise a power cut could keep
-        this write and lose that one, which would look like damage.
+        Only these bytes are synced. Those of a write that failed or never returned can be read
+        back from the page cache, but are not durable until they are written again.
         """
 
     def replace(self, name: str, chunks: Iterable[bytes]) -> Awaitable[None]:
@@ -101,14 +101,8 @@ class DirectoryDisk:
     def _write(self, name: str, offset: int, data: bytes) -> None:
         descriptor = self._open.get(name)
         if descriptor is None:
-            # O_DSYNC makes each write also an fdatasync of its own bytes. The explicit one covers
-            # whatever an earlier process left in the page cache.
+            # O_DSYNC makes each write also an fdatasync of its own bytes.
             descriptor = os.open(self._path / name, os.O_WRONLY | os.O_DSYNC)
-            try:
-                os.fdatasync(descriptor)
-            except OSError:
-                os.close(descriptor)
-                raise
             self._open[name] = descriptor
         written = 0
         while written < len(data):

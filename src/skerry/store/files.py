@@ -8,6 +8,10 @@ The mark is the epoch and the count of synced writes. It is set after each sync 
 that depends on the sync is sent, so a disk with that epoch and at least that count has kept every
 promise. Any other disk may have been rolled back, however valid its checksums are. The mark also
 holds the count of the write that is under way, so that no two writes of one boot share a count.
+
+A write begins only when the one before it is synced, so only the last frame that is loaded can be
+in the page cache alone. If its sync failed, Linux calls it clean and no later sync saves it. So it
+is written again before anything is built on it.
 """
 
 import asyncio
@@ -62,11 +66,17 @@ class ReplicaFiles:
         self._newest_generation = 0
         self._count = 0
         self._unfinished: bytes | None = None
+        self._loaded_frame: tuple[str, int, bytes] | None = None
         self.snapshot_bytes = 0
 
     @property
     def log_bytes(self) -> int:
         return self._current.used if self._current else 0
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether `begin_append` may stand in for `append`."""
+        return self._current is not None and self._loaded_frame is None
 
     async def is_empty(self) -> bool:
         return not await self._stored()
@@ -111,6 +121,7 @@ class ReplicaFiles:
 
     async def append(self, write: Write) -> None:
         """After an OSError the same write must be given again, and no other before it."""
+        await self._rewrite_loaded_frame()
         if write.base is None and self._current is None:
             await self.prepare(None)
             self._current = self._prepared
@@ -146,9 +157,15 @@ class ReplicaFiles:
         return self._current is self._prepared
 
     async def remove_other_generations(self) -> None:
+        await self._rewrite_loaded_frame()
         for name, generation in (await self._stored()).items():
             if self._current and generation != self._current.generation:
                 await self._disk.remove(name)
+
+    async def _rewrite_loaded_frame(self) -> None:
+        if self._loaded_frame:
+            await self._disk.write_synced(*self._loaded_frame)
+            self._loaded_frame = None
 
     def _measure(self, piece: bytes) -> bytes:
         self.snapshot_bytes += len(piece)
@@ -168,8 +185,10 @@ class ReplicaFiles:
                 " changed. Check the node's configuration."
             )
         log, state, count = None, HardState(), 0
+        last_start = last_end = frames.offset
         while record := frames.next(_RECORD):
             count, write = record
+            last_start, last_end = last_end, frames.offset
             log = log or Log(write.base or Base())
             if not log.commit <= write.after <= log.last:
                 raise Damaged(f"Write {count} does not continue the log.")
@@ -185,6 +204,7 @@ class ReplicaFiles:
         snapshot = await self._load_snapshot(generation, has_snapshot, log.base)
         log.handed = log.last
         self._current = _LogFile(generation, frames.writer(), frames.offset, len(data))
+        self._loaded_frame = self._current.name, last_start, data[last_start:last_end]
         self._count = count
         return Loaded(state, log, snapshot)
 

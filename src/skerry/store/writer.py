@@ -22,12 +22,11 @@ class LogWriter:
         self, runtime: Runtime, files: ReplicaFiles, on_synced: Callable[[], None]
     ) -> None:
         self._runtime, self._files, self._on_synced = runtime, files, on_synced
-        self._file_exists = files.log_bytes > 0
         self.fault: str | None = None
 
     def start(self, write: Write) -> None:
         self._write = write
-        if self._file_exists:
+        if self._files.is_ready:
             self._files.begin_append(write).add_done_callback(self._finish)
         else:
             self._runtime.spawn(self._persist(), "start the log")
@@ -53,5 +52,5 @@ class LogWriter:
                     logger.error("%s; trying again until it works", fault)
                 self.fault = fault
             await asyncio.sleep(RETRY_S)
-        self.fault, self._file_exists = None, True
+        self.fault = None
         self._on_synced()
