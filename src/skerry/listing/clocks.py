@@ -7,22 +7,27 @@ rates. Delays and pauses can therefore only make data look older, and wall clock
 
 import math
 
-# NTP may slew each of two clocks by 0.05%; this is twice their sum.
+# The runtime's clock is never slewed, and a crystal is off by 0.01% or so.
 MAX_DRIFT = 0.002
+# For a pair of clocks that have been seen to break that, as a hypervisor can make them.
+FAULTY_DRIFT = 0.2
 
 
 class PeerClock:
     def __init__(self, run: int, asked_at: float, reading: float) -> None:
         self.run = run
-        self._asked_at, self._reading = asked_at, reading
+        self._asked_at, self._reading, self._drift = asked_at, reading, MAX_DRIFT
 
     def no_later_than(self, reading: float) -> float:
         elapsed = reading - self._reading
-        return self._asked_at + elapsed - abs(elapsed) * MAX_DRIFT
+        return self._asked_at + elapsed - abs(elapsed) * self._drift
 
-    def refine(self, asked_at: float, reading: float) -> None:
-        """Keep the tighter of the two bounds, so that one slow round trip costs nothing."""
-        if asked_at > self.no_later_than(reading):
+    def refine(self, asked_at: float, reading: float, answered_at: float) -> None:
+        """Keep the tighter of the two bounds, unless this round trip proves the old one false."""
+        expected_at = self.no_later_than(reading)
+        if expected_at > answered_at:
+            self._drift = FAULTY_DRIFT
+        if not asked_at <= expected_at <= answered_at:
             self._asked_at, self._reading = asked_at, reading
 
 

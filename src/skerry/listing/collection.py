@@ -42,6 +42,8 @@ MAX_HEDGES_AT_ONCE = 2
 SLACK_TIMES = 4
 # A node that still lacks sites this long after it started, and can pull nothing, answers anyway.
 REBUILD_PATIENCE_S = 10.0
+# Older sites are reported one by one, so that the asker can tell which have passed the bound.
+LAGGING_S = 2.0
 # Offers are repeated at each renewal of a subscription.
 OFFER_STANDS_S = RENEW_S + 1
 
@@ -279,7 +281,7 @@ class Collection:
         back_at = max(self._cut_off_at, self._awake_since, self._ready_at)
         is_just_back = now - back_at < REBUILD_PATIENCE_S
         is_alone = bool(self._peers) and all(self._silences(now))
-        if (is_just_back or is_alone) and self.intake.lacking():
+        if (is_just_back or is_alone) and self.intake.lacking(LAGGING_S):
             return True
         is_offered = now - self.intake.offered_at < OFFER_STANDS_S
         return is_offered and self._has_unheard_or_recalled(now)

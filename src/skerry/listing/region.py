@@ -8,7 +8,7 @@ from skerry.listing import rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.arrears import Lateness
 from skerry.listing.clocks import at_most_ms
-from skerry.listing.collection import Collection
+from skerry.listing.collection import LAGGING_S, Collection
 from skerry.listing.index import Index
 from skerry.listing.protocol import (
     LOOK_UP,
@@ -31,8 +31,6 @@ from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, Unavailable
 
-# Older sites are reported one by one, so that the asker can tell which have passed the bound.
-LAGGING_S = 2.0
 # Past the bound even when counted from the arrival of a request that then waited.
 AWAY_AGE_S = 2 * BOUND_MS / 1000
 # A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.

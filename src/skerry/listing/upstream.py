@@ -72,9 +72,9 @@ class Intake:
                 await self._all_collected.wait()
         return self._awaited
 
-    def lacking(self) -> list[int]:
-        """The sites that this node has no copy of, or only one that is past the bound."""
-        held, oldest = self.index.watermarks, self.rpc.runtime.clock.monotonic() - BOUND_MS / 1000
+    def lacking(self, age_s: float = BOUND_MS / 1000) -> list[int]:
+        """The sites that this node has no copy of, or only an older one."""
+        held, oldest = self.index.watermarks, self.rpc.runtime.clock.monotonic() - age_s
         if len(held) == len(self.live_sites) and min(held.values(), default=oldest) >= oldest:
             return []
         return [n for n in self.live_sites if held.get(n, -math.inf) < oldest]
@@ -153,7 +153,7 @@ class Upstream:
             if not math.isfinite(reply.clock):
                 raise Invalid("Its clock reading is not a number.")
             if self._clock and self._clock.run == reply.run:
-                self._clock.refine(asked_at, reply.clock)
+                self._clock.refine(asked_at, reply.clock, clock.monotonic())
             else:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
                 self.introduced_at = clock.monotonic()

@@ -8,8 +8,8 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
-from functools import partial
 from random import Random
+from time import CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW
 from typing import Any, Protocol, TypeVar
 
 from skerry.runtime.strain import Strain
@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 
 class Clock(Protocol):
     def monotonic(self) -> float:
-        """Seconds that only rise, and keep rising while the process is paused."""
+        """Seconds that only rise, at a steady rate, also while the process is paused."""
 
     def wall(self) -> float:
         """Unix seconds. They may jump, so safety never depends on them."""
@@ -69,10 +69,24 @@ class Runtime:
             self.crash(error)
 
 
-class _SystemClock:
-    # Unlike CLOCK_MONOTONIC this counts a suspend, so an age stays an upper bound.
-    monotonic = staticmethod(partial(time.clock_gettime, time.CLOCK_BOOTTIME))
+class SystemClock:
+    """The hardware's own rate, which no time daemon slews, plus any time spent suspended.
+
+    chrony runs Linux's other monotonic clocks up to 8.3% fast or slow, which would falsify ages.
+    """
+
     wall = staticmethod(time.time)
+
+    def __init__(self, read: Callable[[int], float] = time.clock_gettime) -> None:
+        self._read, self._suspended_s = read, 0.0
+
+    def monotonic(self) -> float:
+        read = self._read
+        # In this order, a pause between the two readings can only make the difference smaller.
+        suspended_s = read(CLOCK_BOOTTIME) - read(CLOCK_MONOTONIC)
+        if suspended_s > self._suspended_s:
+            self._suspended_s = suspended_s
+        return read(CLOCK_MONOTONIC_RAW) + self._suspended_s
 
 
 def _in_thread(work: Callable[..., T], /, *arguments: Any) -> Awaitable[T]:
@@ -86,4 +100,4 @@ def _exit(error: BaseException) -> None:
 
 
 def real_runtime() -> Runtime:
-    return Runtime(_SystemClock(), Random(), secrets.token_bytes, _in_thread, _exit)
+    return Runtime(SystemClock(), Random(), secrets.token_bytes, _in_thread, _exit)

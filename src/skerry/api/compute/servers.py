@@ -12,7 +12,7 @@ from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id
 from skerry.api.routing import Access
 from skerry.compute.actions import visible_server
 from skerry.compute.orders import Action, Delete, Edit
-from skerry.listing.query import BOUND_MS, Freshness
+from skerry.listing.query import Freshness
 from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import NotFound, Unavailable
 
@@ -117,8 +117,7 @@ async def _show_last_known(call: Call, why: Unavailable) -> Response:
         raise why
     row = view_for(call).single(known.server)
     row.status = "UNKNOWN"
-    # As in a listing, the overall age keeps to its bound, and the row has its own true age.
-    freshness = Freshness(min(known.age_ms, BOUND_MS), unavailable_sites=(known.server.site,))
+    freshness = Freshness(known.age_ms, unavailable_sites=(known.server.site,))
     return _with_age(call, row, known.age_ms, freshness)
 
 
