@@ -1,10 +1,13 @@
 """The HTTP server on a real socket, with clients that behave and clients that do not."""
 
 import asyncio
+import re
 import socket
 import ssl
+import time
 from collections import Counter
 from contextlib import ExitStack, suppress
+from email.utils import parsedate_to_datetime
 
 import pytest
 import uvloop
@@ -184,3 +187,35 @@ def test_a_storm_of_handshakes_is_spread_over_turns_and_spares_callers_that_have
     uvloop.run(storm())
     assert begun_in.total() == 50
     assert max(begun_in.values()) <= server.HANDSHAKES_A_TURN
+
+
+@pytest.mark.parametrize(
+    ("target", "seen"),
+    [(b"http://x:80/a?b=c", b"[GET /a b=c ]"), (b"HTTPS://[::1]?b=/c", b"[GET / b=/c ]")],
+)
+def test_a_target_in_absolute_form_is_served_like_its_path(target, seen):
+    assert seen in exchange(b"GET " + target + b" HTTP/1.1\r\nHost: x\r\n\r\n")
+
+
+def test_every_answer_has_a_date():
+    for request in (GET, b"nonsense\r\n\r\n"):
+        (date,) = re.findall(r"\r\nDate: (.* GMT)\r\n", exchange(request).decode())
+        assert abs(parsedate_to_datetime(date).timestamp() - time.time()) < 600
+
+
+def test_an_empty_line_after_a_body_is_no_unfinished_request(monkeypatch):
+    monkeypatch.setattr(server, "REQUEST_TIMEOUT_S", 0.02)
+    monkeypatch.setattr(server, "SWEEP_EVERY_S", 0.01)
+
+    async def client(connect):
+        reader, writer = await connect()
+        writer.write(b"POST /b HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi")
+        await reader.readuntil(b"hi]")
+        writer.write(b"\r\n")
+        await asyncio.sleep(0.2)
+        writer.write(GET)
+        line = await reader.readline()
+        writer.close()
+        return line
+
+    assert talk(client).startswith(b"HTTP/1.1 200")

@@ -1,12 +1,16 @@
 """Puts the gateway on a socket: HTTP/1.1 parsed by httptools, with every size and wait bounded."""
 
 import asyncio
+import re
 import resource
 import socket
 import ssl
+import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from email.utils import formatdate
+from functools import lru_cache
 from http import HTTPStatus
 from typing import Any, cast
 
@@ -30,6 +34,7 @@ SWEEP_EVERY_S = 5.0
 DRAIN_TIMEOUT_S = 6.0
 DRAIN_SILENCE_S = 1.5
 DRAIN_STEP_S = 0.25
+_SCHEME_AND_HOST = re.compile(r"https?://[^/?]*", re.IGNORECASE)
 _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus}
 
 
@@ -128,7 +133,7 @@ class _Connection(asyncio.Protocol):
         self._current: tuple[Request | Response, bool] | None = None
         self._is_reading, self._has_hung_up = True, False
         self._is_writable = True
-        self._bytes, self._has_head = 0, False
+        self._bytes, self._has_begun, self._has_head = 0, False, False
         self._url, self._body = b"", bytearray()
         self._headers: dict[str, str] = {}
 
@@ -191,8 +196,13 @@ class _Connection(asyncio.Protocol):
         else:
             if self._bytes > MAX_HEAD_BYTES + (2 * MAX_BODY_BYTES if self._has_head else 0):
                 self._refuse(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
+            elif not self._has_begun:
+                self._bytes = 0  # Empty lines between requests begin none (RFC 9112, 2.2).
         if self._queue and not self.is_answering:
             self._answer_next()
+
+    def on_message_begin(self) -> None:
+        self._has_begun = True
 
     def on_url(self, part: bytes) -> None:
         self._url += part
@@ -224,16 +234,24 @@ class _Connection(asyncio.Protocol):
             raise _Refusal(400, "This API speaks HTTP/1.1. Send the request without Upgrade.")
         if len(self._queue) >= MAX_PIPELINED:
             raise _Refusal(429, f"At most {MAX_PIPELINED} requests may wait on one connection.")
-        path, _, query = self._url.decode(errors="replace").partition("?")
+        path, _, query = self._target().partition("?")
         method = self._parser.get_method().decode()
         request = Request(method, path, query, self._headers, bytes(self._body), self._base_url)
         self._queue.append((request, self._parser.should_keep_alive() and not offers_upgrade))
         self._bytes, self._has_head, self._url, self._headers = 0, False, b"", {}
+        self._has_begun = False
         self._body.clear()
+
+    def _target(self) -> str:
+        """The path and query, also of a target in absolute form (RFC 9112, 3.2.2)."""
+        target = self._url.decode(errors="replace")
+        if not target.startswith("/") and (origin := _SCHEME_AND_HOST.match(target)):
+            return "/" + target[origin.end() :].removeprefix("/")
+        return target
 
     def _refuse(self, status: int, message: str) -> None:
         self._is_reading = False
-        refusal = fault_response(status, message, self._url.decode(errors="replace"))
+        refusal = fault_response(status, message, self._target())
         self._queue.append((refusal, False))
 
     def _answer_next(self) -> None:
@@ -273,9 +291,14 @@ def _check_body_size(size: int) -> None:
         raise _Refusal(413, f"A request body may have at most {MAX_BODY_BYTES} bytes.")
 
 
+@lru_cache(maxsize=1)
+def _date_line(second: int) -> str:
+    return f"Date: {formatdate(second, usegmt=True)}\r\n"
+
+
 def _head(response: Response, keep_alive: bool) -> bytes:
     status, headers = response.status, response.headers
-    head = _STATUS_LINES[status]
+    head = _STATUS_LINES[status] + _date_line(int(time.time()))
     for name, value in headers.items():
         # A value may hold a user's text, which must not start a new line.
         head += f"{name}: {value if value.isprintable() else ascii(value)}\r\n"
