@@ -171,7 +171,7 @@ def test_cut_hub_strands_only_its_own_rights(fleet):
     fleet.cut(HUB)
     fleet.world.run_for(6)
     launched = len(fill(tenant, NEAR, until=503))
-    stranded = idle_cores(tenant, f"{HUB}/pool") + idle_cores(tenant, HUB)
+    stranded = sum(h.used.cores for h in usage(tenant).holdings if h.is_unavailable)
     assert 0 < stranded < 10
     assert launched == 60 - stranded
 

@@ -6,9 +6,9 @@ bursts and each region's pool, and a large one a standing share at every site.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple, cast
 
 from skerry.models.quota import NOTHING, Band, Ledger, Loan, Rights
 from skerry.models.size import Size
@@ -16,6 +16,7 @@ from skerry.quota.auction import Bid, auction
 from skerry.quota.edges import beyond
 from skerry.quota.ladder import FLAVOR_ODDS, MEAN_CORES, ladders_for
 from skerry.quota.tree import Tree, is_pool
+from skerry.runtime import Runtime
 
 # What an unlimited project is taken to have spare. Totals only rise, so they must rise slowly.
 MOST_SPARE = Size(instances=2**20, cores=2**23, ram_mb=2**35)
@@ -158,6 +159,40 @@ class Policy:
             return NOTHING
         cores = 1 << (most.cores.bit_length() - 1)
         return Size(most.instances, cores, most.ram_mb * cores // most.cores)
+
+
+class _Guarded:
+    def __init__(self, policy: Policy, runtime: Runtime) -> None:
+        self._policy, self._runtime = policy, runtime
+
+    def __getattr__(self, name: str) -> Any:
+        advice = getattr(self._policy, name)
+        if name not in _NO_ADVICE:
+            return advice
+
+        def ask(*arguments: Any) -> Any:
+            try:
+                return advice(*arguments)
+            except Exception as error:
+                self._runtime.report_bug(error, "the quota policy")
+                return _NO_ADVICE[name](*arguments)
+
+        return ask
+
+
+_NO_ADVICE: dict[str, Callable[..., Any]] = {
+    "launches": lambda *_: 0.0,
+    "demand": lambda *_: 0.0,
+    "patience": lambda *_: None,
+    "site_patience": lambda *_: None,
+    "victims": lambda *_: [],
+    "plan": lambda ledger, loans, _: Plan({h: n.band for h, n in loans.items()}, ledger.share),
+}
+
+
+def guarded(policy: Policy, runtime: Runtime) -> Policy:
+    """The policy, but a fault in it is logged and leaves the rights where they are."""
+    return cast(Policy, _Guarded(policy, runtime))
 
 
 def _bids(

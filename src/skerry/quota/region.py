@@ -15,7 +15,7 @@ from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.quota.desk import Desk
 from skerry.quota.ledger import Ledgers, read_ledger, settled
-from skerry.quota.policy import Policy
+from skerry.quota.policy import Policy, guarded
 from skerry.quota.tree import Tree
 from skerry.quota.usage import (
     READ_LEDGER,
@@ -63,7 +63,8 @@ class RegionQuota:
     def __init__(self, homes: Homes, tokens: Tokens, policy: Policy | None = None) -> None:
         self._homes, self._tokens = homes, tokens
         self._tree = tree = Tree(homes.topology, partial(project_region, homes.topology))
-        self._desk = Desk(homes, tree, lambda: [Ledgers(homes.group, tree, policy or Policy())])
+        advice = guarded(policy or Policy(), homes.runtime)
+        self._desk = Desk(homes, tree, lambda: [Ledgers(homes.group, tree, advice)])
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
         homes.serve_read(READ_LIMITS, self._read_limits, any_node)
         homes.serve_read(READ_LEDGER, self._read_ledger, any_node)

@@ -11,7 +11,7 @@ from skerry.net.rpc import any_node
 from skerry.net.topology import group_of
 from skerry.quota.desk import Desk
 from skerry.quota.holder import Holder
-from skerry.quota.policy import Policy
+from skerry.quota.policy import Policy, guarded
 from skerry.quota.pool import Pools
 from skerry.quota.region import SET_LIMITS, LimitChange
 from skerry.quota.step import Party
@@ -36,7 +36,7 @@ LEDGER_TIMEOUT_S = 3.0
 
 class SiteQuota:
     def __init__(self, homes: Homes, tokens: Tokens, policy: Policy | None = None) -> None:
-        self._homes, self._policy = homes, policy or Policy()
+        self._homes, self._policy = homes, guarded(policy or Policy(), homes.runtime)
         self._tree = Tree(homes.topology, partial(project_region, homes.topology))
         self._desk = Desk(homes, self._tree, self._make_parties)
         homes.serve_read(READ_SITE, partial(site_statement, tokens, homes.group), any_node)

@@ -46,7 +46,7 @@ class Holding(msgspec.Struct, frozen=True):
     used: Size
     idle: Size
     is_unavailable: bool = False
-    """If so, these are its lender's estimates."""
+    """If so, all that it may hold is shown as used, since it may have been."""
 
 
 class Usage(msgspec.Struct, frozen=True):
@@ -117,7 +117,18 @@ async def survey_fleet(homes: Homes, tree: Tree, inquiry: Inquiry) -> list[Holdi
         return await survey_region(homes, tree, part)
 
     parts = await asyncio.gather(*(ask(*item) for item in by_region.items()))
-    return sorted((holding for part in parts for holding in part), key=lambda h: h.holder)
+    holdings = sorted((holding for part in parts for holding in part), key=lambda h: h.holder)
+    # A silent pool's rights include what it has lent to sites that answered.
+    unseen = beyond(_total(inquiry.estimates), _total(h for h in holdings if not h.is_unavailable))
+    for n, holding in enumerate(holdings):
+        if holding.is_unavailable:
+            used = _total([holding]).at_most(unseen)
+            holdings[n], unseen = Holding(holding.holder, used, NOTHING, True), unseen - used
+    return holdings
+
+
+def _total(holdings: Iterable[Holding]) -> Size:
+    return sum((holding.used + holding.idle for holding in holdings), NOTHING)
 
 
 async def survey_region(homes: Homes, tree: Tree, inquiry: Inquiry) -> list[Holding]:
@@ -158,10 +169,7 @@ def _estimates(reader: Reader, project_id: str) -> list[Holding]:
     estimates = []
     for loan in reader.query(Loan).where(project_id=project_id):
         if balance := loan.edge.balance:
-            idle = loan.idle.at_most(balance)
-            # What a pool has lent is counted at its sites.
-            used = NOTHING if is_pool(loan.holder) else balance - idle
-            estimates.append(Holding(loan.holder, used, idle if used or idle else balance))
+            estimates.append(Holding(loan.holder, balance, NOTHING))
     return estimates
 
 
