@@ -1,9 +1,12 @@
 """Bugs in quota, scheduling, the life of a server, and listings."""
 
+from unittest.mock import patch
+
 from msgspec.structs import replace
 
 from simulation.planted import Bugs
 from skerry.compute import claims
+from skerry.compute.placement import Scheduler
 from skerry.quota import edges
 from skerry.runtime.errors import NotFound, OverQuota, Unavailable
 
@@ -54,9 +57,15 @@ def free_a_claim_before_its_guest_is_gone(delete, progress, tx, server):
     return replace(server, status="DELETED", task=None)
 
 
-@plant("compute.placement.Scheduler.choose", "no host is exceeded")
-def place_a_server_as_if_it_had_one_core(choose, scheduler, tx, need):
-    return choose(scheduler, tx, need._replace(flavor=replace(need.flavor, vcpus=1)))
+@plant("compute.launch.Launches._launch", "no host is exceeded")
+def place_a_server_as_if_it_had_one_core(launch, *arguments):
+    def choose_carelessly(scheduler, tx, need):
+        return choose(scheduler, tx, need._replace(flavor=replace(need.flavor, vcpus=1)))
+
+    # The product's own assertion would stop it before any check could.
+    choose = Scheduler.choose
+    with patch.object(Scheduler, "choose", choose_carelessly), patch.object(claims, "_assert_room"):
+        return launch(*arguments)
 
 
 @plant("compute.launch.Launches._launch_once", "one key has one effect")

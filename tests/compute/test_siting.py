@@ -3,9 +3,10 @@
 import pytest
 
 from simulation.fleet.client import IMAGE_ID
+from skerry.compute.key_life import KEY_LIFE_S
 from skerry.compute.launch import LAUNCH, Launch
 from skerry.compute.orders import LaunchOrder
-from skerry.compute.upkeep import KEY_LIFE_S, ROUND_S
+from skerry.compute.siting import Siting
 from skerry.models.servers import LaunchKey, LaunchRoute, ServerFlavor
 from tests.compute.sites import Site, cores_used, listed
 
@@ -25,7 +26,6 @@ def test_launches_spill_to_other_sites_until_the_fleet_is_full(fleet, keyed):
     sites = [site_of(tenant, server_id) for server_id in ids]
     assert sites[:2] == ["site-001"] * 2
     assert sorted(sites[2:]) == ["site-002"] * 2 + ["site-003"] * 2
-    # The summaries are still seconds old, and show room that is gone.
     tenant.launch(16, key="one more" if keyed else None).expect(409)
     for name in fleet.sites:
         Site(fleet, name).assert_books_balance()
@@ -38,15 +38,21 @@ def test_a_launch_spills_past_a_cut_neighbour(make_fleet):
     assert site_of(fleet.tenant, fleet.tenant.launch().expect(202).id) == "site-003"
 
 
-def test_a_launch_does_not_move_on_after_an_unknown_outcome(make_fleet):
+def test_a_launch_does_not_move_on_after_an_unknown_outcome(make_fleet, monkeypatch):
     fleet = make_fleet(sites=4)
     fill(fleet, "site-001"), fill(fleet, "site-002"), fill(fleet, "site-003")
     fleet.tenant.boot(1)
     local_room = fleet.admin.list("availability_zone=site-001").json["servers"][0]["id"]
 
-    fleet.cut("site-004")
+    def cut_the_site_that_was_chosen(siting, site, *rest):
+        if site == "site-004":
+            fleet.cut(site)
+        return launch_at(siting, site, *rest)
+
+    launch_at = Siting.launch_at
+    monkeypatch.setattr(Siting, "launch_at", cut_the_site_that_was_chosen)
     launch = fleet.tenant.begin_launch(1)
-    fleet.world.run_for(0.05)
+    fleet.world.run_until(lambda: fleet.world.internet.isolated_sites)
     fleet.admin.destroy(local_room).expect(204)
     launch.result().expect(504)
     assert fleet.tenant.list("availability_zone=site-001").json["servers"] == []
@@ -117,15 +123,16 @@ def test_a_key_that_found_no_room_works_once_there_is_some(fleet):
     assert fleet.tenant.launch(key="k").id == server_id
 
 
-def test_keys_last_ten_minutes_whatever_the_wall_clock_does_and_are_then_forgotten(site):
-    site.world.run_for(ROUND_S * 2)
+def test_keys_last_ten_minutes_from_each_repeat_whatever_the_wall_clock_does_and_then_go(site):
+    site.world.run_for(20)
     server_id = site.tenant.launch(key="k").id
     for node in site.fleet.nodes(site.name):
         node.wall_skew_s = 1800
-    site.world.run_for(599)
-    assert site.tenant.launch(key="k").expect(202).id == server_id
+    for _ in range(3):
+        site.world.run_for(599)
+        assert site.tenant.launch(key="k").expect(202).id == server_id
 
-    site.world.run_for(2 * (KEY_LIFE_S + ROUND_S) - 599)
+    site.world.run_for(2 * KEY_LIFE_S + 20)
     assert site.store.query(LaunchKey).count() == site.store.query(LaunchRoute).count() == 0
 
 

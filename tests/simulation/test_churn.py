@@ -6,7 +6,7 @@ from simulation.leaks.census import fleet_census
 from simulation.leaks.churn import Churn
 
 SMALL_LIMITS = {
-    "compute.upkeep.KEY_LIFE_S": 1.0,
+    "compute.key_life.KEY_LIFE_S": 1.0,
     "compute.upkeep.ROUND_S": 1.0,
     "directory.tokens.MAX_CACHED_TOKENS": 8,
     "listing.forwarded.MAX_NOTES": 4,

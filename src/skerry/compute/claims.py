@@ -2,6 +2,7 @@
 
 A host's `used` is the sum of its claims' `reserved`, always: this module alone changes either,
 and changes both together. A claim is released by deleting it, so it cannot be released twice.
+No claim takes a host past its capacity, unless it records a guest that is there already.
 """
 
 from skerry.mapper import Reader, Transaction, replace
@@ -30,6 +31,8 @@ def claims_of(reader: Reader, server: Server) -> list[Claim]:
 
 def hold(tx: Transaction, host: Host, claim: Claim) -> None:
     """Record a new claim. `host` must be its host's current record."""
+    if not claim.unknown:
+        _assert_room(host, claim.reserved)
     tx.add(replace(claim, instructed_at=tx.revision, instructed_ms=tx.now_ms))
     tx.put(replace(host, used=host.used + claim.reserved, guests=host.guests + 1))
 
@@ -39,6 +42,22 @@ def instruct(tx: Transaction, claim: Claim, guest: Guest) -> None:
 
 
 def reserve(tx: Transaction, claim: Claim, shape: Shape) -> Claim:
+    if not claim.reserved.covers(shape):
+        _assert_room(host_named(tx, claim.host), shape - claim.reserved)
+    return _resize(tx, claim, shape)
+
+
+def cover(tx: Transaction, claim: Claim, found: Guest) -> None:
+    """Claim what a guest really occupies, whether or not its host has that much."""
+    _resize(tx, claim, claim.reserved.at_least(found.shape))
+
+
+def _assert_room(host: Host, growth: Shape) -> None:
+    """A host may be over its capacity already, and then only what it lacks is barred."""
+    assert host.free.at_least(Shape()).covers(growth), f"{host} has no room for {growth} more"
+
+
+def _resize(tx: Transaction, claim: Claim, shape: Shape) -> Claim:
     if shape == claim.reserved:
         return claim
     host = host_named(tx, claim.host)

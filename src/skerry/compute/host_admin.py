@@ -19,11 +19,9 @@ from skerry.compute.orders import (
     HostDetail,
     HostSpec,
     SettingsChange,
-    SiteSummary,
 )
 from skerry.compute.progress import Progress
 from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S, Sessions
-from skerry.compute.summaries import SUMMARY, summarise
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
@@ -80,7 +78,6 @@ def serve_host_admin(
     gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, progress, *body))
     gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site.name, change))
     gate.read(CROSS_CHECK, check)
-    homes.serve_read(SUMMARY, lambda view, _: summarise(view, site.name), nodes_and_operators)
     homes.serve_read(
         SETTINGS, lambda view, _: settings.settings_of(view, site.name), nodes_and_operators
     )
@@ -145,9 +142,6 @@ class HostAdmin:
 
     async def remove_unknown_guest(self, caller: Caller | None, host: Host, server_id: str) -> None:
         await self._calls.write(caller, host.site, REMOVE_UNKNOWN, (host.name, server_id))
-
-    async def summary(self, site: str) -> SiteSummary:
-        return await self._homes.read(known_site(self._homes, site), SUMMARY, None)
 
     async def settings(self, site: str) -> SiteSettings:
         return await self._homes.read(known_site(self._homes, site), SETTINGS, None)

@@ -1,25 +1,35 @@
-"""Idempotency keys: what makes two requests the same, and which sites remember a key.
+"""Idempotency keys: what makes two requests the same, and who remembers a key.
 
-The launch's home decides, in the launch transaction. The entry site also notes a key that it sends
-elsewhere, because a reuse that names another site never reaches that home.
+The launch's home alone decides whether a server is made, in the launch transaction. A reuse with
+another body may never reach that home, so each request first notes its key at the project's region
+and at its entry site. A note holds the key until its request is refused. A group that is out of
+reach stops no launch: the entry site keeps what that group should have heard, and tells it later.
 """
 
+import asyncio
 import hashlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable
 from contextlib import asynccontextmanager, suppress
 
 import msgspec
 
 from skerry.compute.orders import LaunchOrder
-from skerry.mapper import Homes, Procedure, Transaction, replace
-from skerry.models.servers import LaunchKey
-from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, SkerryError, Unavailable
+from skerry.directory import project_region
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.servers import KeyReminder, LaunchKey, LaunchRoute
+from skerry.net.rpc import any_node
+from skerry.runtime.errors import Conflict, Refused, SkerryError, Unavailable
 
 # Long enough for an election. An entry site with no majority must still forward launches.
 NOTE_TIMEOUT_S = 1.0
+# The first call to a far region also opens connections.
+REGION_NOTE_TIMEOUT_S = 2.0
+MAX_HOLDERS = 8
 
+# With no holder, a note only starts a known key's life again.
 NOTE = Procedure[LaunchKey, bool]("compute.note_key", LaunchKey, bool)
 UNNOTE = Procedure[LaunchKey, None]("compute.unnote_key", LaunchKey, None)
+REMIND = Procedure[list[KeyReminder], None]("compute.remind_of_key", list[KeyReminder], None)
 
 
 def fingerprint(order: LaunchOrder) -> bytes:
@@ -29,41 +39,131 @@ def fingerprint(order: LaunchOrder) -> bytes:
     return hashlib.blake2b(msgspec.msgpack.encode(order, order="sorted"), digest_size=16).digest()
 
 
+class HeldForAnother(Conflict):
+    """A note, and not the launch's home, says that the key was used with another body."""
+
+
 def reused() -> Conflict:
     return Conflict("That idempotency key was used with a different request. Nothing was done.")
+
+
+def serve_notes(homes: Homes) -> None:
+    homes.serve_write(NOTE, _note, any_node)
+    homes.serve_write(UNNOTE, _unnote, any_node)
+
+
+def homes_tried(reader: Reader, project_id: str, key: str) -> list[str]:
+    """The sites to which this entry site has sent a key, and where it may have landed."""
+    seen, route = reader.get(LaunchKey, project_id, key), reader.get(LaunchRoute, project_id, key)
+    sites = (route.site if route else "", seen.sent_to if seen else "")
+    return [site for site in dict.fromkeys(sites) if site]
+
+
+async def deliver(homes: Homes, reminder: KeyReminder) -> None:
+    """Raises Conflict if a note finds the key held for another body."""
+    note, group = reminder.note, reminder.group
+    timeout_s = REGION_NOTE_TIMEOUT_S if group != homes.site else NOTE_TIMEOUT_S
+    if reminder.verb == "free":
+        await homes.write(group, UNNOTE, note, NOTE_TIMEOUT_S)
+    else:
+        await homes.write(group, NOTE, note, timeout_s)
 
 
 class EntryKeys:
     def __init__(self, homes: Homes) -> None:
         self._homes = homes
-        homes.serve_write(NOTE, _note, homes.rpc.own_group)
-        homes.serve_write(UNNOTE, _unnote, homes.rpc.own_group)
+        homes.serve_write(REMIND, _remind, homes.rpc.own_group)
 
     @asynccontextmanager
-    async def noted(self, key: LaunchKey) -> AsyncIterator[None]:
-        """Around a launch at another site. Its refusal leaves the key unused."""
-        homes, is_new = self._homes, False
-        with suppress(Unavailable, OutcomeUnknown):
-            is_new = await homes.write(homes.site, NOTE, key, NOTE_TIMEOUT_S)
+    async def noted(self, note: LaunchKey) -> AsyncIterator[None]:
+        """Around a launch. Its refusal leaves the key unused."""
+        homes = self._homes
+        region = project_region(homes.topology, note.project_id)
+        # A region that has yet to hear of earlier keys is not waited for again.
+        is_silent = homes.local.query(KeyReminder).where(group=region).first()
+        skipped, told = [region] if is_silent else [], list[str]()
+        owed = [_reminder(group, "hold", note) for group in skipped]
         try:
+            for group in [homes.site] if is_silent else [region, homes.site]:
+                told.append(group)
+                if not await _heard(deliver(homes, holding := _reminder(group, "hold", note))):
+                    owed.append(holding)
             yield
         except Refused:
-            if is_new:
-                with suppress(SkerryError):
-                    await homes.write(homes.site, UNNOTE, key, NOTE_TIMEOUT_S)
+            freeing = [_reminder(group, "free", note) for group in told]
+            heard = await asyncio.gather(*(_heard(deliver(homes, one)) for one in freeing))
+            owed = [one for one, was_heard in zip(freeing, heard, strict=True) if not was_heard]
+            owed += [_reminder(group, "renew", note) for group in skipped]
             raise
+        finally:
+            self._owe(owed)
+
+    async def send_to(self, site: str, note: LaunchKey) -> None:
+        """Records the home of a key whose request does not name it, for its repeats to find."""
+        holding = _reminder(self._homes.site, "hold", replace(note, sent_to=site))
+        if not await _heard(deliver(self._homes, holding)):
+            raise Unavailable(f"{self._homes.site} cannot record the key. Nothing was created.")
+
+    def keep_alive(self, note: LaunchKey, site: str | None) -> None:
+        """After a repeat that may not have reached the key's home, whose life it must prolong."""
+        sites = [site] if site else homes_tried(self._homes.local, note.project_id, note.key)
+        self._owe([_reminder(home, "renew", note) for home in sites])
+
+    def _owe(self, reminders: list[KeyReminder]) -> None:
+        async def record() -> None:
+            with suppress(SkerryError):
+                await self._homes.write(self._homes.site, REMIND, reminders)
+
+        if reminders:
+            self._homes.runtime.spawn(record(), "key reminders")
 
 
-def _note(tx: Transaction, key: LaunchKey) -> bool:
-    seen = tx.get(LaunchKey, key.project_id, key.key)
-    if seen is None:
-        tx.put(key)
-    elif seen.fingerprint != key.fingerprint:
+async def _heard(delivery: Awaitable[None]) -> bool:
+    try:
+        await delivery
+    except Conflict as error:
+        raise HeldForAnother(error.message) from None
+    except SkerryError:
+        return False
+    return True
+
+
+def _reminder(group: str, verb: str, note: LaunchKey) -> KeyReminder:
+    note = replace(note, holders=()) if verb == "renew" else note
+    return KeyReminder(group=group, project_id=note.project_id, key=note.key, verb=verb, note=note)
+
+
+def _remind(tx: Transaction, reminders: list[KeyReminder]) -> None:
+    for new in reminders:
+        old = tx.get(KeyReminder, new.group, new.project_id, new.key, new.verb)
+        holders = _joined(old.note if old else None, new.note)
+        tx.put(replace(new, note=replace(new.note, holders=holders)))
+
+
+def _joined(old: LaunchKey | None, new: LaunchKey) -> tuple[str, ...]:
+    return tuple(dict.fromkeys((*(old.holders if old else ()), *new.holders)))[:MAX_HOLDERS]
+
+
+def _note(tx: Transaction, note: LaunchKey) -> bool:
+    seen = tx.get(LaunchKey, note.project_id, note.key)
+    if not note.holders:
+        if seen is not None:
+            tx.put(seen)
+    elif seen is not None and seen.is_used and seen.fingerprint != note.fingerprint:
         raise reused()
+    else:
+        kept = seen or note
+        holders, sent_to = _joined(seen, note), note.sent_to or kept.sent_to
+        tx.put(replace(kept, fingerprint=note.fingerprint, holders=holders, sent_to=sent_to))
     return seen is None
 
 
-def _unnote(tx: Transaction, key: LaunchKey) -> None:
-    seen = tx.get(LaunchKey, key.project_id, key.key)
-    if seen is not None and replace(seen, revision=0) == key:
+def _unnote(tx: Transaction, note: LaunchKey) -> None:
+    seen = tx.get(LaunchKey, note.project_id, note.key)
+    if seen is None:
+        return
+    holders = tuple(holder for holder in seen.holders if holder not in note.holders)
+    if holders or seen.server_ids or seen.declined:
+        tx.put(replace(seen, holders=holders))
+    elif seen.holders:
         tx.delete(seen)

@@ -36,6 +36,18 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
 # The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
 # so that no copy of the attempt can land after the entry site has moved on.
 LAUNCH: Procedure[Launch, Launched | str] = Procedure("compute.launch", Launch, Launched | str)
+# This one says nothing of the room that there is now.
+DECLINED_BEFORE = "No valid host was found when this attempt first came. Nothing was done."
+
+
+class Recall(msgspec.Struct, frozen=True, array_like=True):
+    token: str
+    order: LaunchOrder
+    fingerprint: bytes
+
+
+# The first answer to a keyed order, if it has had one here. It launches nothing.
+RECALL: Procedure[Recall, Launched | None] = Procedure("compute.recall", Recall, Launched | None)
 
 
 class Launches:
@@ -46,6 +58,27 @@ class Launches:
         self._site = homes.site
         self._site_number = homes.topology.group(homes.site).number
         homes.serve_write(LAUNCH, self._launch_once, any_node)
+        homes.serve_write(RECALL, self._recall, any_node)
+
+    def _recall(self, tx: Transaction, recall: Recall) -> Launched | None:
+        caller = self._tokens.check(recall.token)
+        caller.require("member")
+        return self._first_answer(tx, caller, recall.order, recall.fingerprint)
+
+    def _first_answer(
+        self, tx: Transaction, caller: Caller, order: LaunchOrder, fingerprint: bytes
+    ) -> Launched | None:
+        seen = tx.get(LaunchKey, caller.project_id, order.idempotency_key or "")
+        if seen is None or not seen.is_used:
+            return None
+        password = self._tokens.unseal(seen.sealed_password) if seen.sealed_password else None
+        if seen.fingerprint != fingerprint or password not in (None, order.admin_password):
+            raise keys.reused()
+        if not seen.server_ids:
+            return None
+        tx.put(seen)  # A key's life runs from its latest repeat.
+        found = (tx.get(Server, server_id) for server_id in seen.server_ids)
+        return Launched(seen.server_ids, seen.reservation_id, tuple(filter(None, found)))
 
     def _launch_once(self, tx: Transaction, launch: Launch) -> Launched | str:
         caller = self._tokens.check(launch.token)
@@ -55,21 +88,14 @@ class Launches:
         sealed = None if password is None else self._tokens.seal(password)
         if key is None:
             return self._launch(tx, caller, launch, sealed)
+        if first := self._first_answer(tx, caller, launch.order, launch.fingerprint):
+            return first
         seen = tx.get(LaunchKey, caller.project_id, key) or LaunchKey(
-            project_id=caller.project_id,
-            key=key,
-            fingerprint=launch.fingerprint,
-            sealed_password=sealed,
+            project_id=caller.project_id, key=key, fingerprint=launch.fingerprint
         )
-        first_password = self._tokens.unseal(seen.sealed_password) if seen.sealed_password else None
-        if seen.fingerprint != launch.fingerprint or first_password not in (None, password):
-            raise keys.reused()
-        if seen.server_ids:
-            found = (tx.get(Server, server_id) for server_id in seen.server_ids)
-            return Launched(seen.server_ids, seen.reservation_id, tuple(filter(None, found)))
         entry = tx.peer.site
         if launch.attempt is not None and launch.attempt <= seen.declined.get(entry, -1):
-            return f"No valid host was found: {self._site} had no room. Nothing was done."
+            return DECLINED_BEFORE
         try:
             made = self._launch(tx, caller, launch, sealed)
         except NoCapacity as refusal:
@@ -77,6 +103,7 @@ class Launches:
                 raise
             tx.put(replace(seen, declined=seen.declined | {entry: launch.attempt}))
             return refusal.message
+        seen = replace(seen, fingerprint=launch.fingerprint, sealed_password=sealed)
         tx.put(replace(seen, server_ids=made.server_ids, reservation_id=made.reservation_id))
         return made
 

@@ -171,17 +171,6 @@ class SettingsChange(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     network: str | None = None
 
 
-class SiteSummary(msgspec.Struct, frozen=True):
-    site: str
-    hosts: int
-    hosts_taking_guests: int
-    guests: int
-    capacity: Shape
-    used: Shape
-    # Free room on the few emptiest hosts that take guests.
-    roomiest: tuple[Shape, ...]
-
-
 class Finding(msgspec.Struct, frozen=True):
     """Something that a cross-check found wrong; `subject` is a host, server, project or address."""
 

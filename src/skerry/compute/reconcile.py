@@ -71,7 +71,7 @@ class Reconciler:
         if server.task is None and server.move is None:
             self._believe(tx, server, claim, guest)
         elif guest is not None:
-            claims.reserve(tx, claim, claim.reserved.at_least(guest.shape))
+            claims.cover(tx, claim, guest)
         return is_due
 
     def _catch_up(self, tx: Transaction, server: Server, claim: Claim, guest: Guest) -> None:
@@ -91,7 +91,7 @@ class Reconciler:
         """Make a server at rest show what its guest is."""
         seen = replace(server, power=guest.power if guest else "absent")
         if guest is not None:
-            claims.reserve(tx, claim, claim.reserved.at_least(guest.shape))
+            claims.cover(tx, claim, guest)
         if server.status == "ERROR":
             pass
         elif guest is None:

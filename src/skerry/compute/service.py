@@ -1,6 +1,8 @@
 """The compute service of one node. Any site takes any call, and sends it to the server's home."""
 
 from collections.abc import Awaitable
+from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from skerry.compute import actions, keys
@@ -9,7 +11,8 @@ from skerry.compute.admin_calls import AdminGate, known_site
 from skerry.compute.affinity import Pin, pinned_site
 from skerry.compute.aggregates import Aggregates, serve_aggregates
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
-from skerry.compute.launch import LAUNCH, Launch, Launches
+from skerry.compute.key_life import KeyLife
+from skerry.compute.launch import RECALL, Launch, Launches, Recall
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Launched, LaunchOrder, Rebuild, Resize
 from skerry.compute.placement import Scheduler
@@ -23,6 +26,7 @@ from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace
 from skerry.mapper.homes import TIMEOUT_S
 from skerry.models.directory import Image
+from skerry.models.hosts import Claim
 from skerry.models.servers import (
     GroupRule,
     LaunchKey,
@@ -32,7 +36,15 @@ from skerry.models.servers import (
     site_number_of,
 )
 from skerry.quota import SiteQuota
-from skerry.runtime.errors import Conflict, Invalid, NotFound
+from skerry.runtime.errors import (
+    Conflict,
+    Forbidden,
+    Invalid,
+    NotFound,
+    OutcomeUnknown,
+    Overloaded,
+    Unavailable,
+)
 
 T = TypeVar("T")
 
@@ -63,6 +75,7 @@ class Compute:
         Actions(homes, tokens, progress)
         sessions = Sessions(homes, tokens, progress, Reconciler(quota, progress))
         Upkeep(homes, progress)
+        KeyLife(homes)
         serve_host_admin(homes, gate, progress, quota, sessions)
         serve_aggregates(gate, homes.topology.group(homes.site))
 
@@ -70,27 +83,23 @@ class Compute:
         deadline = self._clock.monotonic() + TIMEOUT_S
         caller.require("member" if order.host is None else "admin")
         check_order(order)
-        if order.site is not None and self._homes.topology.find(order.site) is None:
-            await self._copy.catch_up_everywhere()  # It may have joined a moment ago.
-        site = None if order.site is None else known_site(self._homes, order.site)
-        launch = await self._resolve(caller, order, request_id)
-        # With a key, it may be the repeat of a create that has to get its first answer.
-        if site is None and order.idempotency_key is None:
-            self._listing.blind_searches.refuse_twin(caller.project_id, order.name)
-        if launch.group is not None and launch.group.policy == "affinity":
-            site = await self._site_of_group(launch, launch.group.id)
-        if site is None:
-            launched = await self._siting.launch(launch, caller.project_id, deadline)
-        elif site == self._homes.site or order.idempotency_key is None:
-            launched = await self._launch_at(site, launch, deadline)
+        if order.idempotency_key is None:
+            launch = await self._resolve(caller, order, request_id)
+            if order.site is None:
+                self._listing.blind_searches.refuse_twin(caller.project_id, order.name)
+            launched = await self._send(caller, launch, None, deadline)
         else:
-            key = LaunchKey(
+            note = LaunchKey(
                 project_id=caller.project_id,
                 key=order.idempotency_key,
-                fingerprint=launch.fingerprint,
+                fingerprint=keys.fingerprint(order),
+                holders=(request_id,),
             )
-            async with self._keys.noted(key):
-                launched = await self._launch_at(site, launch, deadline)
+            try:
+                launched = await self._launch_keyed(caller, order, note, deadline)
+            except (Unavailable, Overloaded, OutcomeUnknown):
+                self._keys.keep_alive(note, order.site)
+                raise
         for server in launched.servers:
             if server.site != self._homes.site:
                 self._listing.note_write(server)
@@ -145,10 +154,62 @@ class Compute:
             self._listing.note_write(server)
         return server
 
-    async def _launch_at(self, site: str, launch: Launch, deadline: float) -> Launched:
-        outcome = await self._homes.write(site, LAUNCH, launch, self._siting.time_left(deadline))
-        assert isinstance(outcome, Launched)
-        return outcome
+    async def _launch_keyed(
+        self, caller: Caller, order: LaunchOrder, note: LaunchKey, deadline: float
+    ) -> Launched:
+        """A repeat gets its first answer, even if the order could not be accepted today."""
+        recall = partial(self._recall, caller, order, note, deadline)
+        try:
+            async with self._keys.noted(note):
+                # A group may be gone, or may have moved since.
+                if order.group_id and not order.site and (first := await recall()):
+                    return first
+                try:
+                    launch = await self._resolve(caller, order, note.holders[0])
+                    return await self._send(caller, launch, note, deadline)
+                except (Invalid, Forbidden, Conflict):
+                    if first := await recall():
+                        return first
+                    raise
+        except keys.HeldForAnother:
+            # A note that was written during a cut may be the reuse, and this the original.
+            with suppress(Unavailable):
+                if first := await recall():
+                    return first
+            raise
+
+    async def _recall(
+        self, caller: Caller, order: LaunchOrder, note: LaunchKey, deadline: float
+    ) -> Launched | None:
+        homes, time_left = self._homes, partial(self._siting.time_left, deadline)
+        if order.site is None:
+            tried = keys.homes_tried(await homes.sync(time_left()), note.project_id, note.key)
+            sites = list(dict.fromkeys((homes.site, *tried)))
+        else:
+            sites = [order.site]
+        ask = Recall(caller.token, order, note.fingerprint)
+        for name in sites:
+            if (site := homes.topology.find(name)) and site.kind == "site" and not site.retired:
+                try:
+                    if first := await homes.write(name, RECALL, ask, time_left()):
+                        return first
+                except OutcomeUnknown as error:
+                    raise Unavailable(
+                        f"Cannot ask {name} about this key: {error} Nothing was created."
+                    ) from None
+        return None
+
+    async def _send(
+        self, caller: Caller, launch: Launch, note: LaunchKey | None, deadline: float
+    ) -> Launched:
+        site = launch.order.site
+        if launch.group is not None and launch.group.policy == "affinity":
+            site = await self._site_of_group(caller, launch, launch.group.id, deadline)
+        if site is None:
+            return await self._siting.launch(launch, caller.project_id, deadline)
+        if note is not None and launch.order.site is None:
+            await self._keys.send_to(site, note)
+        return await self._siting.launch_at(site, launch, deadline)
 
     async def _home_of(self, server_id: str) -> str:
         number, topology = site_number_of(server_id), self._homes.topology
@@ -164,6 +225,10 @@ class Compute:
 
     async def _resolve(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launch:
         """Look up what the order names, so that its transaction needs nothing from outside."""
+        if order.site is not None:
+            if self._homes.topology.find(order.site) is None:
+                await self._copy.catch_up_everywhere()  # It may have joined a moment ago.
+            known_site(self._homes, order.site)
         flavor = await self._flavor(caller, order.flavor_id)
         image = await self._image(caller, order.image_id)
         actions.check_image_fits(flavor, image.min_ram_mb, image.min_disk_gb)
@@ -177,11 +242,12 @@ class Compute:
         fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)
         return Launch(caller.token, request_id, order, flavor, rule, fingerprint, public_key=key)
 
-    async def _site_of_group(self, launch: Launch, group_id: str) -> str:
-        wanted, shape = launch.order.site, launch.flavor.shape
-        proposed = wanted
-        if proposed is None and not await self._siting.has_room_here(shape):
-            proposed = await self._siting.site_with_room(shape, [])
+    async def _site_of_group(
+        self, caller: Caller, launch: Launch, group_id: str, deadline: float
+    ) -> str:
+        wanted = proposed = launch.order.site
+        if proposed is None and not self._homes.local.query(Claim).where(group_id=group_id).first():
+            proposed = await self._siting.first_with_room(launch, caller.project_id, deadline)
         pin = Pin(launch.token, group_id, proposed or self._homes.site)
         site = await pinned_site(self._homes, pin)
         if wanted not in (None, site):

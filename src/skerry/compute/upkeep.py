@@ -1,4 +1,4 @@
-"""The leader's slow chores: finishing fences, confirming forgotten resizes, forgetting old keys.
+"""The leader's slow chores: finishing fences, and confirming forgotten resizes.
 
 Age is measured on this process's monotonic clock, from when it first saw the record. So a step of
 the wall clock or a change of leader can make a chore late, but never early.
@@ -15,21 +15,16 @@ from skerry.compute.progress import Progress
 from skerry.compute.settings import settings_of
 from skerry.mapper import Homes, Transaction
 from skerry.models.hosts import Host
-from skerry.models.servers import LaunchKey, LaunchRoute, PastAction, Server, UnconfirmedResize
+from skerry.models.servers import PastAction, Server, UnconfirmedResize
 from skerry.runtime.errors import SkerryError
 
 ROUND_S = 10.0
-# Ten minutes are promised; the rest covers requests in flight and clocks that run fast.
-KEY_LIFE_S = 660.0
-KEYS_PER_TRANSACTION = 200
 
 
 class Upkeep:
     def __init__(self, homes: Homes, progress: Progress) -> None:
         self._homes, self._progress = homes, progress
         self._clock = homes.runtime.clock
-        # A moment, and a revision that was committed by then.
-        self._mark: tuple[float, int] | None = None
         self._first_seen: dict[tuple[str, int], float] = {}
         homes.while_leading(self._run)
 
@@ -39,7 +34,6 @@ class Upkeep:
             with suppress(SkerryError):
                 await self._finish_fences()
                 await self._confirm_resizes()
-                await self._forget_keys()
 
     async def _finish_fences(self) -> None:
         homes = self._homes
@@ -65,25 +59,3 @@ class Upkeep:
             by_nobody = PastAction(STEPS["confirm"].action, "", "", "", tx.now_ms)
             history.record(tx, server, by_nobody)
             self._progress.save(tx, self._progress.confirm(tx, server))
-
-    async def _forget_keys(self) -> None:
-        """One pass in each key's lifetime costs less than an index entry for each launch."""
-        mark = self._clock.monotonic(), self._homes.local.revision
-        if self._mark is None:
-            self._mark = mark
-        elif mark[0] - self._mark[0] >= KEY_LIFE_S:
-            await self._forget(LaunchRoute, self._mark[1])
-            await self._forget(LaunchKey, self._mark[1])
-            self._mark = mark
-
-    async def _forget(self, kind: type[LaunchKey | LaunchRoute], up_to: int) -> None:
-        def forget_page(after: str | None, tx: Transaction) -> str | None:
-            page = tx.query(kind).page(KEYS_PER_TRANSACTION, after)
-            for row in page.rows:
-                if row.revision <= up_to:
-                    tx.delete(row)
-            return page.cursor
-
-        cursor = None
-        while cursor := await self._homes.write_now(partial(forget_page, cursor)):
-            pass

@@ -12,6 +12,8 @@ from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
 from skerry.compute.affinity import serve_pins
+from skerry.compute.canvass import serve_region_room
+from skerry.compute.key_life import KeyLife
 from skerry.compute.service import Compute
 from skerry.directory import Directory, Tokens
 from skerry.listing import RegionListing, SiteListing
@@ -82,6 +84,8 @@ async def start_node(
     if network.identity.role == "region":
         index = RegionListing(homes, tokens, disk, STYLES) if member.keeps_index else None
         serve_pins(homes, tokens)
+        serve_region_room(homes)
+        KeyLife(homes)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:
         quota, listing = SiteQuota(homes, tokens), SiteListing(homes, tokens)

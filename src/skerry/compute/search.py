@@ -1,0 +1,81 @@
+"""One launch's search for a site with room: the nearest sites, then whole regions, outwards.
+
+It ends in "no room" only when every site of the fleet has said so since the search began.
+"""
+
+import asyncio
+from collections.abc import Iterator
+
+from skerry.compute import canvass
+from skerry.compute.canvass import PATIENCE_S, Canvass, Question, Room
+from skerry.mapper import Homes
+from skerry.runtime.errors import NoCapacity, Refused, Unavailable
+
+NEAR_SITES = 6
+NEAR_REGIONS = 3
+# When regions do not speak for their sites, the nearest so many of those are asked directly.
+MOST_ASKED_DIRECTLY = 32
+SITES_NAMED = 5
+
+
+class Search:
+    def __init__(self, homes: Homes, sites: Canvass, regions: Canvass, question: Question) -> None:
+        self._homes, self._sites, self._regions, self._question = homes, sites, regions, question
+        topology = homes.topology
+        self._ranked = [site.name for site in topology.nearest(homes.site, topology.sites())]
+        self._rings = self._widen()
+        self._asked: list[asyncio.Future[Room]] = []
+        self._room: Room = {}
+        self._refusals: dict[str, Refused] = {}
+
+    def rule_out(self, site: str, refusal: Refused) -> None:
+        """Anything but NoCapacity leaves open whether that site could have taken the launch."""
+        self._refusals[site] = refusal
+
+    async def site_with_room(self, deadline: float) -> str | None:
+        """One that is not ruled out, drawn by its room. After None, `refusal` says why."""
+        runtime = self._homes.runtime
+        while (left_s := deadline - runtime.clock.monotonic()) > 0:
+            for answer in self._asked:
+                self._room |= answer.result() if answer.done() else {}
+            self._asked = [answer for answer in self._asked if not answer.done()]
+            if fit := {s: n for s, n in self._room.items() if n and s not in self._refusals}:
+                return runtime.random.choices(list(fit), list(fit.values()))[0]
+            if not self._undecided():
+                break
+            ring = next(self._rings, None)
+            self._asked += ring or []
+            if self._asked:
+                await asyncio.wait(ring or self._asked, timeout=min(left_s, PATIENCE_S))
+            elif ring is None:
+                break
+        return None
+
+    def refusal(self) -> Refused:
+        for site, refusal in self._refusals.items():
+            if not isinstance(refusal, NoCapacity):
+                return Unavailable(f"{site} has room, but could not take the launch: {refusal}")
+        if unknown := self._undecided():
+            more = f" and {len(unknown) - SITES_NAMED} more" * (len(unknown) > SITES_NAMED)
+            return Unavailable(
+                f"No site that answered in time has room, but {', '.join(unknown[:SITES_NAMED])}"
+                f"{more} might. Nothing was created."
+            )
+        nearest = next(iter(self._refusals.values()), "No valid host was found.")
+        return NoCapacity(f"{nearest} No site in the fleet can take this launch.")
+
+    def _undecided(self) -> list[str]:
+        return [s for s in self._ranked if self._room.get(s) != 0 and s not in self._refusals]
+
+    def _widen(self) -> Iterator[list[asyncio.Future[Room]]]:
+        topology, question = self._homes.topology, self._question
+        near = [site for site in self._ranked[: NEAR_SITES + 1] if site not in self._refusals]
+        yield [self._sites.ask(site, question) for site in near]
+        far = [site for site in self._undecided() if site not in near]
+        regions = list(dict.fromkeys(topology.group(site).region for site in far))
+        for ring in (regions[:1], regions[1:NEAR_REGIONS], regions[NEAR_REGIONS:]):
+            yield [self._regions.ask(region, question) for region in ring]
+        for _ in range(round(canvass.SITE_TIMEOUT_S / PATIENCE_S)):
+            yield []
+        left_out = [site for site in self._undecided() if site not in near]
+        yield [self._sites.ask(site, question) for site in left_out[:MOST_ASKED_DIRECTLY]]
