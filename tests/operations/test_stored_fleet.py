@@ -27,6 +27,8 @@ from tests.operations.stored_fleet import (
     records_in,
 )
 
+LAUNCHED_AT = "OS-SRV-USG:launched_at"
+
 each_release = pytest.mark.parametrize(
     "path", sorted(STORED.glob("release-*.zip")), ids=lambda path: path.stem
 )
@@ -79,6 +81,13 @@ def cut_to(shape, value):
     if isinstance(shape, list) and isinstance(value, list) and len(shape) == len(value):
         return list(map(cut_to, shape, value))
     return value
+
+
+def with_old_launch_time(view):
+    """Earlier versions showed this one time in whole seconds, with a final Z."""
+    if at := view.get("server", {}).get(LAUNCHED_AT):
+        view["server"][LAUNCHED_AT] = at.partition(".")[0] + "Z"
+    return view
 
 
 def test_the_present_format_has_a_stored_data_set():
@@ -136,7 +145,7 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
 
     admin = fleet.anonymous.login("admin", PASSWORD, "admin")
     for url, view in facts["views"].items():
-        assert cut_to(view, admin.get(url).expect(200).json) == view
+        assert cut_to(view, with_old_launch_time(admin.get(url).expect(200).json)) == view
     for site in fleet.sites:
         assert fleet.operator.run(HostAdmin(fleet.operator.program).cross_check(None, site)) == []
 
