@@ -44,11 +44,11 @@ groups:
           summary: "{{ $labels.group }} has changed its leader more than 5 times in 15 minutes."
           action: Look for a slow disk, a starved CPU or a lossy link among its nodes.
       - alert: SkerryCertificateExpiring
-        expr: min(skerry_certificate_seconds_left) < 60 * 86400
+        expr: min(skerry_certificate_seconds_left) < 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: A node's certificate expires within 60 days.
-          action: Run `skerry rotate certificates`.
+          summary: A node's HTTPS certificate expires within 14 days.
+          action: Renew it. `skerry rotate status` says which, and how.
 
   - name: skerry-feeds
     rules:

@@ -2,11 +2,13 @@
 
 import asyncio
 import socket
+from datetime import UTC, datetime
 
 import pytest
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skerry.net import certificates
 from skerry.net.certificates import Authority, key_to_pem
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.tls import TlsNetwork
@@ -16,15 +18,26 @@ from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unavailable
 
 WHO = Method("who", bytes, tuple[str, int])
 SERVER = Identity("site", "a", "a/1")
+NAMES = ("a/1", "a/2", "a/3", "a/4")
+PAST = datetime(2020, 1, 1, tzinfo=UTC), datetime(2021, 1, 1, tzinfo=UTC)
+FUTURE = datetime(2200, 1, 1, tzinfo=UTC), datetime(2201, 1, 1, tzinfo=UTC)
 
 
 @pytest.fixture
-def ask(tmp_path):
+def dates():
+    return certificates.LONG_AGO, certificates.NO_END
+
+
+@pytest.fixture
+def ask(tmp_path, dates, monkeypatch):
     """Calls a server as some identity. `server` and the signers can be swapped for wrong ones."""
+    monkeypatch.setattr(certificates, "LONG_AGO", dates[0])
+    monkeypatch.setattr(certificates, "NO_END", dates[1])
     authority = Authority.create()
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
-    members = tuple(Member(name, "a", address, address) for name in ("a/1", "a/2", "a/3"))
+    members = tuple(Member(name, "a", address, address) for name in NAMES)
+    site = Group("a", "site", 1, "r", members, revoked=(("a/4", 5),))
 
     def rpc(identity, signer, folder):
         key, folder = Ed25519PrivateKey.generate(), tmp_path / folder
@@ -33,7 +46,7 @@ def ask(tmp_path):
         (folder / "cert").write_bytes((signer or authority).issue(identity, key.public_key()))
         (folder / "key").write_bytes(key_to_pem(key))
         network = TlsNetwork(folder / "ca", folder / "cert", folder / "key")
-        return Rpc(real_runtime(), network, Topology([Group("a", "site", 1, "r", members)]))
+        return Rpc(real_runtime(), network, Topology([site]))
 
     async def who(peer, payload):
         return peer.name, len(payload)
@@ -56,6 +69,17 @@ def ask(tmp_path):
 
 def test_the_server_learns_who_calls_and_a_large_frame_arrives(ask):
     assert ask(Identity("site", "a", "a/2"), bytes(5_000_000)) == ("a/2", 5_000_000)
+
+
+@pytest.mark.parametrize("dates", [PAST, FUTURE], ids=["past", "not yet begun"])
+def test_a_certificates_dates_lock_nobody_out(ask):
+    assert ask(Identity("site", "a", "a/4", generation=5)) == ("a/4", 0)
+
+
+@pytest.mark.parametrize("dates", [PAST, FUTURE], ids=["past", "not yet begun"])
+def test_a_revoked_certificate_is_refused_whatever_its_dates(ask):
+    with pytest.raises((Unavailable, OutcomeUnknown)):
+        ask(Identity("site", "a", "a/4", generation=4))
 
 
 def test_a_role_limits_what_its_holder_may_ask(ask):

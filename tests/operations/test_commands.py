@@ -106,6 +106,9 @@ def test_an_authority_rotation_waits_for_a_cut_site_and_then_ends_the_old_trust(
     desk.run("rotate", "authority")
 
     shutil.copy(desk.folder.fleet / "authorities.crt", old_operator)
+    assert (old_operator / "operator.key").read_text() != (
+        desk.folder.fleet / "operator.key"
+    ).read_text()
     with Register(old_operator) as register:
         assert not is_heard(desk, register.tls, NODES[0])
     everything = [process.name for process in desk.lab.processes() if process.role != "relay"]
@@ -113,24 +116,6 @@ def test_an_authority_rotation_waits_for_a_cut_site_and_then_ends_the_old_trust(
     desk.lab.start(*everything)
     eventually(lambda: tenant.boot("site-001", site=SITE))
     eventually(lambda: desk.attempt("rotate", "status").returncode == 0)
-
-
-def test_a_site_whose_certificates_expired_says_so_and_has_a_way_back(desk):
-    tenant = desk.fleet.new_tenant("late")
-    server = tenant.boot(SITE)
-    assert "--yes" in desk.refusal("rotate", "certificates", "--days", 1)
-    desk.run("rotate", "certificates", "site-001", "--days", 0.0001, "--yes")
-    desk.run("rotate", "certificates", SITE, "--days", 0.0001, "--yes")
-    # This one is renewed in time, and must not go on using what it has in memory.
-    desk.run("rotate", "certificates", "site-001")
-    eventually(lambda: "skerry rejoin" in desk.attempt("rotate", "status", SITE).stdout)
-    desk.run("rotate", "status", "site-001")
-    for name in (*NODES, AGENT):
-        eventually(lambda name=name: "certificate has expired" in desk.folder.log(name).read_text())
-        desk.rejoin(name)
-    desk.publish()
-    eventually(lambda: tenant.boot("site-001", site=SITE))
-    assert tenant.show("site-001", server).expect(200).json["server"]["status"] == "ACTIVE"
 
 
 def test_a_nodes_https_certificate_is_renewed_with_no_restart(make_desk):

@@ -45,11 +45,9 @@ def fleet():
     with World(1) as world:
         fleet = Fleet(world, Layout(sites=4, regions=2)).start()
         # A real process adds these two, as they need files. No order is carried out here.
-        expiry = SimpleNamespace(timestamp=lambda: float("inf"))
-        network = SimpleNamespace(certificate=SimpleNamespace(not_valid_after_utc=expiry))
         config, path = SimpleNamespace(token_key=None), SimpleNamespace(absolute=str)
         for node in (fleet[SITE], fleet[REGION]):
-            node.call(NodeCaretaker, node.program, network, config, path, None)
+            node.call(NodeCaretaker, node.program, None, config, path, None)
         fleet[SITE].call(AgentDesk, fleet[SITE].program.homes)
         group = {"server_group": {"name": "together", "policy": "affinity"}}
         made = fleet.tenant.post("/compute/v2.1/os-server-groups", group).expect(200)

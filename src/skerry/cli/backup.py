@@ -20,7 +20,7 @@ from skerry.cli.repairs import (
 )
 from skerry.node.private_files import make_private_directory, write_private
 from skerry.node.repair import backup_files, backups, replicas
-from skerry.node.repair.crew import Crew, Failures, explain
+from skerry.node.repair.crew import Crew, Failures
 from skerry.runtime.errors import SkerryError
 from skerry.store.operations import download_backup, salvage_backup
 
@@ -73,7 +73,7 @@ def backup(
                 else:
                     data = await download_backup(rpc.runtime, rpc, found.name)
             except SkerryError as error:
-                failures[found.name] = explain(error)
+                failures[found.name] = error.message
             else:
                 write_private(path, backup_files.encrypt(crew.register, data))
                 files[found.name] = str(path)

@@ -11,7 +11,7 @@ from skerry.node.care.rejoining import rejoin as rejoin_machine
 @click.command()
 @click.argument("config", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 def rejoin(config: Path) -> None:
-    """Give this machine new keys and keep its data, after an expiry or a revocation.
+    """Give this machine new keys and keep its data, after it was revoked or left behind.
 
     Its token from `skerry fleet token` is read from standard input.
 

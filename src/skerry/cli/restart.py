@@ -7,7 +7,7 @@ import click
 
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import json_option
-from skerry.cli.repairs import finish, groups_argument, wait_option, with_crew
+from skerry.cli.repairs import finish, groups_argument, publishes_map, wait_option, with_crew
 from skerry.node.repair.crew import Crew
 from skerry.node.repair.restarts import RollingRestart
 
@@ -15,6 +15,7 @@ from skerry.node.repair.restarts import RollingRestart
 @click.command()
 @fleet_option
 @json_option
+@publishes_map
 @wait_option
 @groups_argument
 @click.option(

@@ -1,13 +1,11 @@
 """`skerry rotate` and `skerry revoke`."""
 
-import math
 import time
 from pathlib import Path
 
 import click
 
 from skerry.cli.fleet import fleet_option
-from skerry.cli.numbers import Between
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import (
     confirm,
@@ -19,25 +17,12 @@ from skerry.cli.repairs import (
     with_crew,
     yes_option,
 )
-from skerry.net.certificates import AUTHORITY_DAYS, CERTIFICATE_DAYS
-from skerry.node.care.caretaker import WARN_BEFORE_EXPIRY_S
+from skerry.monitoring.troubles import DAY_S, RENEW_WITHIN_S
+from skerry.net.certificates import NO_END
 from skerry.node.care.orders import Inspect, Report
-from skerry.node.install.register import Register
 from skerry.node.repair import certificates, removal, token_keys
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.runtime.errors import Conflict
-
-_DAY_S = 86_400
-# Shorter than any cut that a site should outlast, but enough to rehearse an expiry.
-MIN_DAYS = 0.0001
-
-days_option = click.option(
-    "--days",
-    type=Between(MIN_DAYS, AUTHORITY_DAYS),
-    default=CERTIFICATE_DAYS,
-    show_default=True,
-    help="How long the machines' new certificates last.",
-)
 
 
 @click.group()
@@ -77,47 +62,41 @@ def status(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
 @fleet_option
 @json_option
 @publishes_map
-@days_option
-@yes_option
 @groups_argument
-def certificates_(
-    fleet_dir: Path, as_json: bool, days: float, yes: bool, names: tuple[str, ...]
-) -> None:
+def certificates_(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
     """Give the machines of each GROUP, or of all, new keys and certificates.
 
     Each old certificate is revoked once its machine has the new one. A machine that cannot be
     reached keeps its own, so run this again for its group.
     """
-    _prepare(fleet_dir, days, yes)
+    run_alone(fleet_dir)
 
     async def work(crew: Crew) -> tuple[list[str], Failures]:
         machines = crew.machines(crew.groups(names))
-        failures = await certificates.renew(crew, machines, days)
+        failures = await certificates.renew(crew, machines)
         return [machine.name for machine in machines if machine.name not in failures], failures
 
     renewed, failures = with_crew(fleet_dir, work)
-    finish(as_json, f"Renewed {len(renewed)} certificates.", failures, renewed=renewed)
+    finish(as_json, f"Replaced {len(renewed)} certificates.", failures, renewed=renewed)
 
 
 @rotate.command()
 @fleet_option
 @json_option
 @publishes_map
-@days_option
-@yes_option
 @click.option(
     "--abandon-unreachable",
     "abandon",
     is_flag=True,
     help="Go on without machines that do not answer. Each will need `skerry rejoin`.",
 )
-def authority(fleet_dir: Path, as_json: bool, days: float, yes: bool, abandon: bool) -> None:
+def authority(fleet_dir: Path, as_json: bool, abandon: bool) -> None:
     """Replace the fleet's certificate authority, and every certificate.
 
     If it stops part-way, the fleet works, and running it again goes on from there.
     """
-    _prepare(fleet_dir, days, yes)
-    left = with_crew(fleet_dir, lambda c: certificates.rotate_authority(c, days, abandon=abandon))
+    run_alone(fleet_dir)
+    left = with_crew(fleet_dir, lambda c: certificates.rotate_authority(c, abandon=abandon))
     text = "The fleet trusts only the new authority. Back up the operator's directory."
     finish(as_json, f"{text} If `skerry fleet serve` is running, restart it.", left)
 
@@ -184,28 +163,20 @@ def revoke(
     finish(as_json, f"Revoked {listed(revoked)}.", revoked=revoked)
 
 
-def _prepare(fleet_dir: Path, days: float, yes: bool) -> None:
-    if math.isnan(days):
-        raise click.BadParameter("it is not a number.", param_hint="--days")
-    if days * _DAY_S < WARN_BEFORE_EXPIRY_S:
-        confirm(yes, f"A machine not renewed within {days:g} days will need a visit. Go on?")
-    run_alone(fleet_dir)
-    with Register(fleet_dir) as register:
-        certificates.renew_operator(register)
-
-
 def _row(name: str, report: Report) -> dict[str, object]:
     left_s = report.expires_at - time.time()
     problem = None
-    if left_s < WARN_BEFORE_EXPIRY_S:
-        problem = "It expires soon: run `skerry rotate certificates`."
+    if report.dated_api_key:
+        problem = "Its HTTPS certificate has an end date: run `skerry rotate certificates`."
+    elif left_s < RENEW_WITHIN_S:
+        problem = "Its HTTPS certificate expires soon: replace `api.certificate`, and send SIGHUP."
     elif len(report.trusts) > 1:
         problem = "It trusts two authorities: run `skerry rotate authority` to finish."
     return {
         "name": name,
         "version": report.version,
-        "days_left": int(left_s // _DAY_S),
+        "days_left": int(left_s // DAY_S) if report.expires_at < NO_END.timestamp() else None,
         "authority": report.issuer,
-        "token_key_days": int(report.token_key_age_s // _DAY_S) if report.token_key else None,
+        "token_key_days": int(report.token_key_age_s // DAY_S) if report.token_key else None,
         "problem": problem,
     }

@@ -11,7 +11,8 @@ from skerry.monitoring.reports import GroupReport
 
 MAX_FEED_SILENCE_S = 5.0
 MAX_REPLICA_LAG = 10_000
-RENEW_WITHIN_S = 60 * 86_400
+# Automatic renewal of a 45-day certificate comes when 15 are left.
+RENEW_WITHIN_S = 14 * 86_400
 DAY_S = 86_400
 
 Severity = Literal["critical", "warning"]
@@ -22,7 +23,7 @@ ADVICE = {
     "no_leader": "Start its stopped nodes. After a power cut, see `skerry group vouch`.",
     "replica": "Start it, or mend its disk or link. If it is lost, see `skerry group replace`.",
     "replica_lag": "Check its disk and its link.",
-    "certificate": "Run `skerry rotate certificates`.",
+    "certificate": "Renew `api.certificate`: `skerry rotate status` says how.",
     "directory_feed": "It may not know of new users and revocations. Check its link to the region.",
     "listing_feed": "Other sites list its servers as UNKNOWN. Check its link to the region.",
     "index": "Listings use another index node meanwhile. If it lasts, check its link.",
@@ -81,7 +82,7 @@ def stale_listing(site: str, age_ms: int | None, index: str) -> Trouble:
 
 def _certificate(name: str, left_s: float | None) -> Iterator[Trouble]:
     if left_s is not None and left_s <= 0:
-        yield Trouble("critical", "certificate", name, "Its certificate has expired.")
+        yield Trouble("critical", "certificate", name, "Its HTTPS certificate has expired.")
     elif left_s is not None and left_s < RENEW_WITHIN_S:
-        message = f"Its certificate expires in {left_s / DAY_S:.0f} days."
+        message = f"Its HTTPS certificate expires in {left_s / DAY_S:.0f} days."
         yield Trouble("warning", "certificate", name, message)

@@ -1,10 +1,13 @@
 """The fleet's certificate authority. A certificate names a role, a site and a holder.
 
 Its serial number also carries its generation, by which a group revokes all earlier ones.
+That is the only way in which a certificate ends. No date does, so neither a long cut nor a wrong
+clock can lock a machine out (see journal/certificate-expiry.md).
 """
 
 import datetime
 import secrets
+import ssl
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
@@ -14,12 +17,18 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Invalid
 
-AUTHORITY_DAYS = 3650
-CERTIFICATE_DAYS = 365
-# A node whose clock is behind must still accept a new certificate.
-_BACKDATED = datetime.timedelta(days=2)
+# Every certificate needs two dates. The second is how RFC 5280 says "no expiration date".
+LONG_AGO = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
+NO_END = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
+# From OpenSSL's x509_vfy.h. The ssl module has no name for it.
+_X509_V_FLAG_NO_CHECK_TIME = 0x200000
 _PEM = serialization.Encoding.PEM
 _RANDOM_SERIAL_BITS = 96
+
+
+def ignore_dates(context: ssl.SSLContext) -> None:
+    """Releases up to 0.3.0 gave certificates a year, and their authority ten."""
+    context.verify_flags |= _X509_V_FLAG_NO_CHECK_TIME
 
 
 def key_to_pem(key: Ed25519PrivateKey) -> bytes:
@@ -53,14 +62,14 @@ class Authority:
         self._subject = x509.load_pem_x509_certificate(certificate_pem).subject
 
     @classmethod
-    def create(cls, days: float = AUTHORITY_DAYS) -> "Authority":
+    def create(cls) -> "Authority":
         key = Ed25519PrivateKey.generate()
         # Two authorities are trusted at once during a rotation, so their names must differ.
         label = f"Skerry fleet {key.public_key().public_bytes_raw()[:6].hex()}"
         name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, label)])
         usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
         certificate = (
-            _draft(name, name, key.public_key(), key.public_key(), days)
+            _draft(name, name, key.public_key(), key.public_key())
             .serial_number(x509.random_serial_number())
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(usage, critical=True)
@@ -68,9 +77,7 @@ class Authority:
         )
         return cls(key, certificate.public_bytes(_PEM))
 
-    def issue(
-        self, identity: Identity, public_key: Ed25519PublicKey, days: float = CERTIFICATE_DAYS
-    ) -> bytes:
+    def issue(self, identity: Identity, public_key: Ed25519PublicKey) -> bytes:
         fields = {
             NameOID.ORGANIZATIONAL_UNIT_NAME: identity.role,
             NameOID.LOCALITY_NAME: identity.site,
@@ -80,7 +87,7 @@ class Authority:
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         serial = identity.generation << _RANDOM_SERIAL_BITS | secrets.randbits(_RANDOM_SERIAL_BITS)
         return (
-            _draft(subject, self._subject, public_key, self.key.public_key(), days)
+            _draft(subject, self._subject, public_key, self.key.public_key())
             .serial_number(serial | 1)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -94,16 +101,14 @@ def _draft(
     issuer: x509.Name,
     public_key: Ed25519PublicKey,
     issuer_key: Ed25519PublicKey,
-    days: float,
 ) -> x509.CertificateBuilder:
-    now = datetime.datetime.now(datetime.UTC)
     return (
         x509.CertificateBuilder()
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .not_valid_before(now - _BACKDATED)
-        .not_valid_after(now + datetime.timedelta(days=days))
+        .not_valid_before(LONG_AGO)
+        .not_valid_after(NO_END)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key), False)
     )

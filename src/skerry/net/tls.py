@@ -11,7 +11,7 @@ from pathlib import Path
 from cryptography import x509
 
 from skerry.net import addresses
-from skerry.net.certificates import identity_in
+from skerry.net.certificates import identity_in, ignore_dates
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.link import Link
 from skerry.net.listener import Listener
@@ -87,6 +87,7 @@ class TlsNetwork:
         # A certificate names a member, not an address, and the caller checks that name.
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
+        ignore_dates(context)
         context.set_alpn_protocols([WIRE_VERSION])
         authorities, certificate, key = self._files
         context.load_verify_locations(authorities)

@@ -30,10 +30,10 @@ from skerry.node.care import keyring
 from skerry.node.care.agents import AgentDesk, take_orders
 from skerry.node.care.caretaker import Caretaker, NodeCaretaker
 from skerry.node.care.fleet_map import load_topology
+from skerry.node.care.https import HttpsKeys
 from skerry.node.care.restoring import restore_if_released, why_held
 from skerry.node.config import (
     AgentConfig,
-    Api,
     NodeConfig,
     ProcessConfig,
     Tls,
@@ -49,7 +49,7 @@ from skerry.node.private_files import (
 from skerry.node.wiring import SiteNode, start_node
 from skerry.runtime import Runtime, real_runtime
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
-from skerry.runtime.errors import Invalid, SkerryError
+from skerry.runtime.errors import Invalid
 
 # Nearly all garbage goes by reference counting, so collections can be rare. A full one walks the
 # whole heap and stalls every request, and is made rarer still.
@@ -78,8 +78,7 @@ def check_node(config_path: Path) -> None:
     config, network = _open_node(config_path)
     _admitting_topology(config, network)
     _signing_key(config)
-    if config.api:
-        _api_context(config.api)
+    HttpsKeys.of(config.api)
 
 
 def check_agent(config_path: Path) -> None:
@@ -166,9 +165,9 @@ def _return_large_blocks() -> None:
 @contextlib.asynccontextmanager
 async def _node(
     path: Path, config: NodeConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
-) -> AsyncIterator[None]:
+) -> AsyncIterator[Caretaker]:
     signing_key = _signing_key(config)
-    api_context = _api_context(config.api) if config.api else None
+    https = HttpsKeys.of(config.api)
     disk, boot_memory = DirectoryDisk(config.data_dir), open_boot_memory(config)
     group = group_of(network.identity.name)
     await restore_if_released(runtime, config.data_dir, boot_memory, group)
@@ -177,50 +176,38 @@ async def _node(
         runtime, network, disk, boot_memory, topology, signing_key, config.listen, withdrawn=held
     )
     node.monitoring.trail.keep_in(config.data_dir / "audit")
-    caretaker = NodeCaretaker(node, network, config, path, api_context)
+    caretaker = NodeCaretaker(node, network, config, path, https)
     if isinstance(node, SiteNode):
         AgentDesk(node.homes)
         if config.api is not None:
-            api = config.api
-            caretaker.api = await serve_http(node.api.handle, api.listen, api.url, api_context)
-    yield
+            api, context = config.api, https.context if https else None
+            caretaker.api = await serve_http(node.api.handle, api.listen, api.url, context)
+    yield caretaker
     await caretaker.prepare_to_leave()
 
 
 @contextlib.asynccontextmanager
 async def _agent(
     path: Path, config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
-) -> AsyncIterator[None]:
+) -> AsyncIterator[Caretaker]:
     hypervisor = FakeHypervisor(list(config.hosts), config.data_dir, config.faults)
     rpc = Rpc(runtime, network, topology)
     agent = Agent(rpc, hypervisor)
-    runtime.spawn(take_orders(rpc, Caretaker(rpc, network, config, path)), "take orders")
+    caretaker = Caretaker(rpc, network, config, path)
+    runtime.spawn(take_orders(rpc, caretaker), "take orders")
 
     async def tell_when_attached() -> None:
         await agent.attached.wait()
         notify(ATTACHED)
 
     runtime.spawn(tell_when_attached(), "tell when attached")
-    yield
-
-
-def _api_context(api: Api) -> ssl.SSLContext | None:
-    if api.certificate is None or api.key is None:
-        return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    keyring.settle(api.certificate, api.key)
-    api.certificate.stat()
-    try:
-        context.load_cert_chain(api.certificate, require_private(api.key))
-    except ssl.SSLError as error:
-        raise Invalid(f"Cannot use {api.certificate} with {api.key}: {error}.") from None
-    return context
+    yield caretaker
 
 
 def _run(
     config: ProcessConfig,
     network: TlsNetwork,
-    services: Callable[[Runtime, Topology], contextlib.AbstractAsyncContextManager[None]],
+    services: Callable[[Runtime, Topology], contextlib.AbstractAsyncContextManager[Caretaker]],
 ) -> None:
     topology = _admitting_topology(config, network)
     data_dir = refuse_root_in(make_private_directory(config.data_dir))
@@ -232,11 +219,13 @@ def _run(
     _return_large_blocks()
 
     async def serve() -> None:
-        loop, stopping = asyncio.get_running_loop(), asyncio.Event()
+        loop, runtime = asyncio.get_running_loop(), real_runtime()
+        stopping, reloading = asyncio.Event(), asyncio.Event()
         loop.add_signal_handler(signal.SIGTERM, stopping.set)
         loop.add_signal_handler(signal.SIGINT, stopping.set)
-        loop.add_signal_handler(signal.SIGHUP, _reload, network)
-        async with services(real_runtime(), topology):
+        loop.add_signal_handler(signal.SIGHUP, reloading.set)
+        async with services(runtime, topology) as caretaker:
+            runtime.spawn(_reload_when_told(reloading, caretaker), "read certificates on SIGHUP")
             gc.freeze()
             log.info("started")
             notify(READY)
@@ -249,13 +238,10 @@ def _run(
     uvloop.run(serve())
 
 
-def _reload(network: TlsNetwork) -> None:
-    try:
-        network.reload()
-    except (OSError, ValueError, SkerryError) as error:
-        log.error("cannot read the new certificates: %s", error)
-    else:
-        log.info("read the certificates again")
+async def _reload_when_told(told: asyncio.Event, caretaker: Caretaker) -> None:
+    while await told.wait():
+        told.clear()
+        await caretaker.read_certificates_again()
 
 
 def notify(state: str) -> None:

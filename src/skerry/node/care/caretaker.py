@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import ssl
 import sys
 from importlib import metadata
 from pathlib import Path
@@ -14,13 +13,14 @@ from cryptography.exceptions import InvalidSignature
 from msgspec.structs import replace
 
 from skerry.api.server import HttpServer
-from skerry.net.certificates import identity_in, key_from_pem
+from skerry.net.certificates import NO_END, identity_in, key_from_pem
 from skerry.net.rpc import Rpc, operators
 from skerry.net.tls import TlsNetwork
 from skerry.node.care import fleet_map, keyring, orders, restoring
+from skerry.node.care.https import HttpsKeys
 from skerry.node.care.keyring import next_to
 from skerry.node.care.orders import CARE, Order, Report
-from skerry.node.config import NodeConfig, ProcessConfig
+from skerry.node.config import NodeConfig, ProcessConfig, load_config
 from skerry.node.install.web_certificates import new_web_key
 from skerry.node.private_files import rename_durably, write_private
 from skerry.node.wiring import Node
@@ -30,9 +30,6 @@ from skerry.runtime.errors import Conflict, Invalid, SkerryError
 ACT_AFTER_S = 0.3
 HAND_OVER_TIMEOUT_S = 2.0
 CHECK_TIMEOUT_S = 30.0
-WARN_BEFORE_EXPIRY_S = 60 * 86_400
-CHECK_EXPIRY_EVERY_S = 3600.0
-_FLEET_API_ISSUER = "Skerry API "
 # The code that is running, which an installation over it does not change.
 VERSION = metadata.version("skerry")
 
@@ -42,15 +39,12 @@ log = logging.getLogger(__name__)
 class Caretaker:
     def __init__(self, rpc: Rpc, network: TlsNetwork, config: ProcessConfig, path: Path) -> None:
         self._rpc, self._runtime, self._network = rpc, rpc.runtime, network
-        self._config = config
+        self._config, self._path = config, path
         command = "node" if rpc.group else "agent"
         self._command = [sys.executable, "-P", "-m", "skerry", command, "run", str(path.absolute())]
         self._life = rpc.runtime.random.getrandbits(62)
         self._turn = asyncio.Lock()
-        self._renewed = asyncio.Event()
         self._is_leaving = False
-        rpc.runtime.gauges["certificate_seconds_left"] = self._seconds_left
-        rpc.runtime.spawn(self._watch_expiry(), "watch the certificate's expiry")
 
     async def obey(self, order: Order) -> Report:
         async with self._turn:
@@ -59,6 +53,19 @@ class Caretaker:
                 return await self._runtime.offload(self._report)
             except OSError as error:
                 raise Conflict(f"{self._rpc.name} cannot use its files: {error}.") from None
+
+    async def read_certificates_again(self) -> None:
+        """If any of them cannot be used, all the old ones stay."""
+        async with self._turn:
+            try:
+                self._reload()
+            except (OSError, ValueError, SkerryError) as error:
+                log.error("cannot read the new certificates, and keeps the old: %s", error)
+            else:
+                log.info("read the certificates again")
+
+    def _reload(self) -> None:
+        self._network.reload()
 
     async def _carry_out(self, order: Order) -> None:
         offload, tls = self._runtime.offload, self._config.tls
@@ -77,7 +84,6 @@ class Caretaker:
                 self._check_fit(order.tls)
                 await offload(keyring.use_certificate, tls.certificate, tls.key, order.tls)
                 self._network.reload()
-                self._renewed.set()
                 log.info("uses a new certificate")
             case orders.Restart(life):
                 if life == self._life and not self._is_leaving:
@@ -102,13 +108,10 @@ class Caretaker:
         """A certificate that does not work would cut this machine off from the remedy."""
         certificate, own = keyring.read_certificates(pem)[0], self._rpc.identity
         authorities = keyring.read_certificates(self._config.tls.authorities.read_bytes())
-        begins, ends = certificate.not_valid_before_utc, certificate.not_valid_after_utc
         if replace(identity_in(certificate), generation=own.generation) != own:
             raise Invalid(f"That certificate is not for {own.name}.")
         if not _is_issued_by(certificate, authorities):
             raise Conflict(f"{own.name} does not trust that certificate's authority yet.")
-        if not begins.timestamp() <= self._runtime.clock.wall() < ends.timestamp():
-            raise Conflict(f"That certificate is not valid now, by the clock of {own.name}.")
 
     async def _check_installation(self) -> None:
         check = await asyncio.create_subprocess_exec(
@@ -148,34 +151,13 @@ class Caretaker:
             version=VERSION,
             life=self._life,
             generation=self._network.identity.generation,
-            expires_at=certificate.not_valid_after_utc.timestamp(),
+            expires_at=NO_END.timestamp(),
             issuer=keyring.common_name(certificate.issuer),
             trusts=keyring.authority_names(tls.authorities.read_bytes()),
             map_version=sum(group.version for group in self._rpc.topology.groups()),
             next_tls_key=keyring.raw_public_key(next_to(tls.key)),
             now=self._runtime.clock.wall(),
         )
-
-    def _seconds_left(self) -> float:
-        expires_at = self._network.certificate.not_valid_after_utc.timestamp()
-        return expires_at - self._runtime.clock.wall()
-
-    async def _watch_expiry(self) -> None:
-        while True:
-            if (left_s := self._seconds_left()) <= 0:
-                log.error(
-                    "its certificate has expired, so no peer accepts a new connection: "
-                    "run `skerry rejoin` on this machine"
-                )
-            elif left_s < WARN_BEFORE_EXPIRY_S:
-                days = left_s // 86_400
-                log.warning(
-                    "its certificate expires in %d days: `skerry rotate certificates`", days
-                )
-            wait_s = min(left_s + 1, CHECK_EXPIRY_EVERY_S) if left_s > 0 else CHECK_EXPIRY_EVERY_S
-            self._renewed.clear()
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._renewed.wait(), wait_s)
 
 
 class NodeCaretaker(Caretaker):
@@ -187,25 +169,30 @@ class NodeCaretaker(Caretaker):
         network: TlsNetwork,
         config: NodeConfig,
         path: Path,
-        api_context: ssl.SSLContext | None,
+        https: HttpsKeys | None,
     ) -> None:
         super().__init__(node.homes.rpc, network, config, path)
-        self._node, self._token_key, self._api_context = node, config.token_key, api_context
-        self._api_files = fleet_api_files(config)
+        self._node, self._token_key = node, config.token_key
         self.api: HttpServer | None = None
+        self._use_https(https)
         self._rpc.serve(CARE, lambda _, order: self.obey(order), operators)
 
     async def _carry_out(self, order: Order) -> None:
         offload, data_dir = self._runtime.offload, self._config.data_dir
+        own = self._https if self._https and self._https.is_fleets else None
         match order:
-            case orders.MakeKeys() if self._api_files:
+            case orders.MakeKeys() if own:
                 await super()._carry_out(order)
-                if not (next_key := next_to(self._api_files[1])).exists():
+                if not (next_key := next_to(own.files[1])).exists():
                     await offload(write_private, next_key, new_web_key()[0])
-            case orders.UseCertificates(_, api) if api and self._api_files and self._api_context:
+            case orders.UseCertificates(_, api) if api and own:
                 await super()._carry_out(order)
-                await offload(keyring.use_certificate, *self._api_files, api)
-                self._api_context.load_cert_chain(*self._api_files)
+                await offload(keyring.use_certificate, *own.files, api)
+                self._use_https(HttpsKeys(*own.files))
+            case orders.ReissueApiCertificate(certificate):
+                if own:
+                    await offload(own.save_reissued, certificate)
+                    self._use_https(HttpsKeys(*own.files))
             case orders.MakeTokenKey():
                 await offload(keyring.make_next_key, self._token_key)
             case orders.UseTokenKey(public_key):
@@ -223,6 +210,22 @@ class NodeCaretaker(Caretaker):
                     self._leave()
             case _:
                 await super()._carry_out(order)
+
+    def _reload(self) -> None:
+        https = HttpsKeys.of(load_config(self._path, NodeConfig).api)
+        if (https is None) != (self._https is None):
+            raise Invalid("Only a restart turns HTTPS on or off.")
+        super()._reload()
+        self._use_https(https)
+
+    def _use_https(self, https: HttpsKeys | None) -> None:
+        self._https, gauges, clock = https, self._runtime.gauges, self._runtime.clock
+        if https and self.api:
+            self.api.tls = https.context
+        if https and https.ends < NO_END:
+            gauges["certificate_seconds_left"] = lambda: https.ends.timestamp() - clock.wall()
+        else:
+            gauges.pop("certificate_seconds_left", None)
 
     def _use_token_key(self, public_key: bytes) -> None:
         key, member = self._token_key, self._rpc.topology.member(self._rpc.name)
@@ -242,24 +245,17 @@ class NodeCaretaker(Caretaker):
             await asyncio.wait_for(self._node.homes.replica.hand_over(), HAND_OVER_TIMEOUT_S)
 
     def _report(self) -> Report:
-        api_key = self._api_files[1] if self._api_files else None
+        https = self._https
+        api_key = https.files[1] if https and https.is_fleets else None
         return replace(
             super()._report(),
+            expires_at=(https.ends if https else NO_END).timestamp(),
+            dated_api_key=https.dated_public_key() if https else None,
             next_api_key=keyring.pem_public_key(next_to(api_key)) if api_key else None,
             token_key=keyring.raw_public_key(self._token_key),
             token_key_age_s=self._runtime.clock.wall() - self._token_key.stat().st_mtime,
             next_token_key=keyring.raw_public_key(next_to(self._token_key)),
         )
-
-
-def fleet_api_files(config: ProcessConfig) -> tuple[Path, Path] | None:
-    """The HTTPS certificate and key, unless they are from an authority other than the fleet's."""
-    api = config.api if isinstance(config, NodeConfig) else None
-    if api is None or api.certificate is None or api.key is None:
-        return None
-    issuer = keyring.read_certificates(api.certificate.read_bytes())[0].issuer
-    is_fleets = keyring.common_name(issuer).startswith(_FLEET_API_ISSUER)
-    return (api.certificate, api.key) if is_fleets else None
 
 
 def _is_issued_by(certificate: x509.Certificate, authorities: list[x509.Certificate]) -> bool:

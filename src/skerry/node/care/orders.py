@@ -33,6 +33,12 @@ class UseCertificates(_Order, frozen=True):
     api: bytes | None
 
 
+class ReissueApiCertificate(_Order, frozen=True):
+    """For the key that it already has."""
+
+    certificate: bytes
+
+
 class MakeTokenKey(_Order, frozen=True):
     pass
 
@@ -79,6 +85,7 @@ Order = (
     | Trust
     | MakeKeys
     | UseCertificates
+    | ReissueApiCertificate
     | MakeTokenKey
     | UseTokenKey
     | Restart
@@ -95,6 +102,7 @@ class Report(Struct, frozen=True, kw_only=True):
     version: str
     life: int
     generation: int
+    # When the API's clients will refuse its HTTPS certificate. NO_END if they never will.
     expires_at: float
     issuer: str
     trusts: list[str]
@@ -107,6 +115,8 @@ class Report(Struct, frozen=True, kw_only=True):
     token_key_age_s: float = 0.0
     next_token_key: bytes | None = None
     now: float = 0.0
+    # The key of its HTTPS certificate, if the fleet issued that with an end date, as 0.3.0 did.
+    dated_api_key: bytes | None = None
 
 
 CARE = Method[Order, Report]("care.order", Order, Report)

@@ -5,10 +5,10 @@ from pathlib import Path
 
 from skerry.net.certificates import identity_in, key_to_pem
 from skerry.node.care import fleet_map, keyring
-from skerry.node.care.caretaker import fleet_api_files
 from skerry.node.config import AgentConfig, NodeConfig, ProcessConfig, load_config
 from skerry.node.install.enrolment_service import Token, apply
 from skerry.node.install.machine import MachineKeys
+from skerry.node.install.web_certificates import is_from_a_fleet
 from skerry.node.private_files import write_private
 from skerry.runtime.errors import Conflict, Forbidden, Invalid
 
@@ -33,12 +33,21 @@ def rejoin(config_path: Path, token: Token) -> str:
     if isinstance(config, NodeConfig):
         write_private(config.token_key, key_to_pem(keys.token))
         keyring.next_to(config.token_key).unlink(missing_ok=True)
-    if (api_files := fleet_api_files(config)) and grant.api_certificate:
+    if (api_files := _fleet_api_files(config)) and grant.api_certificate:
         write_private(keyring.next_to(api_files[1]), keys.api_pem)
         keyring.use_certificate(*api_files, grant.api_certificate)
     write_private(keyring.next_to(tls.key), key_to_pem(keys.tls))
     keyring.use_certificate(tls.certificate, tls.key, grant.certificate)
     return name
+
+
+def _fleet_api_files(config: ProcessConfig) -> tuple[Path, Path] | None:
+    """The HTTPS certificate and key, unless they are from an authority other than the fleet's."""
+    api = config.api if isinstance(config, NodeConfig) else None
+    if api is None or api.certificate is None or api.key is None:
+        return None
+    certificate = keyring.read_certificates(api.certificate.read_bytes())[0]
+    return (api.certificate, api.key) if is_from_a_fleet(certificate) else None
 
 
 def _either_config(path: Path) -> ProcessConfig:

@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.server import serve_http
-from skerry.net.certificates import identity_in
+from skerry.net.certificates import identity_in, ignore_dates
 from skerry.net.topology import Group
 from skerry.node.config import parse_address
 from skerry.node.install.enrolment import Application, Grant, redeem
@@ -91,6 +91,7 @@ async def enrolment_service(
 def apply(token: Token, application: Application) -> Welcome:
     context = ssl.create_default_context(cadata=token.authority_der)
     context.check_hostname = False
+    ignore_dates(context)
     host, port = parse_address(token.address)
     connection = http.client.HTTPSConnection(host, port, timeout=TIMEOUT_S, context=context)
     with contextlib.closing(connection):

@@ -4,7 +4,6 @@ They have an authority of their own. Browsers do not accept the Ed25519 certific
 among themselves, and tenants should not have to trust the authority that admits nodes.
 """
 
-import datetime
 import ipaddress
 
 from cryptography import x509
@@ -13,10 +12,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from skerry.net.certificates import AUTHORITY_DAYS, CERTIFICATE_DAYS
+from skerry.net.certificates import LONG_AGO, NO_END
 
 _PEM = serialization.Encoding.PEM
-_BACKDATED = datetime.timedelta(days=2)
+_AUTHORITY_PREFIX = "Skerry API "
 
 
 def new_web_key() -> tuple[bytes, bytes]:
@@ -28,16 +27,22 @@ def new_web_key() -> tuple[bytes, bytes]:
     )
 
 
+def is_from_a_fleet(certificate: x509.Certificate) -> bool:
+    return certificate.issuer.rfc4514_string().startswith(f"CN={_AUTHORITY_PREFIX}")
+
+
 class WebAuthority:
     def __init__(self, key_pem: bytes) -> None:
         key = serialization.load_pem_private_key(key_pem, password=None)
         assert isinstance(key, ec.EllipticCurvePrivateKey)
         self._key = key
-        self._name = _named(f"Skerry API {key.public_key().public_numbers().x % 2**48:012x}")
+        self._name = _named(
+            f"{_AUTHORITY_PREFIX}{key.public_key().public_numbers().x % 2**48:012x}"
+        )
 
     def own_certificate(self) -> bytes:
         usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
-        draft = self._draft(self._name, self._key.public_key(), AUTHORITY_DAYS)
+        draft = self._draft(self._name, self._key.public_key())
         return self._sign(
             draft.add_extension(x509.BasicConstraints(True, 0), True).add_extension(usage, True)
         )
@@ -58,20 +63,17 @@ class WebAuthority:
         except ValueError:
             name = x509.DNSName(host)
         return self._sign(
-            self._draft(_named(machine), public_key, CERTIFICATE_DAYS)
+            self._draft(_named(machine), public_key)
             .add_extension(x509.BasicConstraints(False, None), True)
             .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), False)
             .add_extension(x509.SubjectAlternativeName([name]), False)
         )
 
     def _draft(
-        self, subject: x509.Name, public_key: ec.EllipticCurvePublicKey, days: float
+        self, subject: x509.Name, public_key: ec.EllipticCurvePublicKey
     ) -> x509.CertificateBuilder:
-        now = datetime.datetime.now(datetime.UTC)
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
-        begins, ends = (
-            t.replace(tzinfo=None) for t in (now - _BACKDATED, now + datetime.timedelta(days))
-        )
+        begins, ends = LONG_AGO.replace(tzinfo=None), NO_END.replace(tzinfo=None)
         serial = x509.random_serial_number()
         return (
             x509.CertificateBuilder(self._name, subject, public_key, serial, begins, ends)

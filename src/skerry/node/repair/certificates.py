@@ -9,10 +9,17 @@ from urllib.parse import urlsplit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
-from skerry.net.certificates import Authority, identity_in, key_from_pem, key_to_pem
+from skerry.net.certificates import NO_END, Authority, identity_in, key_from_pem, key_to_pem
 from skerry.net.topology import Group, Identity
 from skerry.node.care import keyring
-from skerry.node.care.orders import Inspect, MakeKeys, Report, Trust, UseCertificates
+from skerry.node.care.orders import (
+    Inspect,
+    MakeKeys,
+    ReissueApiCertificate,
+    Report,
+    Trust,
+    UseCertificates,
+)
 from skerry.node.install.inventory import Machine
 from skerry.node.install.register import Register
 from skerry.node.private_files import write_private
@@ -24,14 +31,21 @@ ROTATION_FILE = "authority-rotation"
 
 
 def renew_operator(register: Register) -> None:
-    """It needs no contact with the fleet, so it also mends a certificate that has expired."""
+    """With a new key, as `skerry fleet serve` shows the certificate to a thief of the old one."""
     tls = register.tls
+    keyring.settle(tls.certificate, tls.key)
     identity = identity_in(keyring.read_certificates(tls.certificate.read_bytes())[0])
-    key = key_from_pem(tls.key.read_bytes()).public_key()
-    write_private(tls.certificate, register.authority.issue(identity, key))
+    key = keyring.make_next_key(tls.key).public_key()
+    keyring.use_certificate(tls.certificate, tls.key, register.authority.issue(identity, key))
 
 
-async def renew(crew: Crew, machines: list[Machine], days: float) -> Failures:
+async def remove_api_end_date(crew: Crew, machine: Machine, report: Report) -> None:
+    """The API's clients do check dates, and only the operator can issue what they trust."""
+    if certificate := _issue_for_api(crew.register, machine, report.dated_api_key):
+        await crew.order(machine, ReissueApiCertificate(certificate))
+
+
+async def renew(crew: Crew, machines: list[Machine]) -> Failures:
     """Give each a new key and certificate, and then revoke its old one."""
     homes = dict.fromkeys(machine.home for machine in machines)
     with crew.register.transaction():
@@ -40,7 +54,7 @@ async def renew(crew: Crew, machines: list[Machine], days: float) -> Failures:
     async def renew_one(machine: Machine) -> Report:
         keys = await crew.order(machine, MakeKeys())
         identity = Identity(machine.role, machine.site, machine.name, generations[machine.home])
-        return await crew.order(machine, _issue(crew.register, machine, identity, keys, days))
+        return await crew.order(machine, _issue(crew.register, machine, identity, keys))
 
     renewed, failures = await crew.each(machines, renew_one)
     crew.tell(f"{len(renewed)} of {len(machines)} machines have a new certificate")
@@ -55,7 +69,7 @@ async def renew(crew: Crew, machines: list[Machine], days: float) -> Failures:
     return failures
 
 
-async def rotate_authority(crew: Crew, days: float, *, abandon: bool) -> Failures:
+async def rotate_authority(crew: Crew, *, abandon: bool) -> Failures:
     """Trust both, issue under the new, then trust only that. Returns who was left behind."""
     register = crew.register
     new = _next_authority(register)
@@ -83,7 +97,7 @@ async def rotate_authority(crew: Crew, days: float, *, abandon: bool) -> Failure
     reports, failures = await crew.order_all(machines, Inspect())
     go_on_without(failures, "answer")
     due = [machine for machine in machines if reports[machine.name].issuer != new_name]
-    go_on_without(await renew(crew, due, days), "take a new certificate")
+    go_on_without(await renew(crew, due), "take a new certificate")
 
     go_on_without((await crew.order_all(machines, Trust(new)))[1], "drop the old authority")
     write_private(register.tls.authorities, new)
@@ -111,16 +125,31 @@ def _promote(register: Register, new: bytes) -> None:
 
 
 def _issue(
-    register: Register, machine: Machine, identity: Identity, keys: Report, days: float
+    register: Register, machine: Machine, identity: Identity, keys: Report
 ) -> UseCertificates:
-    host, api = urlsplit(machine.api).hostname, None
     try:
         key = Ed25519PublicKey.from_public_bytes(keys.next_tls_key or b"")
-        if host and keys.next_api_key:
-            api = register.web_authority.issue(machine.name, host, keys.next_api_key)
     except ValueError as error:
-        raise Conflict(f"{machine.name} offered a key that cannot be used: {error}.") from None
-    return UseCertificates(register.authority.issue(identity, key, days), api)
+        raise _unusable_key(machine, error) from None
+    api = _issue_for_api(register, machine, keys.next_api_key)
+    return UseCertificates(register.authority.issue(identity, key), api)
+
+
+def _issue_for_api(register: Register, machine: Machine, key: bytes | None) -> bytes | None:
+    if not (key and (host := urlsplit(machine.api).hostname)):
+        return None
+    authority, published = register.web_authority, register.api_authority_file
+    if keyring.read_certificates(published.read_bytes())[0].not_valid_after_utc < NO_END:
+        # The name and the key are the same, so clients' copies work until their own date.
+        write_private(published, authority.own_certificate())
+    try:
+        return authority.issue(machine.name, host, key)
+    except ValueError as error:
+        raise _unusable_key(machine, error) from None
+
+
+def _unusable_key(machine: Machine, error: ValueError) -> Conflict:
+    return Conflict(f"{machine.name} offered a key that cannot be used: {error}.")
 
 
 def _with_floor(group: Group, floor: int, names: list[str], *, is_everyone: bool) -> Group:

@@ -81,7 +81,7 @@ class Crew:
                 try:
                     results[machine.name] = await work(machine)
                 except SkerryError as error:
-                    failures[machine.name] = explain(error)
+                    failures[machine.name] = error.message
 
         await asyncio.gather(*map(one, machines))
         return results, failures
@@ -128,7 +128,7 @@ class Crew:
             try:
                 found = await obstacle()
             except (Unavailable, OutcomeUnknown) as error:
-                found = explain(error)
+                found = error.message
             if found is None:
                 return
             if clock.monotonic() > deadline:
@@ -161,16 +161,10 @@ class Crew:
 def first_unwell(statuses: Mapping[str, Status | SkerryError]) -> str | None:
     for name, status in statuses.items():
         if isinstance(status, SkerryError):
-            return explain(status)
+            return status.message
         if (health := health_of(status)).health != "ok":
             return f"{name}: {health.detail or health.health}."
     return None
-
-
-def explain(error: SkerryError) -> str:
-    if "certificate has expired" in error.message:
-        return f"{error.message} Its certificate has expired: run `skerry rejoin` on that machine."
-    return error.message
 
 
 def listed(names: Iterable[str]) -> str:

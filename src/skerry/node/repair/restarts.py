@@ -9,7 +9,8 @@ import asyncio
 from skerry.net.topology import Group
 from skerry.node.care.orders import Inspect, Restart
 from skerry.node.install.inventory import Machine
-from skerry.node.repair.crew import Crew, Failures, explain, first_unwell
+from skerry.node.repair.certificates import remove_api_end_date
+from skerry.node.repair.crew import Crew, Failures, first_unwell
 from skerry.runtime.errors import SkerryError
 from skerry.store.interface import Status
 
@@ -50,7 +51,7 @@ class RollingRestart:
             try:
                 await self._restart(machine)
             except SkerryError as error:
-                self.failures[machine.name] = explain(error)
+                self.failures[machine.name] = error.message
 
     async def _restart(self, machine: Machine) -> None:
         crew = self._crew
@@ -59,7 +60,7 @@ class RollingRestart:
         except SkerryError as error:
             if machine.group:
                 raise
-            self.skipped[machine.name] = explain(error)
+            self.skipped[machine.name] = error.message
             return
         await crew.order(machine, Restart(life))
 
@@ -67,6 +68,7 @@ class RollingRestart:
             report = await crew.order(machine, Inspect())
             if report.life == life:
                 return "it is stopping."
+            await remove_api_end_date(crew, machine, report)
             self.versions[machine.name] = report.version
             return None
 
