@@ -113,6 +113,7 @@ class End:
 
     def __init__(self, owner: "SimulatedNetwork", peer: Identity) -> None:
         self.owner, self.peer = owner, peer
+        self.began_at = owner.loop.time()
         self.closed = False
         self.swallowed = False
         self._internet = owner.internet

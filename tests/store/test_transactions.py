@@ -152,24 +152,14 @@ def test_a_group_with_no_majority_refuses_at_once_and_nothing_lands_later(group)
     assert group.do("get") == b""
 
 
-def test_an_unanswered_attempt_is_unknown_because_it_may_land_after_the_heal(group):
+def test_an_unanswered_attempt_is_unknown_because_it_may_have_landed(group):
     group.do("add")
-    group.world.internet.partition(["operator"], group.voters)
+    group.world.internet.block(group.voters, ["operator"])
     with pytest.raises(OutcomeUnknown):
         group.begin(group.operator, "add", timeout_s=1.0).result()
     group.world.internet.heal()
     group.world.run_for(1)
     assert group.do("get") == b"2"
-
-
-def test_a_write_that_reaches_a_quiet_home_20_s_late_does_not_undo_a_later_one(group):
-    group.do("add")
-    abandoned = WriteRequest("put", b"n=old", 5.0, bytes(16), request(group, 0).stamp_ms)
-    group.world.run_for(20)
-    group.do("put", b"n=new", via=group.leader())
-    with pytest.raises(Overloaded, match="too old"):
-        group.ask(WRITE, abandoned)
-    assert group.do("get") == b"new"
 
 
 def test_writes_past_the_limit_in_flight_are_shed(group, monkeypatch):

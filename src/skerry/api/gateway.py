@@ -15,8 +15,8 @@ from skerry.api.routing import Access, Route, Routes
 from skerry.directory import Tokens
 from skerry.directory.tokens import UnknownSigner
 from skerry.mapper import Homes
-from skerry.mapper.homes import TIMEOUT_S
 from skerry.monitoring.service import Monitoring
+from skerry.runtime.errands import TIMEOUT_S, Errand, errand
 from skerry.runtime.errors import (
     Forbidden,
     OutcomeUnknown,
@@ -27,7 +27,8 @@ from skerry.runtime.errors import (
 )
 from skerry.runtime.workers import Workers
 
-DEADLINE_S = 9.5
+# A handler that is still running this long after its deadline is cancelled.
+GRACE_S = 1.0
 DEADLINE_STEP_S = 0.05
 _PUBLIC, _TOKEN = Access.PUBLIC, Access.TOKEN
 
@@ -102,8 +103,8 @@ class Gateway:
     async def _serve(self, visit: _Visit) -> None:
         request, route, task = visit.request, visit.route, asyncio.current_task()
         assert task is not None and route is not None
-        self._deadlines[task] = self._now() + DEADLINE_S
-        self._runtime.request_ids[task] = request.id
+        errand.set(Errand(visit.began_at + TIMEOUT_S, request.id))
+        self._deadlines[task] = self._now() + TIMEOUT_S + GRACE_S
         try:
             if not self._is_watching:
                 self._cancel_late_requests()
@@ -121,7 +122,6 @@ class Gateway:
             response = self._response_to(error, request)
         finally:
             self._deadlines.pop(task, None)
-            del self._runtime.request_ids[task]
         self._finish(visit, response)
 
     def _response_to(self, error: Exception, request: Request) -> Response:
@@ -166,4 +166,4 @@ class Gateway:
 def _out_of_time(request: Request) -> SkerryError:
     if request.method in ("GET", "HEAD"):
         return Unavailable("The answer could not be found in time. Try again.")
-    return OutcomeUnknown("The request ran out of time. It may still take effect.")
+    return OutcomeUnknown("The request ran out of time. It may have taken effect.")

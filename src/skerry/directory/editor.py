@@ -31,7 +31,6 @@ R = TypeVar("R", bound=DirectoryRecord)
 
 MAX_ATTEMPTS = 6
 RETRY_PAUSE_S = 0.1
-STEP_TIMEOUT_S = 5.0
 
 
 class Editor:
@@ -87,12 +86,12 @@ class Editor:
 
     async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
         address = Address(kind.schema.name, key)
-        stored = await self._homes.read(self._home(key[0]).name, FETCH, address, STEP_TIMEOUT_S)
+        stored = await self._homes.read(self._home(key[0]).name, FETCH, address)
         return None if stored.body is None else decode_record(kind, stored.body), stored.version
 
     async def fetch_named(self, kind: type[R], name: str) -> R | None:
         address = Address(kind.schema.name, (name,))
-        owner_id = await self._homes.read(self._home(name).name, CLAIMANT, address, STEP_TIMEOUT_S)
+        owner_id = await self._homes.read(self._home(name).name, CLAIMANT, address)
         record = None if owner_id is None else (await self.fetch(kind, (owner_id,)))[0]
         return record if record is not None and record.unique_name == name else None
 
@@ -124,9 +123,9 @@ class Editor:
             if name is not None and is_renamed and self._home(name) is not home:
                 claim = Claim(token, label, name, Holder(key[0], basis or 0), lapsed)
                 with _harmless():
-                    await homes.write(self._home(name).name, CLAIM, claim, STEP_TIMEOUT_S)
+                    await homes.write(self._home(name).name, CLAIM, claim)
             change = Change(token, Address(label, key), body, basis, lapsed)
-            return await homes.write(home.name, CHANGE, change, STEP_TIMEOUT_S)
+            return await homes.write(home.name, CHANGE, change)
 
         try:
             stored = await attempt(None)
@@ -136,7 +135,7 @@ class Editor:
             rival = Claim(token, label, name, Holder(*conflict.details["holder"]))
             with _harmless():
                 rival_home = self._home(rival.holder.owner_id)
-                await homes.write(rival_home.name, CHALLENGE, rival, STEP_TIMEOUT_S)
+                await homes.write(rival_home.name, CHALLENGE, rival)
             stored = await attempt(rival.holder)
         await self.make_visible(home)
         return None if stored is None else decode_record(kind, stored)

@@ -28,6 +28,7 @@ from skerry.models.directory import (
 )
 from skerry.net import rpc
 from skerry.net.topology import Identity
+from skerry.runtime.errands import TIMEOUT_S
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Unauthenticated, Unavailable
 
 TOKEN_LIFE_S = 12 * 3600
@@ -35,7 +36,6 @@ ELEVATED_TOKEN_LIFE_S = 4 * 3600
 REGIONS_TO_TRY = 2
 REGION_TIMEOUT_S = 2.5
 CONFIRM_TIMEOUT_S = 1.5
-PASSWORD_CHANGE_TIMEOUT_S = 5.0
 
 
 class Login(msgspec.Struct, frozen=True, array_like=True):
@@ -121,7 +121,7 @@ class SignIn:
         home = home_of(self._homes.topology, user_id)
         request = _NewPassword(user_id, original, await self._passwords.hash(new))
         await self._homes.rpc.call_group(
-            home.name, _CHANGE_PASSWORD, request, PASSWORD_CHANGE_TIMEOUT_S
+            home.name, _CHANGE_PASSWORD, request, TIMEOUT_S, has_effects=True
         )
         await self._editor.make_visible(home)
 

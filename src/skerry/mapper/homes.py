@@ -13,15 +13,14 @@ from skerry.mapper.transaction import Reader, Transaction
 from skerry.net.channel import MALFORMED, Method, encode
 from skerry.net.rpc import Allow, Rpc
 from skerry.net.topology import Identity
+from skerry.runtime.errands import TIMEOUT_S as TIMEOUT_S
+from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Invalid
 from skerry.store.interface import Change, LocalReplica, Store, View, Writes
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 R = TypeVar("R", bound=Record)
-
-# Leaves the API time to answer within its ten seconds.
-TIMEOUT_S = 8.0
 
 
 class Procedure(Method[Argument, Result]):
@@ -84,7 +83,10 @@ class Homes:
         argument: Argument,
         timeout_s: float = TIMEOUT_S,
     ) -> Result:
-        """Run it once at that home. Refused means that nothing was done, or will be."""
+        """Run it once at that home. Refused means that nothing was done, or will be.
+
+        Like a read, it ends by the errand's deadline, which `timeout_s` can only bring forward.
+        """
         result = await self._store.write(group, procedure.name, encode(argument), timeout_s)
         return procedure.decode_reply(result)
 
@@ -124,7 +126,7 @@ class Homes:
 
     async def sync(self, timeout_s: float = TIMEOUT_S) -> Reader:
         """This replica's state, once it has all that was acknowledged before the call."""
-        await self.replica.sync(timeout_s)
+        await self.replica.sync(time_left(self.runtime.clock, timeout_s))
         return self.local
 
     def was_deleted(self, kind: type[Record], *key: KeyPart) -> bool:

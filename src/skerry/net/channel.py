@@ -10,18 +10,20 @@ while, and its next frame puts it back in use at no cost (see journal/collapse.m
 import asyncio
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from skerry.net.link import MAX_FRAME_BYTES, Link
+from skerry.net.link_clock import LinkClock, Seconds, Term
 from skerry.runtime import Clock
 from skerry.runtime.errors import OutcomeUnknown, Overloaded, PackedError, TooLarge, Unavailable
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
 
-CALL, REPLY, ERROR, MESSAGE, PING, PONG = range(6)
+CALL, REPLY, ERROR, MESSAGE, PING, PONG, CLOCK = range(7)
 MAX_BACKLOG_BYTES = 32 << 20
 PROBE_AFTER_S = 1.0
 # A long poll is silent by design, so it is probed less often.
@@ -56,11 +58,13 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     call_id: int
     method: str
     body: msgspec.Raw
+    term: Term | None = None
 
 
 encode = msgspec.msgpack.Encoder().encode
 _decode_envelope = msgspec.msgpack.Decoder(Envelope).decode
 _decode_error = msgspec.msgpack.Decoder(PackedError).decode
+_decode_seconds = msgspec.msgpack.Decoder(Seconds).decode
 MALFORMED = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
@@ -75,6 +79,8 @@ class Call(Generic[Reply]):
         # What goes on the wire under this name, and to whom; a detour changes both.
         self.name, self.next_hop = method.name, target
         self.timeout_s = timeout_s
+        # For a call with effects: none of them may begin later, however late it arrives.
+        self.deadline = math.inf
         self.is_sent = False
         self.channel: Channel | None = None
         self.answer: asyncio.Future[Reply] = loop.create_future()
@@ -118,10 +124,13 @@ class Channel:
         self,
         link: Link,
         clock: Clock,
-        on_request: Callable[["Channel", Envelope], None],
+        on_request: Callable[["Channel", Envelope, float], None],
         on_change: Callable[["Channel"], None],
     ) -> None:
-        """`on_change` is told when it closes, is set aside, or is back in use."""
+        """`on_request` is also given the request's deadline, by this process's clock.
+
+        `on_change` is told when it closes, is set aside, or is back in use.
+        """
         self.link = link
         self.peer = link.peer
         self.calls: dict[int, Call[Any]] = {}
@@ -130,6 +139,7 @@ class Channel:
         self._clock = clock
         self._on_request, self._on_change = on_request, on_change
         self._heard_at = self._quiet_since = clock.monotonic()
+        self._link_clock = LinkClock(link.began_at, self._heard_at)
         self._probe_at = math.inf
         self._dead_at = math.inf
 
@@ -137,7 +147,9 @@ class Channel:
         self.link.start(self._receive, self.close)
 
     def call(self, call: Call[Any]) -> None:
-        frame = encode((CALL, call.id, call.name, call.request))
+        now = self._clock.monotonic()
+        term = () if call.deadline == math.inf else (self._link_clock.term_for(call.deadline, now),)
+        frame = encode((CALL, call.id, call.name, call.request, *term))
         if len(frame) > MAX_FRAME_BYTES:
             return call.fail(TooLarge(f"A request of {len(frame)} bytes is too large to send."))
         if self.link.backlog_bytes > MAX_BACKLOG_BYTES:
@@ -145,7 +157,7 @@ class Channel:
         call.channel, call.is_sent = self, True
         self.calls[call.id] = call
         patience_s = PROBE_AFTER_S if call.timeout_s <= LONG_WAIT_S else PROBE_LONG_WAIT_AFTER_S
-        self._probe_at = min(self._probe_at, self._clock.monotonic() + patience_s)
+        self._probe_at = min(self._probe_at, now + patience_s)
         self.link.send(frame)
 
     def message(self, name: str, body: Any) -> None:
@@ -208,7 +220,7 @@ class Channel:
             call.give_up(reason)
 
     def _receive(self, frame: bytes) -> None:
-        self._heard_at = self._clock.monotonic()
+        self._heard_at = now = self._clock.monotonic()
         self._probe_at = self._dead_at = math.inf
         if self.is_set_aside:
             self.is_set_aside = False
@@ -217,9 +229,16 @@ class Channel:
             envelope = _decode_envelope(frame)
         except MALFORMED:
             return self.close()
-        kind = envelope.kind
+        kind, term, link_clock = envelope.kind, envelope.term, self._link_clock
+        deadline = math.inf if term is None else link_clock.deadline_of(term, now)
+        # Only in reply to a frame, so that an idle link stays silent.
+        if now >= link_clock.tell_at:
+            self.link.send(encode((CLOCK, 0, "", link_clock.tell(now))))
         if kind in (MESSAGE, CALL):
-            self._on_request(self, envelope)
+            self._on_request(self, envelope, deadline)
+        elif kind == CLOCK:
+            with suppress(*MALFORMED):
+                link_clock.hear(_decode_seconds(envelope.body), now)
         elif kind == PING:
             self.link.send(encode((PONG, 0, "", None)))
         elif kind in (REPLY, ERROR) and (call := self.calls.get(envelope.call_id)):

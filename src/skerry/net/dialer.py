@@ -52,7 +52,7 @@ class Dialer:
         runtime: Runtime,
         network: Network,
         topology: Topology,
-        on_request: Callable[[Channel, Envelope], None],
+        on_request: Callable[[Channel, Envelope, float], None],
     ) -> None:
         self.open: dict[str, Channel] = {}
         self.on_opened: list[Callable[[str], None]] = []

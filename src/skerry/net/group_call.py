@@ -92,7 +92,7 @@ async def call_any(
     is_hedge_early = False
     running: list[Call[Reply]] = []
     may_land = worth_another_round = has_answer = False
-    failure: SkerryError = Unavailable("It has no members.")
+    failure: SkerryError = Unavailable("No time was left." if members else "It has no members.")
     try:
         while (left_s := deadline - clock.monotonic()) > 0 or running:
             wait_s = hedge_after_s or SLOW_CONNECT_S

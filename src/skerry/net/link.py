@@ -13,6 +13,10 @@ class Link(Protocol):
     def peer(self) -> Identity: ...
 
     @property
+    def began_at(self) -> float:
+        """By this end's monotonic clock, a moment before the other end could have had the link."""
+
+    @property
     def backlog_bytes(self) -> int:
         """What was sent but has not left this process."""
 

@@ -5,6 +5,7 @@ or was turned away; OutcomeUnknown means that it was sent and not answered.
 """
 
 import asyncio
+import math
 import zlib
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
@@ -30,6 +31,7 @@ from skerry.net.link import Network
 from skerry.net.site_links import LINKS, unread
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.runtime import Runtime
+from skerry.runtime.errands import Errand, deadline_within, errand, outlast
 from skerry.runtime.errors import (
     Elsewhere,
     Forbidden,
@@ -155,18 +157,29 @@ class Rpc:
         self._dialer.message(member, method.name, message)
 
     def start(
-        self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
+        self,
+        member: str,
+        method: Method[Request, Reply],
+        request: Request,
+        timeout_s: float,
+        deadline: float = math.inf,
     ) -> Call[Reply]:
         """Like `call`, for a caller that may give up early. It must `forget` the call."""
-        call = self._start(member, method, request, timeout_s)
+        call = self._start(member, method, request, timeout_s, deadline)
         if not call.answer.done():
             call.arm_timeout()
         return call
 
     async def call(
-        self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
+        self,
+        member: str,
+        method: Method[Request, Reply],
+        request: Request,
+        timeout_s: float,
+        deadline: float = math.inf,
     ) -> Reply:
-        call = self.start(member, method, request, timeout_s)
+        """A `deadline` becomes that of the handler's errand. After it, no handler starts."""
+        call = self.start(member, method, request, timeout_s, deadline)
         try:
             return await call.answer
         finally:
@@ -185,21 +198,35 @@ class Rpc:
         """Send a request that is safe to repeat to a group, or to just those `members` of it.
 
         With `hedge_after_s`, a member that is that slow is joined by the next. With
-        `has_effects`, one member's refusal does not speak for another's unanswered attempt.
+        `has_effects`, one member's refusal does not speak for another's unanswered attempt;
+        the call takes the errand's deadline with it; and OutcomeUnknown comes only after that.
         """
         members = self._members_of(group) if members is None else members
         last = self._last_answered.get((group, method.name), "")
         order = sorted(members, key=lambda name: self._reluctance(name, last))
-        answerer, reply = await call_any(
-            self.runtime,
-            group,
-            order,
-            lambda member, left_s, avoid: self._start(member, method, request, left_s, avoid),
-            timeout_s,
-            hedge_after_s,
-            has_effects,
-            self._rations,
-        )
+        clock, deadline = self.runtime.clock, math.inf
+        if has_effects:
+            deadline = deadline_within(clock, timeout_s)
+            timeout_s = deadline - clock.monotonic()
+
+        def attempt(member: str, left_s: float, avoid: Collection[str]) -> Call[Reply]:
+            return self._start(member, method, request, left_s, deadline, avoid)
+
+        try:
+            answerer, reply = await call_any(
+                self.runtime,
+                group,
+                order,
+                attempt,
+                timeout_s,
+                hedge_after_s,
+                has_effects,
+                self._rations,
+            )
+        except OutcomeUnknown:
+            if has_effects:
+                await outlast(clock, deadline)
+            raise
         self._last_answered[group, method.name] = answerer
         return reply
 
@@ -229,10 +256,12 @@ class Rpc:
         method: Method[Request, Reply],
         request: Request,
         timeout_s: float,
+        deadline: float,
         avoid: Collection[str] = (),
     ) -> Call[Reply]:
         self._last_call_id += 1
         call = Call(self._last_call_id, member, method, request, timeout_s)
+        call.deadline = deadline
         if member == self.name:
             self._workers.run(self._serve_self(call))
             return call
@@ -249,13 +278,16 @@ class Rpc:
     async def _relay(self, peer: Identity, call: Relayed) -> Raw:
         self.runtime.counts["calls_relayed"] += 1
         delivery = Delivered(peer, call.method, call.body)
-        return await self.call(call.target, DELIVER, delivery, call.timeout_s)
+        return await self.call(
+            call.target, DELIVER, delivery, call.timeout_s, errand.get().deadline
+        )
 
     def _pass_on(self, neighbour: Identity, call: Relayed) -> asyncio.Future[Raw]:
         assert self._detours is not None
         self._detours.links.require(call.target, neighbour.name)
         self.runtime.counts["calls_passed_on"] += 1
-        return self.start(call.target, unread(call.method), call.body, call.timeout_s).answer
+        method, deadline = unread(call.method), errand.get().deadline
+        return self.start(call.target, method, call.body, call.timeout_s, deadline).answer
 
     async def _deliver(self, _hub: Identity, call: Delivered) -> Any:
         origin = call.origin
@@ -270,20 +302,21 @@ class Rpc:
         if call.answer.done():
             return
         call.is_sent = True
+        errand.set(Errand(call.deadline))
         try:
             handler = self._handler(self.identity, call.method.name)
             call.succeed(await self._run(handler, self.identity, call.request))
         except SkerryError as error:
             call.fail(error)
 
-    def _dispatch(self, channel: Channel, envelope: Envelope) -> None:
+    def _dispatch(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
         if envelope.kind == CALL:
             channel.serving += 1
             handler = self._calls.get(envelope.method)
             if handler and handler.is_prompt:
-                self._serve_promptly(channel, envelope)
+                self._serve_promptly(channel, envelope, deadline)
             else:
-                self._workers.run(self._serve(channel, envelope))
+                self._workers.run(self._serve(channel, envelope, deadline))
         elif (handler := self._messages.get(envelope.method)) and handler.allow(channel.peer):
             try:
                 message = handler.method.decode_request(envelope.body)
@@ -297,9 +330,10 @@ class Rpc:
         else:
             self.runtime.counts["messages_dropped"] += 1
 
-    async def _serve(self, channel: Channel, envelope: Envelope) -> None:
+    async def _serve(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
+        errand.set(Errand(deadline))
         try:
-            self._check_room(channel)
+            self._admit(channel, deadline)
             reply = await self._answer(channel.peer, envelope.method, envelope.body)
             channel.answer(envelope.call_id, REPLY, reply)
         except SkerryError as error:
@@ -307,14 +341,16 @@ class Rpc:
         finally:
             channel.serving -= 1
 
-    def _serve_promptly(self, channel: Channel, envelope: Envelope) -> None:
+    def _serve_promptly(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
+        previous = errand.set(Errand(deadline))
         try:
-            self._check_room(channel)
+            self._admit(channel, deadline)
             handler = self._handler(channel.peer, envelope.method)
             reply = handler.run(channel.peer, _request_in(envelope.body, handler.method))
         except Exception as error:
             reply = asyncio.get_running_loop().create_future()
             reply.set_exception(self._for_caller(error, envelope.method))
+        errand.reset(previous)
         reply.add_done_callback(partial(self._send_reply, channel, envelope))
 
     def _send_reply(self, channel: Channel, envelope: Envelope, reply: asyncio.Future[Any]) -> None:
@@ -324,7 +360,11 @@ class Rpc:
         failure = self._for_caller(error, envelope.method)
         channel.answer(envelope.call_id, ERROR, PackedError.of(failure))
 
-    def _check_room(self, channel: Channel) -> None:
+    def _admit(self, channel: Channel, deadline: float) -> None:
+        if deadline != math.inf and self.runtime.clock.monotonic() >= deadline:
+            # A caller that is still waiting has just been told the time, and tries again.
+            self.runtime.counts["calls_expired"] += 1
+            raise Elsewhere(f"The request reached {self.name} after its deadline.")
         if channel.serving > MAX_CALLS_PER_CONNECTION:
             raise Overloaded(f"{self.name} has too many calls from {channel.peer.name}.")
 

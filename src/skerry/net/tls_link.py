@@ -47,8 +47,8 @@ async def until_ready(sock: socket.socket, *, is_reading: bool) -> None:
 
 
 class TlsLink:
-    def __init__(self, connection: ssl.SSLSocket, peer: Identity) -> None:
-        self.peer = peer
+    def __init__(self, connection: ssl.SSLSocket, peer: Identity, began_at: float) -> None:
+        self.peer, self.began_at = peer, began_at
         self.backlog_bytes = 0
         self._connection, self._descriptor = connection, connection.fileno()
         # The socket's own `read` and `write` add two Python calls to every message, and no more.

@@ -194,7 +194,8 @@ class Store(Protocol):
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         """Run it once at the group's leader, riding out a change of leader.
 
-        Any Refused means that nothing was or will be done; OutcomeUnknown means that it may be.
+        Any Refused means that nothing was or will be done; OutcomeUnknown means that it may be,
+        but never after a write to that group that is sent later. It ends by the errand's deadline.
         """
 
     async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:

@@ -15,9 +15,6 @@ GENERATION_BYTES = 32 << 20
 OUTCOME_OVERHEAD_BYTES = 200
 # Without this limit, one fast clock would raise the floor above everybody else's stamps.
 MAX_STAMP_AHEAD_MS = 3000
-# Bounds how late a healed link can deliver a request, which may then undo a later one. At a quiet
-# home the floor can be far older than this.
-MAX_STAMP_BEHIND_MS = 15_000
 
 
 class Outcome(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -46,8 +43,7 @@ class Outcomes:
 
     def check_stamp(self, stamp_ms: int, wall_ms: int) -> None:
         present_ms = max(wall_ms, self.highest_ms + 1)
-        oldest_ms = max(self.floor_ms, wall_ms - MAX_STAMP_BEHIND_MS)
-        if not oldest_ms < stamp_ms <= present_ms + MAX_STAMP_AHEAD_MS:
+        if not self.floor_ms < stamp_ms <= present_ms + MAX_STAMP_AHEAD_MS:
             raise Overloaded(
                 "The request is too old for its home to run, or the two clocks disagree."
                 " It was not run this time.",

@@ -1,7 +1,8 @@
 """Takes a transaction or a read to the replica that can run it, and rides out a change of leader.
 
-Once any attempt at a write has gone unanswered it may still land, even after a heal. From then on
-only a committed outcome for its id is definite, and every other ending is OutcomeUnknown.
+Once any attempt at a write has gone unanswered it may still land, until its deadline. From then on
+only a committed outcome for its id is definite, and every other ending is OutcomeUnknown, which
+the first caller hears only once the deadline has passed.
 """
 
 import asyncio
@@ -12,9 +13,11 @@ from typing import Annotated, Generic, NamedTuple, TypeVar
 import msgspec
 
 from skerry.net.channel import Call
+from skerry.net.link_clock import HOP_MARGIN
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
+from skerry.runtime.errands import deadline_within, errand, outlast, time_left
 from skerry.runtime.errors import (
     Elsewhere,
     Forbidden,
@@ -36,10 +39,6 @@ MAX_STAMPS = 3
 # A member that is this slow may be paused, so another is asked as well.
 HEDGE_AFTER_S = 1.0
 LEADER_RETRY_S = 0.05
-# Each hop keeps this share of the time, so that a late refusal still reaches the caller.
-HOP_MARGIN = 0.1
-# Inside a group, the way back is one commit and one near hop.
-MOST_INNER_MARGIN_S = 0.3
 
 Timeout = Annotated[float, msgspec.Meta(le=MAX_TIMEOUT_S)]
 RequestId = Annotated[bytes, msgspec.Meta(min_length=REQUEST_ID_BYTES, max_length=REQUEST_ID_BYTES)]
@@ -71,14 +70,10 @@ class _Procedure(NamedTuple, Generic[Handler]):
     allow: Allow
 
 
-def _less_inner_margin(left_s: float) -> float:
-    return left_s - min(left_s * HOP_MARGIN, MOST_INNER_MARGIN_S)
-
-
 class RoutingStore:
     def __init__(self, runtime: Runtime, rpc: Rpc, replica: Replica | None) -> None:
         self._runtime, self._rpc, self.replica = runtime, rpc, replica
-        self._now = runtime.clock.monotonic
+        self._clock, self._now = runtime.clock, runtime.clock.monotonic
         self._writes: dict[str, _Procedure[Callable[[Writes, Identity, bytes], bytes]]] = {}
         self._reads: dict[str, _Procedure[Callable[[View, Identity, bytes], bytes]]] = {}
         # Only for homes whose clock disagrees with ours.
@@ -104,20 +99,24 @@ class RoutingStore:
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         runtime, rpc, replica = self._runtime, self._rpc, self.replica
-        deadline = self._now() + min(timeout_s, MAX_TIMEOUT_S)
+        deadline = deadline_within(self._clock, min(timeout_s, MAX_TIMEOUT_S))
         for _ in range(MAX_STAMPS):
-            left_s = deadline - self._now()
+            if (left_s := deadline - self._now()) <= 0:
+                raise Unavailable(f"No time was left to ask {group}. Nothing was done.")
             stamp_ms = int(runtime.clock.wall() * 1000) + self._stamp_offsets_ms.get(group, 0)
             request_id = runtime.secret_bytes(REQUEST_ID_BYTES)
-            request = WriteRequest(name, argument, left_s * (1 - HOP_MARGIN), request_id, stamp_ms)
+            request = WriteRequest(name, argument, left_s, request_id, stamp_ms)
             try:
                 if replica and group == rpc.group and not replica.is_unfit:
                     outcome = await self._write_here(replica, rpc.identity, request, deadline)
                 else:
-                    request.origin = runtime.request_ids.get(asyncio.current_task(), "")
+                    request.origin = errand.get().request_id
                     outcome = await rpc.call_group(
                         group, WRITE, request, left_s, HEDGE_AFTER_S, has_effects=True
                     )
+            except OutcomeUnknown:
+                await outlast(self._clock, deadline)
+                raise
             except Overloaded as error:
                 if not isinstance(present_ms := error.details.get("stamp_ms"), int):
                     raise
@@ -128,11 +127,12 @@ class RoutingStore:
 
     async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         rpc, replica = self._rpc, self.replica
+        timeout_s = time_left(self._clock, min(timeout_s, MAX_TIMEOUT_S))
         if replica and group == rpc.group and not replica.is_unfit:
             run = self._find(self._reads, name, rpc.identity)
             await replica.sync(timeout_s)
             return run(replica.view, rpc.identity, argument)
-        request = ReadRequest(name, argument, min(timeout_s, MAX_TIMEOUT_S) * (1 - HOP_MARGIN))
+        request = ReadRequest(name, argument, timeout_s * (1 - HOP_MARGIN))
         try:
             return (await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)).unwrap()
         except OutcomeUnknown as error:
@@ -173,16 +173,17 @@ class RoutingStore:
             return Outcome(b"", PackedError.of(error))
 
     async def _serve_write(self, peer: Identity, request: WriteRequest) -> Outcome:
-        deadline = self._now() + request.timeout_s
+        deadline = deadline_within(self._clock, request.timeout_s)
         return await self._write_here(self._receiver(peer), peer, request, deadline)
 
     def _serve_forwarded(
         self, _: Identity, forwarded: tuple[Identity, WriteRequest]
     ) -> asyncio.Future[Outcome]:
-        """The follower keeps the deadline. Here the wait ends with the commit, or with the term."""
+        """The follower stops waiting in time. Here the wait ends with the commit or the term."""
         (caller, request), replica = forwarded, self.replica
         if replica and (transactions := replica.transactions):
-            return self._submit(transactions, caller, request, request.timeout_s)
+            deadline = deadline_within(self._clock, request.timeout_s)
+            return self._submit(transactions, caller, request, deadline)
         raise Elsewhere(f"{self._rpc.name} does not lead its group.")
 
     async def _write_here(
@@ -195,8 +196,8 @@ class RoutingStore:
                 if transactions := replica.transactions:
                     return await self._run(replica, transactions, caller, request, deadline)
                 if leader and leader != self._rpc.name:
-                    request.timeout_s = _less_inner_margin(left_s)
-                    return await self._forward(leader, caller, request, left_s)
+                    request.timeout_s = left_s
+                    return await self._forward(leader, caller, request, deadline)
                 if replica.is_stranded and not may_land:
                     break
             except OutcomeUnknown:
@@ -211,7 +212,7 @@ class RoutingStore:
                 await self._pause(replica, min(self._now() + LEADER_RETRY_S, deadline))
         if may_land:
             raise OutcomeUnknown(
-                f"{self._rpc.group} did not confirm the write in time. It may still take effect."
+                f"{self._rpc.group} did not confirm the write in time. It may have taken effect."
             )
         raise replica.unavailable()
 
@@ -223,7 +224,7 @@ class RoutingStore:
         request: WriteRequest,
         deadline: float,
     ) -> Outcome:
-        outcome = self._submit(transactions, caller, request, deadline - self._now())
+        outcome = self._submit(transactions, caller, request, deadline)
         replica.deadlines.add(outcome, deadline)
         try:
             return await outcome
@@ -233,20 +234,17 @@ class RoutingStore:
             replica.deadlines.drop(outcome)
 
     def _submit(
-        self, transactions: Transactions, caller: Identity, request: WriteRequest, timeout_s: float
+        self, transactions: Transactions, caller: Identity, request: WriteRequest, deadline: float
     ) -> asyncio.Future[Outcome]:
         run = self._find(self._writes, request.name, caller)
         return transactions.submit(
-            lambda tx: run(tx, caller, request.argument),
-            _less_inner_margin(timeout_s),
-            request.id,
-            request.stamp_ms,
+            lambda tx: run(tx, caller, request.argument), deadline, request.id, request.stamp_ms
         )
 
     async def _forward(
-        self, leader: str, caller: Identity, request: WriteRequest, timeout_s: float
+        self, leader: str, caller: Identity, request: WriteRequest, deadline: float
     ) -> Outcome:
-        call = self._rpc.start(leader, FORWARD, (caller, request), timeout_s)
+        call = self._rpc.start(leader, FORWARD, (caller, request), request.timeout_s, deadline)
         self._forwards[call] = None
         try:
             return await call.answer

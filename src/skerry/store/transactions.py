@@ -2,6 +2,9 @@
 
 Every outcome, a refusal included, becomes a log entry and is released only when that is applied.
 A quorum's acknowledgement of that entry is also the proof that this replica still led.
+
+A request's deadline is checked in the step that gives it its place in the log. Whatever is sent
+after the deadline therefore comes later in this log, or in another that has dropped this entry.
 """
 
 import asyncio
@@ -31,6 +34,12 @@ MAX_IN_FLIGHT_BYTES = 64 << 20
 MAX_PARKED = 8192
 MAX_TRANSACTION_BYTES = 8 << 20
 MAX_WAITERS_PER_REQUEST = 16
+# A parked request is refused this much before its deadline, so that the refusal commits in time.
+LAST_WORD_SHARE = 0.05
+
+
+def _too_late() -> Unavailable:
+    return Unavailable("The request waited too long. Nothing was done; try again.")
 
 
 class Request:
@@ -39,7 +48,17 @@ class Request:
     With an id, its waiters get an Outcome; without, the function's own result or exception.
     """
 
-    __slots__ = ("_owner", "body", "done", "id", "patience_s", "stamp_ms", "timer", "waiters")
+    __slots__ = (
+        "_owner",
+        "body",
+        "deadline",
+        "done",
+        "id",
+        "patience_s",
+        "stamp_ms",
+        "timer",
+        "waiters",
+    )
 
     def __init__(
         self,
@@ -48,12 +67,16 @@ class Request:
         patience_s: float,
         request_id: bytes = b"",
         stamp_ms: int = 0,
+        deadline: float = math.inf,
     ) -> None:
         self._owner, self.body, self.patience_s = owner, body, patience_s
-        self.id, self.stamp_ms = request_id, stamp_ms
+        self.id, self.stamp_ms, self.deadline = request_id, stamp_ms, deadline
         self.done = False
         self.timer: asyncio.TimerHandle | None = None
         self.waiters: list[asyncio.Future[Any]] = []
+
+    def is_late(self, now: float) -> bool:
+        return now >= self.deadline
 
     def retry(self) -> None:
         if not self.done:
@@ -99,7 +122,7 @@ class Transactions:
         self._riders_alarm = Alarm(self._run_riders)
 
     def submit(
-        self, body: Callable[[Writes], bytes], patience_s: float, request_id: bytes, stamp_ms: int
+        self, body: Callable[[Writes], bytes], deadline: float, request_id: bytes, stamp_ms: int
     ) -> asyncio.Future[Outcome]:
         """Run it unless this id has run or is running. A refusal raised here is not committed."""
         outcomes = self._machine.outcomes
@@ -112,7 +135,8 @@ class Transactions:
                 request.waiters = [waiter for waiter in request.waiters if not waiter.done()]
             return request.wait()
         outcomes.check_stamp(stamp_ms, int(self._runtime.clock.wall() * 1000))
-        return self.start(Request(self, body, patience_s, request_id, stamp_ms))
+        patience_s = (deadline - self._runtime.clock.monotonic()) * (1 - LAST_WORD_SHARE)
+        return self.start(Request(self, body, patience_s, request_id, stamp_ms, deadline))
 
     def start(self, request: Request, within_s: float = 0.0) -> asyncio.Future[Any]:
         """With `within_s` it may wait that long for another, to share its messages and syncs."""
@@ -154,6 +178,8 @@ class Transactions:
         result, error = None, None
         self._is_running = True
         try:
+            if request.is_late(runtime.clock.monotonic()):
+                raise _too_late()
             result = request.body(tx)
         except Exception as raised:
             # Its traceback would hold this frame in a cycle, and only a bug needs one.
@@ -200,8 +226,7 @@ class Transactions:
     def _park(self, request: Request, postponed: Postponed) -> None:
         if request not in self._parked:
             self._parked[request] = None
-            late = Unavailable("The request waited too long. Nothing was done; try again.")
-            request.timer = self.loop.call_later(request.patience_s, request.refuse, late)
+            request.timer = self.loop.call_later(request.patience_s, request.refuse, _too_late())
         postponed.hold(request)
 
     def _close(self, request: Request) -> None:
