@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from typing import Any
 
 from simulation.checks import Violation
+from simulation.checks.order import Order
 from simulation.checks.records import UNITS, Records
 from simulation.fleet import Reply
 from simulation.world import World
@@ -17,8 +18,8 @@ UNKNOWN_OUTCOME = 504
 class Effects:
     """Every write leaves a token behind: its request id, or a name that only it uses."""
 
-    def __init__(self, records: Records) -> None:
-        self._records = records
+    def __init__(self, world: World, records: Records) -> None:
+        self._records, self._order = records, Order(world)
         self._landed: set[str] = set()
         self._refused: set[str] = set()
         # For each launch, however often it was sent with its key, the request that made it.
@@ -34,6 +35,13 @@ class Effects:
             if token in self._landed:
                 raise Violation("nothing refused appears", f"{token} got {reply}")
             self._refused.add(token)
+
+    def change_answered(self, token: str, home: str, began: float, reply: Reply) -> None:
+        self.answered(token, reply)
+        if reply.status < 300:
+            self._order.acknowledged(home, began)
+        elif reply.status == UNKNOWN_OUTCOME and token not in self._landed:
+            self._order.abandoned(token, home)
 
     def launch_answered(self, launch: str, reply: Reply, least: int, most: int) -> None:
         if reply.status != 202:
@@ -83,6 +91,7 @@ class Effects:
         if token in self._refused:
             raise Violation("nothing refused appears", f"{token} committed after its refusal")
         self._landed.add(token)
+        self._order.landed(token)
 
     def _check_deleted_on_request(self, server_id: str) -> None:
         if not self._deletes_not_refused[server_id]:

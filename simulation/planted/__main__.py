@@ -7,9 +7,9 @@ from contextlib import closing
 import click
 
 from simulation.campaign import Seed, Verdict, run_seeds
-from simulation.planted import Bug, in_fleet, in_store
+from simulation.planted import Bug, in_deadlines, in_fleet, in_store
 
-BUGS = {bug.name: bug for bug in (*in_store.BUGS, *in_fleet.BUGS)}
+BUGS = {bug.name: bug for bug in (*in_store.BUGS, *in_fleet.BUGS, *in_deadlines.BUGS)}
 MOST_SEEDS = {"store": 3000, "fleet": 200}
 
 

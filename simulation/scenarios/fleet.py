@@ -73,7 +73,7 @@ class FleetScenario:
         for client in clients:
             fleet.admin.set_limits(client.project_id, **random_limits(self.chance)).expect(200)
         load = Load(fleet, sites_stay_up=self.style == "wan")
-        effects, reads = Effects(records), Reads(world, records)
+        effects, reads = Effects(world, records), Reads(world, records)
         tenants = Tenants(load, records, effects, reads, clients)
         admins = Admins(load, records, reads, [client.project_id for client in clients])
 

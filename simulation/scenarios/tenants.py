@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from simulation.checks.answers import Effects, Reads
+from simulation.checks.answers import UNKNOWN_OUTCOME, Effects, Reads
 from simulation.checks.records import Records
 from simulation.fleet import COMPUTE, IMAGE_ID, Client, Reply, flavor_id
 from simulation.fleet.fleet import RAM_MB_PER_CORE
@@ -110,7 +110,7 @@ class Tenants:
             client = self._fleet.admin.at(client.endpoint)
 
         def judge(began: float, reply: Reply) -> None:
-            self._effects.answered(reply.headers["x-openstack-request-id"], reply)
+            self._judge_change(reply.headers["x-openstack-request-id"], server, began, reply)
             if reply.status == 404:
                 self._reads.not_found(server.id, began)
 
@@ -126,15 +126,26 @@ class Tenants:
 
     def _rename(self) -> None:
         if server := self._any_server():
-            (client, is_local), name = self._owner(server), self._load.unique("name-")
-            self._load.follow(
-                f"rename {server.id} {name}",
-                client,
-                client.begin("PUT", f"{COMPUTE}/servers/{server.id}", {"server": {"name": name}}),
-                (200, 404, 409),
-                lambda _, reply: self._effects.answered(name, reply),
-                is_local,
-            )
+            self._rename_through(server, *self._owner(server))
+
+    def _rename_through(self, server: Server, client: Client, is_local: bool) -> None:
+        name = self._load.unique("name-")
+        self._load.follow(
+            f"rename {server.id} {name}",
+            client,
+            client.begin("PUT", f"{COMPUTE}/servers/{server.id}", {"server": {"name": name}}),
+            (200, 404, 409),
+            lambda began, reply: self._judge_change(name, server, began, reply),
+            is_local,
+        )
+
+    def _judge_change(self, token: str, server: Server, began: float, reply: Reply) -> None:
+        """An owner who hears 504 turns to the server's own site, which the call may yet reach."""
+        self._effects.change_answered(token, server.site, began, reply)
+        if reply.status == UNKNOWN_OUTCOME and self._load.is_running:
+            at_home = self._load.somewhere(self._clients[server.project_id], server.site)
+            self._load.tally["changes after a 504"] += 1
+            self._rename_through(server, at_home, is_local=True)
 
     def _show(self) -> None:
         if server := self._any_server():

@@ -5,6 +5,7 @@ from skerry.lab.chaos.checks.hosts import Guest, Guests
 from skerry.lab.chaos.ending import sizes_that_fill
 from skerry.lab.chaos.guests import GuestsCopy
 from skerry.lab.chaos.history import Census, Tally
+from skerry.lab.bench.client import BROKEN
 from tests.lab.chaos.stories import three_sites
 
 
@@ -42,6 +43,15 @@ def test_a_lower_limit_binds_once_it_is_acknowledged(story, status, broken):
     story.limit(2, status, cores=2)
     assert not story.broken
     story.launch(3, "b")
+    assert story.broken == broken
+
+
+@pytest.mark.parametrize(("status", "broken"), [(504, {"quota"}), (BROKEN, set())])
+def test_a_limit_that_got_504_does_not_outlive_a_later_one(story, status, broken):
+    story.run.knows_faults = False
+    story.limit(1, status, cores=100)
+    story.limit(2, cores=2)
+    story.launch(3, "a", cores=4)
     assert story.broken == broken
 
 

@@ -14,6 +14,10 @@ from skerry.lab.chaos.run import SETTLE_S, Plan, run_chaos, under_load
 from tests.lab.waiting import eventually
 
 SMALL = {"hosts": 4, "host_size": (64, 262144, 1000)}
+COUNT_TIMEOUTS_FROM_ARRIVAL = """
+from skerry.net.link_clock import LinkClock
+LinkClock.deadline_of = lambda clock, term, now: now + term.within_s
+"""
 
 
 @pytest.mark.slow
@@ -77,6 +81,22 @@ def test_only_a_launch_of_unknown_outcome_may_land_after_the_census(
     verdict = run_chaos(make_real_fleet(**SMALL).lab.folder.path, tmp_path, plan)
     assert set(verdict.findings.broken) == broken, str(verdict)
     assert ("a complete listing left out" in str(verdict)) == (step == "audit"), str(verdict)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_planted", [False, True], ids=["as shipped", "with no deadlines"])
+def test_a_call_that_lands_after_its_504_and_a_later_change_is_caught(
+    make_real_fleet, tmp_path, monkeypatch, is_planted
+):
+    with monkeypatch.context() as at_start:
+        if is_planted:
+            (tmp_path / "sitecustomize.py").write_text(COUNT_TIMEOUTS_FROM_ARRIVAL)
+            at_start.setenv("PYTHONPATH", str(tmp_path))
+        lab = make_real_fleet(**SMALL).lab
+    plan = Plan(seed=1, seconds=5, load=0.2, faults=("strand_calls",), refills_hosts=False)
+    verdict = run_chaos(lab.folder.path, tmp_path / "history", plan)
+    assert verdict.findings.counts["changes acknowledged after a 504 for their VM"] > 0
+    assert set(verdict.findings.broken) == ({"linearizability"} if is_planted else set()), str(verdict)
 
 
 @pytest.mark.slow

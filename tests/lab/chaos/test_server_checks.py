@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.lab.bench.client import BROKEN
 from tests.lab.chaos.stories import row
 
 WRONG_STATE = "Cannot do that while it is in vm_state stopped."
@@ -57,6 +58,34 @@ def test_only_a_change_with_an_unknown_outcome_may_land_later(story, status, bro
     story.show(3, row("a"))
     story.show(60, row("a", name="new"))
     assert story.broken == broken
+
+
+@pytest.mark.parametrize(
+    ("status", "later_at", "broken"),
+    [(504, 11, {"linearizability"}), (504, 9, set()), (BROKEN, 11, set())],
+    ids=["sent after the 504", "sent before the 504", "sent after a broken connection"],
+)
+def test_a_change_may_not_land_after_one_that_followed_its_504(story, status, later_at, broken):
+    story.run.knows_faults = False
+    story.launch(1, "a")
+    story.change(2, "a", "stop", status, answered=10)
+    story.change(later_at, "a", "rename", 200, text="later")
+    story.show(12, row("a", name="later"))
+    assert not story.broken
+    story.show(13, row("a", "SHUTOFF", name="later"))
+    assert story.broken == broken
+
+
+def test_a_delete_that_is_repeated_after_a_later_change_may_still_land(story):
+    story.run.knows_faults = False
+    story.launch(1, "a")
+    story.change(2, "a", "delete", 504)
+    story.change(3, "a", "rename", 200, text="later")
+    story.show(4, row("a", name="later"))
+    for at in range(5, 35):
+        story.change(at, "a", "delete", 504)
+    story.miss(40, "a")
+    assert not story.broken
 
 
 def test_an_unknown_change_lands_at_most_once(story):

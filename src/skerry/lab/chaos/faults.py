@@ -19,6 +19,8 @@ SITES_A_LOCAL_DECK = 30
 CUT_SHARE = 0.05
 # Short enough to end before anything notices, and long enough to outlast every timeout.
 SHORT_S, LONG_S = (0.2, 6.0), (6.0, 16.0)
+# A call has reached the next site by then, and has not yet been sent to a second node there.
+CROSSING_S = 0.3
 LOCAL_REST_S = (5.0, 8.0)
 # Longer than the checker allows a heal, so that some calls have no excuse to fail.
 WIDE_REST_S = (11.0, 16.0)
@@ -106,6 +108,27 @@ class Faults:
         async with self._levers.cut(list({s.name for s in [self._run.sites[site], *others]})):
             await self._stay(site)
             await self._witness.replace_vm(site)
+        return self._nodes(site)
+
+    async def strand_calls(self, site: int) -> list[str]:
+        """Calls from another site get 504 in a frozen node or a cut, and go on after newer ones."""
+        witness, levers, sites = self._witness, self._levers, self._run.sites
+        entry = self.random.choice([n for n in range(len(sites)) if n != site] or [site])
+        through = list(range(len(self._nodes(entry))))
+        _, followers = await self._roles(site)
+        frozen = followers[: len(self._nodes(site)) // 2]
+        awake = [node for node in self._nodes(site) if node not in frozen]
+        await witness.write(site, through, entry)
+        await levers.pause(frozen)
+        in_frozen_node = asyncio.create_task(witness.write(site, through, entry))
+        await asyncio.sleep(CROSSING_S)
+        async with levers.cut([sites[site].name]):
+            await witness.write(site, through, entry)
+            await in_frozen_node
+            await witness.write(site, self._numbers(site, awake[:1]))
+            await levers.resume(frozen)
+        await self._wait(LONG_S)
+        await witness.read(site, self._numbers(site, awake))
         return self._nodes(site)
 
     async def cut_and_kill_leader(self, site: int) -> list[str]:
@@ -216,6 +239,7 @@ LOCAL = (
 )
 WIDE = (
     "cut",
+    "strand_calls",
     "cut_and_kill_leader",
     "cut_and_restart",
     "power_cut",

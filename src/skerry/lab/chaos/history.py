@@ -25,6 +25,7 @@ T = TypeVar("T")
 FORMAT = 1
 NEVER = float("inf")
 NO_SITE = -1
+TIMED_OUT = 504
 
 Action = Literal[
     "stop", "start", "reboot", "rebuild", "resize", "confirm", "revert", "rename", "mark", "delete"
@@ -48,7 +49,7 @@ class Call(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     @property
     def is_unknown(self) -> bool:
-        return self.status in (BROKEN, 500, 504)
+        return self.status in (BROKEN, 500, TIMED_OUT)
 
     @property
     def may_act(self) -> bool:

@@ -43,13 +43,17 @@ class Witness:
             for vm in await self._habits.launch(self._account, order, site):
                 self._vms[site] = vm
 
-    async def write(self, site: int, nodes: list[int]) -> float | None:
-        """Through each of those nodes at once. When the first was acknowledged, if any was."""
+    async def write(self, site: int, nodes: list[int], entry: int | None = None) -> float | None:
+        """Through each of those nodes at once. When the first was acknowledged, if any was.
+
+        The nodes are the site's own, or those of `entry`.
+        """
+        entry = site if entry is None else entry
         if (vm := self._vms.get(site)) is None:
             return None
         changes = await asyncio.gather(
             *(
-                self._recorder.change(vm, "mark", site, text=f"mark-{next(self._marks)}", node=node)
+                self._recorder.change(vm, "mark", entry, text=f"mark-{next(self._marks)}", node=node)
                 for node in nodes
             )
         )

@@ -2,19 +2,20 @@
 
 The search sweeps through time, and keeps every pair of a state and the set of open calls that have
 taken effect. A call that ends throws out the pairs in which it has not. A change with an unknown
-outcome never ends, and a refused one is left out, so any effect of it has no explanation. A row
-with an age is a read that began that much earlier.
+outcome never ends, but its chance after a 504 is over once a change that was sent later has taken
+effect. A refused one is left out, so any effect of it has no explanation. A row with an age is a
+read that began that much earlier.
 """
 
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeGuard
 
 from skerry.lab.chaos.checks import lifecycle
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.lifecycle import UNBORN, State
 from skerry.lab.chaos.checks.servers import Server, describe
-from skerry.lab.chaos.history import NEVER, Change, Row
+from skerry.lab.chaos.history import NEVER, TIMED_OUT, Change, Row
 
 MAX_POSSIBILITIES = 200_000
 EVIDENCE_LINES = 14
@@ -44,6 +45,9 @@ class _Search:
         self.possible: set[Possibility] = {(UNBORN, 0)}
         self._writes: dict[int, Callable[[State], State | None]] = {}
         self._reads: dict[int, Callable[[State], bool]] = {}
+        # The changes that have had their 504, and for each write those that had when it began.
+        self._abandoned = 0
+        self._ends_chance_of: dict[int, int] = {}
         self._admin_moves = admin_moves
 
     def begin(self, bit: int, step: _Step) -> None:
@@ -52,8 +56,11 @@ class _Search:
             self.possible = {(s, done | bit if read(s) else done) for s, done in self.possible}
             self._explore([possible for possible in self.possible if possible[1] & bit])
         elif step.write:
-            self._writes[bit] = step.write
+            self._writes[bit], self._ends_chance_of[bit] = step.write, self._abandoned
             self._explore(list(self.possible))
+
+    def abandon(self, bit: int) -> None:
+        self._abandoned |= bit
 
     def end(self, bit: int) -> None:
         self._writes.pop(bit, None)
@@ -72,7 +79,7 @@ class _Search:
             yield self._with_reads(following, done)
         for bit, write in self._writes.items():
             if not done & bit and (changed := write(state)):
-                yield self._with_reads(changed, done | bit)
+                yield self._with_reads(changed, done | bit | self._ends_chance_of[bit])
 
     def _with_reads(self, state: State, done: int) -> Possibility:
         """A read changes nothing, so taking it at the first chance loses no order."""
@@ -86,13 +93,21 @@ def linearize(server: Server, admin_moves: bool, findings: Findings) -> list[Hol
     steps = list(_steps(server))
     moments = [(step.begins, False, number) for number, step in enumerate(steps)]
     moments += [(step.ends, True, n) for n, step in enumerate(steps) if step.ends != NEVER]
+    abandoned = {n: step.source.answered for n, step in enumerate(steps) if _got_504(step.source)}
+    moments += [(answered, True, n) for n, answered in abandoned.items()]
+    first_504_at = min(abandoned.values(), default=NEVER)
+    findings.counts["changes acknowledged after a 504 for their VM"] += sum(
+        change.is_done and change.sent > first_504_at for change in server.changes
+    )
     search, held = _Search(admin_moves), 0
     holdings: list[Holding] = []
     findings.checked["linearizability"] += 1
     findings.checked["durability"] += sum(s.write is not None and s.ends != NEVER for s in steps)
     for at, is_end, number in sorted(moments):
         step, before = steps[number], search.possible
-        if is_end:
+        if is_end and number in abandoned:
+            search.abandon(1 << number)
+        elif is_end:
             search.end(1 << number)
         else:
             search.begin(1 << number, step)
@@ -115,7 +130,7 @@ def _steps(server: Server) -> Iterator[_Step]:
         if change.is_done:
             yield _Step(*span, write=partial(lifecycle.after, change=change))
         elif change.is_unknown and not (has_open_delete and change.action == "delete"):
-            has_open_delete |= change.action == "delete"
+            has_open_delete |= change.action == "delete" and not _got_504(change)
             yield _Step(change.sent, NEVER, change, write=partial(lifecycle.after, change=change))
         elif change.status == 404:
             yield _Step(*span, read=_is_absent)
@@ -124,6 +139,10 @@ def _steps(server: Server) -> Iterator[_Step]:
     for row, begins, ends in server.sightings:
         read = partial(lifecycle.shows_as, row=row) if row else _is_absent
         yield _Step(begins, ends, row, read=read)
+
+
+def _got_504(source: Change | Row | None) -> TypeGuard[Change]:
+    return isinstance(source, Change) and source.status == TIMED_OUT
 
 
 def _is_absent(state: State) -> bool:

@@ -7,9 +7,9 @@ from itertools import accumulate
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.linearize import Holding
 from skerry.lab.chaos.checks.servers import Server, describe
-from skerry.lab.chaos.history import NEVER, Change, Launch, Limit
+from skerry.lab.chaos.history import NEVER, TIMED_OUT, Change, Launch, Limit
 
-# How long after its answer a change of limit with an unknown outcome is expected to land.
+# How long a change of limit that got no proper answer is expected to take to land.
 LANDS_WITHIN_S = 30.0
 
 
@@ -18,7 +18,8 @@ class Limits:
         self._spans: list[tuple[float, float, Limit]] = []
         for change in changes:
             if change.may_act:
-                landed = change.answered + LANDS_WITHIN_S * change.is_unknown
+                is_open = change.is_unknown and change.status != TIMED_OUT
+                landed = change.answered + LANDS_WITHIN_S * is_open
                 later = (c.answered for c in changes if c.is_done and c.sent >= landed)
                 self._spans.append((change.sent, min(later, default=NEVER), change))
 
