@@ -18,6 +18,7 @@ from skerry.net.listener import Listener
 from skerry.net.tls_link import TlsLink, shake_hands
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
+from skerry.runtime.process import SystemClock
 
 WIRE_VERSION = "skerry/1"
 HANDSHAKE_TIMEOUT_S = 30.0
@@ -34,6 +35,7 @@ class TlsNetwork:
     ) -> None:
         self._files = (authorities, certificate, key)
         self._source_host = source_host
+        self._clock = SystemClock()
         self._listeners: list[Listener] = []
         self._handshakes = HandshakeQueue(HANDSHAKES_A_TURN)
         self.reload()
@@ -74,9 +76,10 @@ class TlsNetwork:
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
         connection = context.wrap_socket(plain, is_server, do_handshake_on_connect=False)
+        began_at = self._clock.monotonic()
         try:
             await shake_hands(connection)
-            return TlsLink(connection, _peer_of(connection))
+            return TlsLink(connection, _peer_of(connection), began_at)
         except BaseException:
             connection.close()
             raise

@@ -1,11 +1,11 @@
 import pytest
 
+from skerry.lab.bench.client import BROKEN
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.hosts import Guest, Guests
 from skerry.lab.chaos.ending import sizes_that_fill
 from skerry.lab.chaos.guests import GuestsCopy
 from skerry.lab.chaos.history import Census, Tally
-from skerry.lab.bench.client import BROKEN
 from tests.lab.chaos.stories import three_sites
 
 

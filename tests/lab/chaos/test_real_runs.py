@@ -96,7 +96,9 @@ def test_a_call_that_lands_after_its_504_and_a_later_change_is_caught(
     plan = Plan(seed=1, seconds=5, load=0.2, faults=("strand_calls",), refills_hosts=False)
     verdict = run_chaos(lab.folder.path, tmp_path / "history", plan)
     assert verdict.findings.counts["changes acknowledged after a 504 for their VM"] > 0
-    assert set(verdict.findings.broken) == ({"linearizability"} if is_planted else set()), str(verdict)
+    assert set(verdict.findings.broken) == ({"linearizability"} if is_planted else set()), str(
+        verdict
+    )
 
 
 @pytest.mark.slow

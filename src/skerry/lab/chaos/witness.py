@@ -53,7 +53,9 @@ class Witness:
             return None
         changes = await asyncio.gather(
             *(
-                self._recorder.change(vm, "mark", entry, text=f"mark-{next(self._marks)}", node=node)
+                self._recorder.change(
+                    vm, "mark", entry, text=f"mark-{next(self._marks)}", node=node
+                )
                 for node in nodes
             )
         )
