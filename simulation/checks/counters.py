@@ -63,6 +63,19 @@ class CounterCheck:
         self._committed = [0] * COUNTERS
         self._landed: dict[int, int] = {}
         self._refused: set[int] = set()
+        # Rises with each accepted loss. A request that spans one may be answered from either side.
+        self.history = 0
+
+    def go_back(self, undone: list[KeyChange]) -> None:
+        """`undone` has the lost changes, the latest first."""
+        self.history += 1
+        self._refused.clear()
+        for key, _, lost in undone:
+            if lost is not None and key.startswith(RECEIPT):
+                number, counter, count = msgspec.msgpack.decode(lost)
+                del self._landed[number]
+                self._committed[counter] = count - 1
+                self.told[counter] = min(self.told[counter], count - 1)
 
     def commit(self, changes: list[KeyChange]) -> None:
         for key, _, after in changes:

@@ -46,7 +46,7 @@ class CounterGroup:
         self._group = Group(GROUP, kind, 1, GROUP, members)
         self._founders = [member.name for member in members[:founders]]
         self.nodes = [world.add(Identity(kind, m.site, m.name), self._run_node) for m in members]
-        self.true_log = TrueLog(self.nodes, is_recovered, self._check.commit)
+        self.true_log = TrueLog(self.nodes, is_recovered, self._check.commit, self._check.go_back)
         self.client = world.add(Identity("operator", "", "client"), self._run_client)
         self.note("a %s of %d, on %d machines", kind, founders, machines)
 
@@ -91,6 +91,7 @@ class CounterGroup:
         self._bumps += 1
         bump = Bump(self._bumps, self._chance.randrange(COUNTERS), only_if_even, park_s)
         floor, argument = check.told[bump.counter], msgspec.msgpack.encode(bump)
+        history = check.history
         log.debug("%s", bump)
         try:
             count = await process.program.store.write(GROUP, "bump", argument, timeout_s)
@@ -98,6 +99,8 @@ class CounterGroup:
             log.debug("%s: %r", bump, error)
             self._observe(process)
             self.tally["writes refused" if isinstance(error, Refused) else "writes unknown"] += 1
+            if check.history != history:
+                return error
             if isinstance(error, Refused):
                 check.refused(bump, error)
             if isinstance(error, Conflict):
@@ -106,12 +109,13 @@ class CounterGroup:
         # An answer can come in the very step that commits, before the true log has seen it.
         self._observe(process)
         self.tally["writes acknowledged"] += 1
-        check.acknowledged(bump, int(count), floor)
+        if check.history == history:
+            check.acknowledged(bump, int(count), floor)
         return None
 
     async def read(self, process: Process, timeout_s: float) -> Exception | None:
         counter = self._chance.randrange(COUNTERS)
-        floor = self._check.told[counter]
+        floor, history = self._check.told[counter], self._check.history
         try:
             count = await process.program.store.read(GROUP, "count", b"%d" % counter, timeout_s)
         except Refused as error:
@@ -119,7 +123,8 @@ class CounterGroup:
             return error
         self._observe(process)
         self.tally["reads"] += 1
-        self._check.saw(counter, int(count), floor)
+        if self._check.history == history:
+            self._check.saw(counter, int(count), floor)
         return None
 
     async def _run_node(self, process: Process) -> Program:
@@ -141,11 +146,11 @@ class CounterGroup:
             self.true_log.observe(process, process.program.replica)
 
     def _has_agreed(self) -> bool:
-        members, last = self.members(), len(self.true_log.entries)
+        members, entries = self.members(), self.true_log.entries
         return bool(members) and all(
             is_recovered(node)
             and node.program.replica.leader is not None
-            and node.program.replica.view.revision == last
+            and node.program.replica.raft.log.committed_position == (entries[-1].term, len(entries))
             for node in members
         )
 

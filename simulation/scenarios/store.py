@@ -3,24 +3,24 @@
 A seed picks a site's timing or a region's, and three replicas, five, or a membership that keeps
 changing among six machines. Removed members keep running, as they would in the field. A frantic
 seed has many short faults, frames that are lost or late throughout, and constant elections.
+In some seeds an operator vouches for whatever waits, and disasters lose the latest disks.
 """
 
-import asyncio
 from collections import Counter
-from contextlib import suppress
 
 from simulation.checks import Violation
 from simulation.faults import KINDS, Storm, Target
+from simulation.scenarios import store_repairs
 from simulation.scenarios.group import GROUP, RECOVERY_S, CounterGroup, is_recovered
 from simulation.world import Pending, Process, Weather, World
-from skerry.runtime.errors import SkerryError
 from skerry.store.messages import TakeOver
-from skerry.store.operations import CHANGE_MEMBERS, FIND_LEADER, HAND_OVER, MemberChange
+from skerry.store.operations import HAND_OVER
 
 STORM_S = 8.0
 MEAN_FAULT_GAP_S = 0.7
 MEAN_REQUEST_GAP_S = 0.12
 MACHINES_WHEN_CHANGING = 6
+VOUCHING_SHARE = 0.35
 FRANTIC_SHARE = 0.25
 FRANTIC_FAULT_GAP_S = 1.5
 FRANTIC_PACE = 0.1
@@ -46,18 +46,22 @@ class StoreScenario:
         self._pace = 1.0 if kind == "site" else 2.0
         self._is_frantic = kind == "site" and chance.random() < FRANTIC_SHARE
         self._is_loaded = True
+        self._vouches = world.random_for("repairs").random() < VOUCHING_SHARE
         machines = MACHINES_WHEN_CHANGING if self._changes_members else founders
         self.group = group = CounterGroup(world, kind, founders, machines)
         group.tally["changing members" if self._changes_members else f"{founders} replicas"] = 1
         may_forget = 1 if self._changes_members else founders // 2
         target = Target(group.nodes, may_forget, group.leader, is_recovered)
         kinds = KINDS | {"hand_over": self._hand_over, "cut_client": self._cut_client}
+        gap_s, pace = MEAN_FAULT_GAP_S, self._pace
         if self._is_frantic:
             group.tally["frantic"] = 1
             kinds = {name: KINDS[name] for name in FRANTIC_KINDS}
-            self.storm = Storm(world, [target], kinds, FRANTIC_FAULT_GAP_S, FRANTIC_PACE)
-        else:
-            self.storm = Storm(world, [target], kinds, MEAN_FAULT_GAP_S, self._pace)
+            gap_s, pace = FRANTIC_FAULT_GAP_S, FRANTIC_PACE
+        disasters = {}
+        if self._vouches and not self._changes_members:
+            disasters = {"lose_the_latest_disks": store_repairs.lose_the_latest_disks}
+        self.storm = Storm(world, [target], kinds | disasters, gap_s, pace, tuple(disasters) * 4)
 
     def run(self) -> Counter[str]:
         group = self.group
@@ -66,7 +70,11 @@ class StoreScenario:
         group.start()
         self._request()
         if self._changes_members:
-            group.client.begin(self._change_members()).then(Pending.result)
+            changes = store_repairs.change_members(group, self.storm, lambda: self._is_loaded)
+            group.client.begin(changes).then(Pending.result)
+        if self._vouches:
+            vouching = store_repairs.keep_vouching(group, is_careful=self._changes_members)
+            group.client.begin(vouching).then(_raise_unless_it_died)
         self.storm.rage()
         if self._is_frantic:
             self.world.internet.weather = Weather(drop=0.1, reorder=0.3, longest_delay_s=1.0)
@@ -77,7 +85,15 @@ class StoreScenario:
         self._is_loaded = False
         group.wait_for_agreement()
         self._check_service()
-        group.tally.update(entries=len(group.true_log.entries), terms=group.true_log.terms_led)
+        if self._changes_members:
+            self.world.run_for(
+                max(0.0, *(n.drive.stalled_until - self.world.now for n in group.nodes))
+            )
+            group.wait_for_agreement()
+            store_repairs.lose_the_leader_during_a_removal(group, self.storm)
+        true_log = group.true_log
+        group.tally.update(entries=len(true_log.entries), terms=true_log.terms_led)
+        group.tally["entries lost by consent"] += true_log.lost_entries
         return group.tally + self.storm.counts
 
     def _request(self) -> None:
@@ -96,32 +112,6 @@ class StoreScenario:
                 request = group.bump(process, timeout_s, chance.random() < 0.25, park_s)
             process.begin(request).then(_raise_unless_it_died)
         self.world.after(chance.expovariate(1 / MEAN_REQUEST_GAP_S / self._pace), self._request)
-
-    async def _change_members(self) -> None:
-        """Wander between three voters and five."""
-        group, chance = self.group, self.world.random_for("members")
-        rpc = group.client.program.rpc
-        # An unanswered removal may still land, and two voters could not afford a lost disk.
-        may_be_removed: set[str] = set()
-        while self._is_loaded:
-            with suppress(SkerryError):
-                status = await rpc.call_group(GROUP, FIND_LEADER, None, 2.0)
-                voters, inside = status.voters, status.voters + status.learners
-                outside = [node.name for node in group.nodes if node.name not in inside]
-                staying = [voter for voter in voters if voter not in may_be_removed]
-                if status.learners and len(voters) < 5:
-                    change = MemberChange("promote", status.learners[0])
-                elif len(staying) > chance.choice((3, 4)):
-                    change = MemberChange("remove", chance.choice(staying))
-                    may_be_removed.add(change.member)
-                else:
-                    change = MemberChange("add_learner", chance.choice(outside or inside))
-                group.note("%s, of %s", change, voters)
-                await rpc.call_group(GROUP, CHANGE_MEMBERS, change, 2.0)
-                if change.action == "remove":
-                    may_be_removed.remove(change.member)
-                group.tally["member changes"] += 1
-            await asyncio.sleep(chance.expovariate(4.0))
 
     def _provoke_election(self) -> None:
         """Safety may not depend on timers, so a replica may stand for election at any moment."""

@@ -126,7 +126,7 @@ class SimulatedGroup:
             return (
                 all(r.leader and not r.is_recovering for r in replicas)
                 and any(r.is_leader for r in replicas)
-                and len({i for r in replicas for i in (r.view.revision, r.raft.log.last)}) == 1
+                and len({i for r in replicas for i in (r.machine.applied, r.raft.log.last)}) == 1
             )
 
         self.world.run_until(is_settled, 60, "the replicas to agree")

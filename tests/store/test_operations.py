@@ -157,3 +157,23 @@ def test_a_damaged_backup_is_refused(group):
         with pytest.raises(Invalid):
             restore(group, damaged, revision=1 << 40)
         assert not group.nodes[0].drive.files
+
+
+def test_a_voter_whose_removal_only_it_holds_leads_until_that_commits(world):
+    group = SimulatedGroup(world, 4)
+    leader, removed, *others = group.roles()
+    rpc, log = group.operator.program.rpc, group.replica(leader).raft.log
+    change = MemberChange("remove", removed.name)
+    group.operator.begin(rpc.call(leader.name, CHANGE_MEMBERS, change, 5.0))
+    world.run_until(lambda: len(log.config.voters) == 3)
+    world.internet.block([leader.name], [node.name for node in others])
+    removed.power_off()
+    for node in (removed, *others):
+        node.kill()  # The change was on its way to the others.
+        node.start()
+    world.run_until(lambda: removed.program and not group.replica(removed).is_recovering)
+    leader.kill()
+    assert [len(group.status(node).voters) for node in (removed, *others)] == [3, 4, 4]
+    assert group.leader(besides=removed) in others
+    assert group.do("add", via=others[0]) == b"1"
+    assert group.status(removed).role == "outsider"

@@ -167,7 +167,7 @@ def test_a_new_leader_gives_no_read_index_before_its_first_entry_commits(reader)
     assert not script[reader].read_indexes
     script.give(acks[0])
     script.talk("abc")
-    assert list(script[reader].read_indexes) == [(ticket, script["a"].leadership.first_index)]
+    assert list(script[reader].read_indexes) == [(ticket, script["a"].log.committed_position)]
 
 
 def test_an_echo_from_before_a_read_does_not_confirm_it():

@@ -5,7 +5,7 @@ from skerry.runtime.errors import Conflict, Unavailable
 from skerry.store import init_replica
 from skerry.store.messages import Entry, Fetch
 from skerry.store.operations import VOUCH, Vouch
-from skerry.store.raft import MAX_COPY_BYTES
+from skerry.store.recovery import MAX_COPY_BYTES, answer_fetch
 from tests.store.group import SimulatedGroup
 
 
@@ -180,7 +180,7 @@ def test_repeated_fetches_cannot_fill_a_slow_link(group):
     raft = leader.program.store.replica.raft
 
     def bytes_copied(after):
-        raft._answer_fetch("asker", Fetch(raft.state.term, {}, 1, after))
+        answer_fetch(raft.stable, "asker", Fetch(raft.state.term, {}, 1, after))
         return sum(len(entry.data) for entry in raft.stable.outbox.pop()[1].entries)
 
     group.do("add")

@@ -84,7 +84,7 @@ class Compaction:
         tables = self._machine.tables
         head = SnapshotHead(
             self._rpc.group,
-            self._raft.log.base_at(tables.revision),
+            self._raft.log.base_at(self._machine.applied),
             self._raft.state.term,
             self._machine.outcomes.highest_ms,
             len(tables.values),
@@ -134,9 +134,9 @@ class Compaction:
             await asyncio.sleep(SWITCH_POLL_S)
 
     def _trim_memory(self, now: float) -> None:
-        log, applied = self._raft.log, self._machine.tables.revision
+        log, applied = self._raft.log, self._machine.applied
         self._trim_at = now + TRIM_EVERY_S
-        self._machine.feeds.trim(self._applied_at_last_trim)
+        self._machine.feeds.trim(self._applied_at_last_trim + self._machine.tables.revision_lead)
         kept = KEPT_BYTES * (log.last - log.base.index) // max(log.size_bytes, 1)
         needs = [applied, log.durable, self._pinned]
         receivers = self._exports.indexes(now)

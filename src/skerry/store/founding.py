@@ -15,7 +15,7 @@ from skerry.runtime.errors import Conflict, Invalid
 from skerry.store.files import ReplicaFiles
 from skerry.store.messages import Base, Config, Entry, HardState, Write
 from skerry.store.snapshot import Snapshot, read_snapshot
-from skerry.store.tables import RESTORED_AT
+from skerry.store.tables import RESTORED_AT, REVISION_LEAD
 
 # A restored group must be ahead of every revision and term that its former self handed out, also
 # after an earlier restore of the same backup. No group commits a million entries a second.
@@ -37,7 +37,12 @@ async def init_replica(
 def restored_revision(backup: bytes, wall_s: float, known: Iterable[int] = ()) -> int:
     """Where a restored group begins. `known` has terms and revisions of its former self."""
     head = read_snapshot(backup).head
-    highest, by_clock = max(head.base.index, head.term, *known), int(wall_s * REVISIONS_PER_SECOND)
+    return leap(wall_s, max(head.base.index, head.term, *known))
+
+
+def leap(wall_s: float, highest: int) -> int:
+    """A number past every term and revision of a group, even those that no survivor has seen."""
+    by_clock = int(wall_s * REVISIONS_PER_SECOND)
     return by_clock if by_clock > highest else highest + RESTORE_JUMP + by_clock % RESTORE_JUMP
 
 
@@ -63,6 +68,7 @@ async def restore_replica(
     base = Base(revision, revision, config)
     floor_ms = max(head.stamp_floor_ms, int(runtime.clock.wall()) * 1000)
     values[RESTORED_AT] = b"%d" % revision
+    values.pop(REVISION_LEAD, None)
     head = replace(head, base=base, term=revision, stamp_floor_ms=floor_ms, keys=len(values))
     await files.prepare(Snapshot(head, values).pieces(files.new_salt()))
     await files.append(Write(HardState(term=revision), revision, [], revision, base))

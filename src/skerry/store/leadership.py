@@ -156,7 +156,7 @@ class Leadership:
                 self.needs_flush = True
 
     def tick(self, now: float) -> bool:
-        """Returns whether a quorum still follows."""
+        """Returns whether a quorum still follows, and its own removal has not committed."""
         has_slow_read = self._reads and now - self._reads[0][1] > self._timing.hedge_s
         if has_slow_read or now >= self.hedge_at:
             self._ask_everybody()
@@ -174,7 +174,7 @@ class Leadership:
             heard += follower.is_voter and follower.silent_beats <= self._timing.silent_beats
             if now - follower.sent_at > self._timing.heartbeat_s / 4:
                 follower.is_due = True
-        return heard >= self._others_needed
+        return heard >= self._others_needed and self._log.may_be_needed_to_lead(self._stable.name)
 
     def flush(self, now: float) -> None:
         log, successor = self._log, self.successor
@@ -205,7 +205,7 @@ class Leadership:
         for follower in self.followers.values():
             follower.is_voter = follower.name in config.voters
         self._voters = [follower for follower in self.followers.values() if follower.is_voter]
-        self._others_needed = config.quorum - 1
+        self._others_needed = config.quorum - (self._stable.name in config.voters)
         self._ask_everybody()
 
     def _ask_everybody(self) -> None:

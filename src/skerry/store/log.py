@@ -1,6 +1,6 @@
 """The entries after a base, in memory, and how much of them the disk has.
 
-base.index <= commit <= last, and a committed entry never changes.
+base.index <= commit <= last, and a committed entry never changes. Terms never fall along a log.
 """
 
 import math
@@ -41,6 +41,14 @@ class Log:
     def config_is_committed(self) -> bool:
         return self._configs[-1][0] <= self.commit
 
+    @property
+    def committed_position(self) -> Position:
+        return self.term_at(self.commit), self.commit
+
+    def may_be_needed_to_lead(self, name: str) -> bool:
+        """Until its removal commits, a voter may hold the only log that the others can elect."""
+        return name in self.config.voters or name in self.base_at(self.commit).config.voters
+
     def entry(self, index: int) -> Entry:
         return self._entries[index - self.base.index - 1]
 
@@ -51,6 +59,18 @@ class Log:
     def has(self, index: int, term: int) -> bool:
         """Whether the log agrees up to here with a leader's, as its committed part always does."""
         return index < self.base.index or (index <= self.last and self.term_at(index) == term)
+
+    def is_contradicted(self, after: int, after_term: int, entries: list[Entry]) -> bool:
+        """Whether this piece of another log cannot share its history with what is committed."""
+        if after > self.commit:
+            return False
+        if after == self.commit:
+            return self.term_at(after) != after_term
+        terms = [after_term, *(entry.term for entry in entries[: self.commit - after])]
+        return any(
+            term > self.base.term if index < self.base.index else term != self.term_at(index)
+            for index, term in enumerate(terms, after)
+        )
 
     def base_at(self, index: int) -> Base:
         config = next(config for at, config in reversed(self._configs) if at <= index)
@@ -88,12 +108,15 @@ class Log:
         self.commit = max(self.commit, min(commit, index))
         return index
 
+    def discard_for(self, base: Base) -> None:
+        """Keep nothing, as a snapshot that ends at `base` takes the place of all of it."""
+        kept = min(self.commit, base.index)
+        self.handed, self.durable = min(self.handed, kept), min(self.durable, kept)
+        self.restart_at(base)
+
     def truncate(self, last: int) -> None:
         if last < self.commit:
-            raise BrokenInvariant(
-                f"Entry {last + 1} is committed here, but the group has a different one. A majority"
-                " of its disks went back in time. Move this data directory aside."
-            )
+            raise BrokenInvariant(f"Entry {last + 1} is committed, so it cannot be replaced.")
         self._drop(slice(last - self.base.index, None))
         self.last = last
         self.handed, self.durable = min(self.handed, last), min(self.durable, last)

@@ -9,7 +9,7 @@ import msgspec
 from skerry.store.feeds import Feeds
 from skerry.store.outcomes import Outcome, Outcomes
 from skerry.store.snapshot import Snapshot
-from skerry.store.tables import KeyWrites, Tables
+from skerry.store.tables import RESTORED_AT, REVISION_LEAD, KeyWrites, Tables
 
 
 class Effect(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -26,20 +26,32 @@ decode_effect = msgspec.msgpack.Decoder(Effect).decode
 class Machine:
     def __init__(self, snapshot: Snapshot | None, now: float) -> None:
         self.feeds = Feeds()
+        # The index of the last entry that is applied.
+        self.applied = 0
         self.tables, self.outcomes = Tables({}, 0), Outcomes(0, now)
         if snapshot:
             self.load(snapshot, now)
 
     def load(self, snapshot: Snapshot, now: float) -> None:
-        self.tables.load(snapshot.values, snapshot.head.base.index)
+        self.applied = snapshot.head.base.index
+        self.tables.load(snapshot.values, self.applied)
         self.outcomes = Outcomes(snapshot.head.stamp_floor_ms, now)
         self.feeds.restart(self.tables.revision)
 
-    def apply(self, revision: int, effect: Effect | None, now: float) -> None:
+    def as_if_restored(self, index: int, revision: int) -> Effect:
+        """For the entry at `index`: whoever saw a later state than this one must learn so."""
+        revision = max(revision, index + self.tables.revision_lead)
+        return Effect({RESTORED_AT: b"%d" % revision, REVISION_LEAD: b"%d" % (revision - index)})
+
+    def apply(self, index: int, effect: Effect | None, now: float) -> None:
         tables = self.tables
+        self.applied, revision = index, index + tables.revision_lead
         if effect is not None:
             self.feeds.record(revision, effect.writes, tables.values)
             tables.apply(revision, effect.writes)
             if effect.outcome is not None:
                 self.outcomes.record(effect.request_id, effect.stamp_ms, effect.outcome, now)
+            if REVISION_LEAD in effect.writes:
+                tables.load(tables.values, index)
+                return self.feeds.restart(tables.revision)
         tables.revision = revision

@@ -9,6 +9,9 @@ Count = Annotated[int, msgspec.Meta(ge=0)]
 Position = tuple[int, int]
 # How many times each replica is known to have recovered. Never changed in place.
 Incarnations = dict[str, int]
+# Two more keys, which name no replica: the term that the latest vouch leapt to, and the same for
+# the latest that accepted a loss. They spread and are stored with the rest.
+VOUCHED, LOSS_ACCEPTED = "vouched", "loss accepted"
 
 
 class Config(msgspec.Struct, array_like=True, frozen=True):
@@ -44,6 +47,8 @@ class HardState(msgspec.Struct, array_like=True):
     epoch: int = 0
     # This disk is known to have lost something, and the replica has not recovered since.
     damaged: bool = False
+    # Who was seen to lead `term`. It goes to disk with that leader's entries.
+    leader: str | None = None
 
 
 class Write(msgspec.Struct, array_like=True, frozen=True):

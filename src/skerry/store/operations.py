@@ -12,9 +12,10 @@ from skerry.net.rpc import Method, Rpc, any_node, operators
 from skerry.net.topology import Identity, group_of
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Conflict, Elsewhere, Invalid, OutcomeUnknown, Refused
+from skerry.store.founding import leap
 from skerry.store.interface import Status
 from skerry.store.leadership import Leadership
-from skerry.store.messages import Config
+from skerry.store.messages import Config, Count
 from skerry.store.replica import Replica
 from skerry.store.transfer import download
 
@@ -28,6 +29,8 @@ class Vouch(msgspec.Struct, frozen=True):
     """The operator's word that this disk has lost nothing, or that its loss is accepted."""
 
     accept_loss: bool = False
+    # From `leap`, and the same for every replica. With none, the replica goes by its own clock.
+    term: Count = 0
 
 
 class MemberChange(msgspec.Struct, frozen=True):
@@ -80,7 +83,9 @@ class Operations:
                     " going on without the other replicas may lose acknowledged writes. Nothing was"
                     " changed. Bring them back, or vouch again and accept the loss."
                 )
-            recovery.vouched = True
+            highest = max(self._raft.state.term, self._replica.view.revision)
+            term = vouch.term or leap(self._rpc.runtime.clock.wall(), highest)
+            recovery.vouch(term, vouch.accept_loss)
         return self._replica.status()
 
     async def _find_leader(self, _: Identity, __: None) -> Status:
@@ -100,6 +105,8 @@ class Operations:
         leadership, log = await self._confirmed_leadership(), self._raft.log
         if not log.config_is_committed:
             raise Elsewhere("An earlier change of members has not committed yet.")
+        if self._rpc.name not in log.config.voters:
+            raise Elsewhere(f"{self._rpc.name} has been removed, and is stepping down.")
         if change.action == "remove" and change.member == self._rpc.name:
             await self._hand_over(_, None)
             raise Elsewhere("It has handed over, so that it can be removed.")

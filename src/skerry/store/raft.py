@@ -5,6 +5,9 @@ and applies up to `log.commit`. It calls `tick` at `deadline`, and at a leader's
 
 A replica that is recovering neither votes, campaigns nor reads, and its acknowledgements do not
 count. Whatever it said in an earlier incarnation stops counting wherever the new one is known.
+
+A replica that a vouch left out may have committed entries that the group went on without. It
+answers no read from them, and gives up all that it holds for a snapshot once it is contradicted.
 """
 
 import math
@@ -14,7 +17,9 @@ from random import Random
 
 from skerry.store.election import Campaign, ElectionTimer
 from skerry.store.leadership import Leadership
+from skerry.store.log import BrokenInvariant
 from skerry.store.messages import (
+    VOUCHED,
     Ack,
     Append,
     Base,
@@ -22,6 +27,7 @@ from skerry.store.messages import (
     Echo,
     Fetch,
     Message,
+    Position,
     Probe,
     ReadIndex,
     ReadRequest,
@@ -31,7 +37,7 @@ from skerry.store.messages import (
     Vote,
     VoteRequest,
 )
-from skerry.store.recovery import Phase, Recovery
+from skerry.store.recovery import Phase, Recovery, answer_fetch, answer_survey
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 
@@ -42,8 +48,7 @@ READ_RETRY_S = 0.2
 # If the work itself is too much, each successor is starved in turn, and moving only adds to it.
 STARVED_HAND_OVER_EVERY_S = 30.0
 
-# A fetch is repeated every heartbeat, so a lossy WAN link must carry its answer in less than one.
-MAX_COPY_BYTES = 32 << 10
+WENT_BACK = "A majority of the disks went back in time. Move this data directory aside."
 
 
 class Raft:
@@ -71,13 +76,16 @@ class Raft:
         self.has_news = True
         # Set when this log cannot be extended without a snapshot; the caller fetches and clears it.
         self.snapshot_source: str | None = None
-        # (ticket, index): reads up to that ticket are linearizable once that index is applied.
-        self.read_indexes: deque[tuple[int, int]] = deque(maxlen=MAX_READ_INDEXES)
+        # The leader has committed entries that this log lacks.
+        self.is_behind = False
+        # This term's leader or source lacks entries that are committed here.
+        self.has_diverged = False
+        # Reads up to each ticket are linearizable once the entry at its position is applied.
+        self.read_indexes: deque[tuple[int, Position]] = deque(maxlen=MAX_READ_INDEXES)
         # Tickets start at random, so that an answer to an earlier process matches none of them.
         self._read_asked = self._read_sent = self._read_answered = random.getrandbits(60) + 1
         self._read_sent_at = now
         self._timer = ElectionTimer(timing, random, now)
-        self._followed: tuple[int, str] | None = None
         self._agreed = 0
         self._owes_ack = False
         if not self.state.epoch:
@@ -152,10 +160,12 @@ class Raft:
         log = self.log
         if source_term > self.state.term:
             self._enter_term(source_term, now)
-        if self.leadership or log.has(base.index, base.term):
+        is_replacement = self.has_diverged and source_term == self.state.term
+        is_needless = base.index <= log.commit or log.has(base.index, base.term)
+        if self.leadership or (is_needless and not is_replacement):
             return False
-        log.truncate(log.commit)
-        log.restart_at(base)
+        self.is_behind = self.has_diverged = False
+        log.discard_for(base)
         self.stable.rebase(base)
         self._agreed = self.stable.sync_through = base.index
         if self.recovery:
@@ -208,6 +218,8 @@ class Raft:
             case Append() | Probe() | VoteRequest() if not is_current:
                 # Only its term matters: it tells the sender that its own is over.
                 self.stable.send(sender, Ack(state.term, state.incarnations, 0, False, True, True))
+            case Append():
+                self._note_leader(sender)
             case VoteRequest():
                 self._vote(sender, message, now)
             case Vote() if is_current:
@@ -216,14 +228,17 @@ class Raft:
                 self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
                 self._campaign(now, is_pre_vote=False)
             case Survey():
-                self._answer_survey(sender, message)
+                answer_survey(self.stable, sender, message, self.recovery is not None)
             case SurveyReply() if self.recovery:
                 self.recovery.hear(sender, message, now)
             case Fetch():
-                self._answer_fetch(sender, message)
+                answer_fetch(self.stable, sender, message)
             case Copy() if self.recovery and self.leader is None:
                 self._agreed = self.stable.sync_through = 0
-                if self.recovery.copy(message, now):
+                is_awaited = self.recovery.awaits(message) and self._predates_a_vouch()
+                if (is_awaited and self._diverges_from(message)) or self.recovery.copy(
+                    message, now
+                ):
                     self.snapshot_source = sender
 
     def _set_leader(self, leader: str | None) -> None:
@@ -233,17 +248,20 @@ class Raft:
         if self.leadership or self.campaign:
             self._timer.restart(now)
         self.leadership = self.campaign = None
+        self.is_behind = self.has_diverged = False
         self._agreed = self.stable.sync_through = 0
         self._set_leader(None)
 
     def _enter_term(self, term: int, now: float) -> None:
-        self.state.term, self.state.voted_for = term, None
+        self.state.term, self.state.voted_for, self.state.leader = term, None, None
         self.stable.is_dirty = True
         self._stand_down(now)
 
     def _recover(self, now: float) -> None:
         self._stand_down(now)
-        self.recovery = Recovery(self.stable, self.timing, self._random, self._acquaintances, now)
+        self.recovery = Recovery(
+            self.stable, self.timing, self._random, self._acquaintances, self._enter_term, now
+        )
 
     def _forget(self, name: str, now: float) -> None:
         if self.recovery:
@@ -260,14 +278,19 @@ class Raft:
         if self.recovery and not self.recovery.accepts_entries:
             return
         log = self.log
-        self._timer.hear_leader(now, self._followed == (append.term, leader))
+        self._timer.hear_leader(now, self.state.leader == leader)
         if self.leader != leader or self.campaign:
-            self._followed, self.campaign = (append.term, leader), None
+            self._note_leader(leader)
+            self.campaign = None
             self._set_leader(leader)
         if append.read_ticket:
             self._answer_reads(append.read_ticket, append.commit)
         if self._read_answered < self._read_sent and now - self._read_sent_at > READ_RETRY_S:
             self._read_sent = self._read_answered
+        self.is_behind = True
+        if self._diverges_from(append):
+            self.snapshot_source, self.has_news = leader, True
+            return self._acknowledge(0, now)
         if not log.has(append.after, append.after_term):
             if append.is_oldest:
                 self.snapshot_source, self.has_news = leader, True
@@ -275,6 +298,7 @@ class Raft:
             self._acknowledge(resume_at, now, rejected_round=append.round)
             return
         self._agreed = max(self._agreed, log.merge(append.after, append.entries, append.commit))
+        self.is_behind = log.commit < append.commit
         if self.recovery:
             self.recovery.seal_if_copied()
         if append.wants_ack:
@@ -283,6 +307,24 @@ class Raft:
             stable.sync_through = self._agreed
             if not is_new or stable.stalled_s(now) > ACK_WAIT_S:
                 self._owes_ack = True
+
+    def _note_leader(self, leader: str) -> None:
+        state = self.state
+        if state.leader not in (None, leader):
+            raise BrokenInvariant(
+                f"Both {state.leader} and {leader} have led term {state.term}. {WENT_BACK}"
+            )
+        state.leader = leader
+
+    def _predates_a_vouch(self) -> bool:
+        return self.log.committed_position[0] < self.state.incarnations.get(VOUCHED, 0)
+
+    def _diverges_from(self, other: Append | Copy) -> bool:
+        if self.log.is_contradicted(other.after, other.after_term, other.entries):
+            if not self._predates_a_vouch():
+                raise BrokenInvariant(f"The group lacks entries committed here. {WENT_BACK}")
+            self.has_diverged = True
+        return self.has_diverged
 
     def _acknowledge(self, index: int, now: float, rejected_round: int = 0) -> None:
         if self.leader:
@@ -302,7 +344,7 @@ class Raft:
     def _answer_reads(self, ticket: int, index: int) -> None:
         if self._read_answered < ticket <= self._read_asked:
             self._read_answered = ticket
-            self.read_indexes.append((ticket, index))
+            self.read_indexes.append((ticket, (self.state.term, index)))
 
     def _escape_bad_disk(self, leadership: Leadership, now: float) -> None:
         for follower in leadership.successors():
@@ -320,7 +362,7 @@ class Raft:
     def _campaign(self, now: float, is_pre_vote: bool) -> None:
         state, voters = self.state, self.log.config.voters
         is_stalled = self.stable.stalled_s(now) > self.timing.slow_disk_s
-        if self.recovery or self.name not in voters or is_stalled:
+        if self.recovery or is_stalled or not self.log.may_be_needed_to_lead(self.name):
             self.campaign = None
             self._timer.restart(now)
             return
@@ -330,7 +372,7 @@ class Raft:
         self.campaign = Campaign(is_pre_vote)
         self._timer.await_votes(now, is_pre_vote)
         send = self.stable.send if is_pre_vote else self.stable.promise
-        for voter in voters:
+        for voter in dict.fromkeys((*voters, self.name)):
             if voter == self.name:
                 # Its own vote counts only once it is synced, so it too goes through the outbox.
                 send(voter, Vote(state.term, state.incarnations, is_pre_vote))
@@ -355,48 +397,22 @@ class Raft:
 
     def _count_vote(self, voter: str, vote: Vote, now: float) -> None:
         campaign, config = self.campaign, self.log.config
-        if not campaign or campaign.is_pre_vote != vote.is_pre_vote or voter not in config.voters:
+        if not campaign or campaign.is_pre_vote != vote.is_pre_vote:
             return
         # A vote for this replica's earlier incarnation judged a log that it may have lost.
         if vote.incarnations.get(self.name) != self.state.incarnations.get(self.name):
             return
         campaign.votes.add(voter)
-        if len(campaign.votes) < config.quorum or self.name not in campaign.votes:
+        if (
+            len(campaign.votes.intersection(config.voters)) < config.quorum
+            or self.name not in campaign.votes
+        ):
             return
         if campaign.is_pre_vote:
             self._campaign(now, is_pre_vote=False)
         else:
             self.campaign, self._owes_ack = None, False
+            self._note_leader(self.name)
             self.leadership = Leadership(self.stable, self.timing, self._answer_reads, now)
             self.stable.sync_through = math.inf
             self._set_leader(self.name)
-
-    def _answer_survey(self, sender: str, survey: Survey) -> None:
-        state, log = self.state, self.log
-        reply = SurveyReply(
-            state.term,
-            state.incarnations,
-            survey.nonce,
-            log.position,
-            log.config,
-            self.recovery is not None,
-            state.damaged,
-        )
-        self.stable.promise(sender, reply)
-
-    def _answer_fetch(self, sender: str, fetch: Fetch) -> None:
-        state, log = self.state, self.log
-        after = min(max(fetch.after, log.base.index), log.last)
-        # A replica that may need a snapshot first could not use any entries yet.
-        entries = log.batch_after(after, MAX_COPY_BYTES)[0] if fetch.after >= after else []
-        copy = Copy(
-            state.term,
-            state.incarnations,
-            fetch.nonce,
-            after,
-            log.term_at(after),
-            entries,
-            log.commit,
-            log.position,
-        )
-        self.stable.send(sender, copy)

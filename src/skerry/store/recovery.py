@@ -10,15 +10,30 @@ A rolled-back disk passes its own checksums, so the evidence has to come from th
 
 A recovery quorum is a majority of the voters among the others that are not recovering, or else
 all the others, provided that no majority is known to be damaged.
+
+On an operator's word any majority will do, though the others may then know of terms that it has
+not heard of. So the replica first leaps to a term past all of those, and never acts in one of them.
 """
 
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
 from random import Random
 
-from skerry.store.messages import Config, Copy, Fetch, Position, Survey, SurveyReply
+from skerry.store.messages import (
+    LOSS_ACCEPTED,
+    VOUCHED,
+    Config,
+    Copy,
+    Fetch,
+    Position,
+    Survey,
+    SurveyReply,
+)
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
+
+# A fetch is repeated every heartbeat, so a lossy WAN link must carry its answer in less than one.
+MAX_COPY_BYTES = 32 << 10
 
 
 class Phase(Enum):
@@ -35,12 +50,14 @@ class Recovery:
         timing: Timing,
         random: Random,
         acquaintances: Callable[[], Iterable[str]],
+        enter_term: Callable[[int, float], None],
         now: float,
     ) -> None:
         self._stable, self._timing, self._random = stable, timing, random
-        self._acquaintances = acquaintances
+        self._acquaintances, self._enter_term = acquaintances, enter_term
         self.phase = Phase.LEARN
-        self.vouched = False
+        # What an operator's word adds to the incarnations, should the word be needed.
+        self._word: dict[str, int] = {}
         self.source = ""
         self.target: Position = (0, 0)
         self._fetch_after = 0
@@ -52,6 +69,11 @@ class Recovery:
     @property
     def accepts_entries(self) -> bool:
         return self.phase in (Phase.COPY, Phase.SEAL)
+
+    def vouch(self, term: int, accepts_loss: bool) -> None:
+        self._word[VOUCHED] = term
+        if accepts_loss:
+            self._word[LOSS_ACCEPTED] = term
 
     def tick(self, now: float, has_leader: bool) -> None:
         self.deadline = now + self._timing.heartbeat_s
@@ -76,6 +98,9 @@ class Recovery:
         if name == self._stable.name and self.phase is not Phase.LEARN:
             self._stable.state.epoch = 0
             self._survey(Phase.LEARN, now)
+
+    def awaits(self, copy: Copy) -> bool:
+        return copy.nonce == self._nonce and self.phase is Phase.COPY and copy.last >= self.target
 
     def copy(self, copy: Copy, now: float) -> bool:
         """Take entries from the source. Returns whether its snapshot is needed first."""
@@ -146,24 +171,33 @@ class Recovery:
         heard = [(reply.last, name, reply.config) for name, reply in self._replies.items()]
         return max([(log.position, self._stable.name, log.config), *heard], key=lambda h: h[0])
 
-    def _has_quorum(self, config: Config, now: float) -> bool:
+    def _has_quorum(self, config: Config) -> bool:
         replies = [self._replies[name] for name in config.voters if name in self._replies]
         if sum(not reply.recovering for reply in replies) >= config.quorum:
             return True
         is_voter = self._stable.name in config.voters
         heard = len(replies) + is_voter
-        if not heard or heard < config.quorum:
-            return False
-        if self.vouched:
-            waited = now - self._survey_began >= self._timing.election_s[1]
-            return waited or heard == len(config.voters)
         damaged = sum(r.damaged for r in replies) + (is_voter and self._stable.state.damaged)
-        return heard == len(config.voters) and damaged < config.quorum
+        return 0 < heard == len(config.voters) and damaged < config.quorum
+
+    def _has_vouched_quorum(self, config: Config, now: float) -> bool:
+        heard = sum(name in self._replies or name == self._stable.name for name in config.voters)
+        has_waited = now - self._survey_began >= self._timing.election_s[1]
+        return (
+            bool(self._word) and heard >= (config.quorum if has_waited else len(config.voters)) > 0
+        )
+
+    def _leap(self, now: float) -> None:
+        self._stable.learn_incarnations(self._word)
+        if self._word[VOUCHED] > self._stable.state.term:
+            self._enter_term(self._word[VOUCHED], now)
 
     def _conclude(self, now: float) -> None:
         position, holder, config = self._best()
-        if not self._has_quorum(config, now):
-            return
+        if not self._has_quorum(config):
+            if not self._has_vouched_quorum(config, now):
+                return
+            self._leap(now)
         stable = self._stable
         if self.phase is Phase.LEARN:
             latest = stable.state.incarnations.get(stable.name, 0)
@@ -175,3 +209,35 @@ class Recovery:
         self.seal_if_copied()
         if self.phase is Phase.COPY:
             self._fetch()
+
+
+def answer_survey(stable: Stable, asker: str, survey: Survey, is_recovering: bool) -> None:
+    state, log = stable.state, stable.log
+    reply = SurveyReply(
+        state.term,
+        state.incarnations,
+        survey.nonce,
+        log.position,
+        log.config,
+        is_recovering,
+        state.damaged,
+    )
+    stable.promise(asker, reply)
+
+
+def answer_fetch(stable: Stable, asker: str, fetch: Fetch) -> None:
+    state, log = stable.state, stable.log
+    after = min(max(fetch.after, log.base.index), log.last)
+    # A replica that may need a snapshot first could not use any entries yet.
+    entries = log.batch_after(after, MAX_COPY_BYTES)[0] if fetch.after >= after else []
+    copy = Copy(
+        state.term,
+        state.incarnations,
+        fetch.nonce,
+        after,
+        log.term_at(after),
+        entries,
+        log.commit,
+        log.position,
+    )
+    stable.send(asker, copy)

@@ -22,8 +22,9 @@ from skerry.store.compaction import Compaction
 from skerry.store.feeds import Notify
 from skerry.store.files import Loaded, ReplicaFiles
 from skerry.store.interface import Change, Status, View, Writes
-from skerry.store.machine import Machine, decode_effect
-from skerry.store.messages import Message
+from skerry.store.leadership import Leadership
+from skerry.store.machine import Machine, decode_effect, encode_effect
+from skerry.store.messages import LOSS_ACCEPTED, Message
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
@@ -116,10 +117,20 @@ class Replica:
         """Whether it has been without a leader for longer than an election takes."""
         return self._now() - self._leaderless_since > self.raft.timing.leaderless_s
 
+    @property
+    def is_stuck(self) -> bool:
+        """Whether its disk keeps it from taking what is committed, so that a read would wait."""
+        return self.raft.is_behind and self._disk_trouble() is not None
+
     def unavailable(self) -> Unavailable:
         group = self._rpc.group
-        if obstacle := self._obstacle():
+        if (obstacle := self._obstacle()) and not self._disk_trouble():
             return Unavailable(f"{self._rpc.name} is recovering: {obstacle}.")
+        if (obstacle or self.raft.leader) and (trouble := self._disk_trouble()):
+            return Unavailable(
+                f"{self._rpc.name} is held up by its disk: {trouble}. Nothing was done. Use another"
+                f" node of {group}."
+            )
         return Unavailable(
             f"{group} has no working majority of its replicas. Nothing was done. Try again; if this"
             " lasts, `skerry doctor` says why."
@@ -127,12 +138,8 @@ class Replica:
 
     def status(self) -> Status:
         raft, config = self.raft, self.raft.log.config
-        stalled_s = raft.stable.stalled_s(self._now())
-        trouble = self._writer.fault or self.compaction.fault
-        if trouble is None and stalled_s > raft.timing.slow_disk_s:
-            trouble = f"a sync has been waiting for {stalled_s:.0f} s"
         roles = {
-            "recovering": raft.recovery or self._withdrawn,
+            "recovering": raft.recovery or raft.has_diverged or self._withdrawn,
             "leader": raft.leadership,
             "candidate": raft.campaign,
             "follower": raft.name in config.voters,
@@ -148,9 +155,9 @@ class Replica:
             voters=config.voters,
             learners=config.learners,
             commit=raft.log.commit,
-            applied=self.machine.tables.revision,
+            applied=self.machine.applied,
             keys=len(self.machine.tables.values),
-            disk_trouble=trouble,
+            disk_trouble=self._disk_trouble(),
         )
 
     async def sync(self, timeout_s: float) -> None:
@@ -160,7 +167,7 @@ class Replica:
 
     def after_sync(self, then: Callable[[Refused | None], None], timeout_s: float) -> None:
         now, readers = self._now(), self._readers
-        if now - self._leaderless_since > self.raft.timing.leaderless_s:
+        if self.is_stuck or now - self._leaderless_since > self.raft.timing.leaderless_s:
             raise self.unavailable()
         if len(readers) >= MAX_WAITING_READS:
             raise Overloaded("Too many reads are waiting. Try again shortly.")
@@ -177,8 +184,13 @@ class Replica:
             self.wake()
 
     def was_deleted(self, prefix: bytes, key: bytes) -> bool:
-        machine, is_served = self.machine, self._leaderless_since == math.inf
-        return machine.feeds.was_deleted(prefix, key, machine.tables.revision) and is_served
+        machine, raft = self.machine, self.raft
+        return (
+            machine.feeds.was_deleted(prefix, key, machine.tables.revision)
+            and self._leaderless_since == math.inf
+            # What it applied under an earlier leader may be a loss that was accepted since.
+            and raft.log.term_at(raft.log.commit) == raft.state.term
+        )
 
     def write_now(
         self, transaction: Callable[[Writes], T], within_s: float = 0.0
@@ -230,7 +242,16 @@ class Replica:
 
     def _obstacle(self) -> str | None:
         recovery = self.raft.recovery
+        if self.raft.has_diverged and not self._withdrawn:
+            return "it holds writes that were given up in a vouch, and is copying the group's state"
         return self._withdrawn or (recovery.explain() if recovery else None)
+
+    def _disk_trouble(self) -> str | None:
+        stalled_s = self.raft.stable.stalled_s(self._now())
+        trouble = self._writer.fault or self.compaction.fault
+        if trouble is None and stalled_s > self.raft.timing.slow_disk_s:
+            return f"a sync has been waiting for {stalled_s:.0f} s"
+        return trouble
 
     def _stop(self, _: object) -> None:
         self._is_stopped = True
@@ -278,7 +299,7 @@ class Replica:
                         self._rpc.send(member, RAFT, message)
             if stable.needs_write():
                 self._writer.start(stable.take_write(now))
-            has_applied = raft.log.commit > self.machine.tables.revision
+            has_applied = raft.log.commit > self.machine.applied
             if has_applied:
                 self._apply(now)
             leadership = raft.leadership
@@ -296,7 +317,7 @@ class Replica:
 
     def _apply(self, now: float) -> None:
         log, machine, transactions = self.raft.log, self.machine, self._transactions
-        for index in range(machine.tables.revision + 1, log.commit + 1):
+        for index in range(machine.applied + 1, log.commit + 1):
             entry, effect = log.entry(index), None
             if transactions and entry.term == transactions.leadership.term:
                 effect = transactions.committed(index)
@@ -314,10 +335,12 @@ class Replica:
         self.compaction.check(now)
         self.is_unfit = not raft.leadership and (
             raft.recovery is not None
+            or raft.has_diverged
+            or self.is_stuck
             or self.compaction.is_installing
             or raft.stable.stalled_s(now) > timing.slow_disk_s
         )
-        if now - self._leaderless_since > timing.leaderless_s:
+        if self.is_stuck or now - self._leaderless_since > timing.leaderless_s:
             self._fail_readers(math.inf)
         # Moving a timer costs far less than waking for one that is no longer needed.
         due, set_for = raft.deadline, self._alarm.due
@@ -338,7 +361,7 @@ class Replica:
         raft, leadership = self.raft, self.raft.leadership
         if self._transactions and not self.is_leader:
             self._stop_leading(self._transactions)
-        if leadership and not self._transactions and raft.log.commit >= leadership.first_index:
+        if leadership and not self._transactions and self._may_begin(leadership):
             self._runtime.counts["store_terms_led"] += 1
             self._transactions = Transactions(
                 self._runtime, raft, leadership, self.machine, self.wake
@@ -355,6 +378,18 @@ class Replica:
             for listener in self.on_leader_change:
                 listener()
 
+    def _may_begin(self, leadership: Leadership) -> bool:
+        """After an accepted loss, the first entry with an effect tells the services of it."""
+        log, machine = self.raft.log, self.machine
+        if log.commit < log.last:
+            return False
+        lost_at = self.raft.state.incarnations.get(LOSS_ACCEPTED, 0)
+        if lost_at <= machine.tables.restored_at:
+            return True
+        leadership.propose(encode_effect(machine.as_if_restored(log.last + 1, lost_at)))
+        self.wake()
+        return False
+
     def _stop_leading(self, transactions: Transactions) -> None:
         self._transactions = None
         for task in self._duty_tasks:
@@ -364,7 +399,8 @@ class Replica:
 
     def _release_readers(self) -> None:
         readers, indexes = self._readers, self.raft.read_indexes
-        while indexes and indexes[0][1] <= self.machine.tables.revision:
+        applied = self.raft.log.committed_position
+        while indexes and indexes[0][1] <= applied:
             ticket, _ = indexes.popleft()
             if ticket >= self._latest_read[0]:
                 self.synced_from = self._latest_read[1]

@@ -12,6 +12,8 @@ from sortedcontainers import SortedList
 KeyWrites = dict[bytes, bytes | None]
 # No table has an empty name, so this key is nobody else's.
 RESTORED_AT = b"\0restored_at"
+# How far revisions are ahead of the log's indexes, since an accepted loss made them leap.
+REVISION_LEAD = b"\0revision_lead"
 MAX_UNSORTED_KEYS = 512
 _HALF_OPEN = (True, False)
 
@@ -43,11 +45,12 @@ class KeyIndex:
 class Tables:
     """Serves as the view of applied state, for the replica's whole life."""
 
-    def __init__(self, values: dict[bytes, bytes], revision: int) -> None:
-        self.load(values, revision)
+    def __init__(self, values: dict[bytes, bytes], applied: int) -> None:
+        self.load(values, applied)
 
-    def load(self, values: dict[bytes, bytes], revision: int) -> None:
-        self.values, self.revision = values, revision
+    def load(self, values: dict[bytes, bytes], applied: int) -> None:
+        self.revision_lead = int(values.get(REVISION_LEAD, 0))
+        self.values, self.revision = values, applied + self.revision_lead
         self.index = KeyIndex(values)
         self.in_flight: dict[bytes, tuple[int, bytes | None]] = {}
         self.get = values.get
@@ -88,8 +91,8 @@ class Transaction:
 
     __slots__ = ("_tables", "_undo", "now_ms", "random", "revision", "was_postponed", "writes")
 
-    def __init__(self, tables: Tables, revision: int, now_ms: int, chance: random.Random) -> None:
-        self.revision, self.now_ms, self.random = revision, now_ms, chance
+    def __init__(self, tables: Tables, index: int, now_ms: int, chance: random.Random) -> None:
+        self.revision, self.now_ms, self.random = index + tables.revision_lead, now_ms, chance
         self.was_postponed = False
         self.writes: KeyWrites = {}
         self._tables = tables

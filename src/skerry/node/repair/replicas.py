@@ -8,6 +8,7 @@ from skerry.node.install.new_groups import check_addresses
 from skerry.node.install.token_keys import signing_with
 from skerry.node.repair.crew import Crew, first_unwell, listed
 from skerry.runtime.errors import Conflict, Invalid, NotFound, OutcomeUnknown, Unavailable
+from skerry.store.founding import leap
 from skerry.store.interface import Status
 from skerry.store.operations import (
     CHANGE_MEMBERS,
@@ -49,8 +50,16 @@ async def vouch(crew: Crew, name: str, *, accept_loss: bool) -> list[str]:
             "acknowledged writes. Nothing was changed. Bring back the other replicas, or give "
             "--accept-loss."
         )
+    if accept_loss and 2 * len(heard) < len(statuses):
+        raise Unavailable(
+            f"Only {len(heard)} of the {len(statuses)} members of {name} answer as voters. Lost "
+            "writes may have made the others a majority by themselves. Nothing was changed. Start "
+            "them; if they are lost, see `skerry group backup --from` and `skerry group restore`."
+        )
+    highest = max(max(status.term, status.commit) for status in heard)
+    word = Vouch(accept_loss, leap(crew.rpc.runtime.clock.wall(), highest))
     for status in waiting:
-        await crew.rpc.call(status.name, VOUCH, Vouch(accept_loss), CALL_TIMEOUT_S)
+        await crew.rpc.call(status.name, VOUCH, word, CALL_TIMEOUT_S)
     await crew.until_well(name, [status.name for status in heard])
     return [status.name for status in waiting]
 
