@@ -24,6 +24,9 @@ from skerry.node.repair import certificates, removal, token_keys
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.runtime.errors import Conflict
 
+# These commands ask nothing, but operators' timers may pass it.
+unneeded_yes = click.option("--yes", is_flag=True, hidden=True, expose_value=False)
+
 
 @click.group()
 def rotate() -> None:
@@ -62,6 +65,7 @@ def status(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
 @fleet_option
 @json_option
 @publishes_map
+@unneeded_yes
 @groups_argument
 def certificates_(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
     """Give the machines of each GROUP, or of all, new keys and certificates.
@@ -84,6 +88,7 @@ def certificates_(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> Non
 @fleet_option
 @json_option
 @publishes_map
+@unneeded_yes
 @click.option(
     "--abandon-unreachable",
     "abandon",
