@@ -21,6 +21,10 @@ def security_group_id(project_id: str) -> str:
     return str(uuid.uuid5(uuid.NAMESPACE_OID, f"default security group of {project_id}"))
 
 
+def owned_by(project_id: str) -> dict[str, str]:
+    return {"project_id": project_id, "tenant_id": project_id}
+
+
 def site_of_id(topology: Topology, item_id: str) -> Group | None:
     number = site_number_of(item_id)
     site = None if number is None else topology.site_by_number(number)

@@ -8,7 +8,7 @@ from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.runtime.errors import Invalid
 
 Row = dict[str, Any]
-_NOT_FILTERS = ("fields", "limit", "marker")
+_NOT_FILTERS = ("fields", "limit", "marker", "freshness", "complete")
 
 
 def values_of(request: Request, name: str) -> list[str]:
@@ -28,15 +28,21 @@ def next_link(request: Request, marker: str) -> list[Row]:
     return [{"rel": "next", "href": f"{request.base_url}{request.path}?{fields}"}]
 
 
+def filters_of(request: Request) -> dict[str, list[str]]:
+    return {name: values_of(request, name) for name in request.args if name not in _NOT_FILTERS}
+
+
+def passes(value: object, wanted: list[str]) -> bool:
+    """A repeated filter matches any of its values."""
+    return any(_equals(value, text) for text in wanted)
+
+
 def select(request: Request, rows: list[Row]) -> list[Row]:
-    """The rows that match every filter. A repeated filter matches any of its values."""
-    for name in request.args:
-        if name in _NOT_FILTERS:
-            continue
+    """The rows that match every filter."""
+    for name, wanted in filters_of(request).items():
         if rows and not isinstance(rows[0].get(name, ()), str | int | None):
             raise Invalid(f"Skerry cannot filter this list by {name[:60]!r}.")
-        wanted = values_of(request, name)
-        rows = [row for row in rows if any(_equals(row[name], text) for text in wanted)]
+        rows = [row for row in rows if passes(row[name], wanted)]
     return rows
 
 
