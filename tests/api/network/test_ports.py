@@ -1,10 +1,13 @@
 """Ports and a server group's members span sites, so they keep a listing's promise."""
 
+import asyncio
 from urllib.parse import urlsplit
 
 import pytest
 
+from skerry.api.compute import server_groups
 from skerry.api.network import ports as port_routes
+from skerry.listing.site import SiteListing
 from tests.api.network.test_networks import NETWORK, network_of
 
 PORTS = f"{NETWORK}/ports"
@@ -111,3 +114,47 @@ def test_a_cut_site_never_says_that_there_is_no_port_elsewhere(fleet):
     for query in ("", f"device_id={far}"):
         island.get(f"{PORTS}?{query}").expect(503)
     assert devices(island, f"network_id={network_of(island, 'site-004')['id']}") == []
+
+
+def group_with_members(tenant, *sites):
+    body = {"server_group": {"name": "web", "policy": "soft-anti-affinity"}}
+    group = tenant.post(GROUPS, body).expect(200).json["server_group"]["id"]
+    return group, [tenant.boot(site=site, group=group) for site in sites]
+
+
+def test_a_groups_members_come_with_their_age_and_the_sites_that_may_hold_more(fleet):
+    tenant = fleet.tenant
+    group, members = group_with_members(tenant, "site-002", "site-004")
+    fleet.world.run_for(5)
+    paths = (GROUPS, f"{GROUPS}/{group}")
+    for path in paths:
+        headers = tenant.get(f"{path}?complete=true").expect(200).headers
+        assert 0 < int(headers["skerry-age-ms"]) <= int(headers["skerry-age-bound-ms"])
+    fleet.cut("site-004")
+    fleet.world.run_for(20)
+    island = tenant.at("site-004")
+    for path in paths:
+        for client, unavailable in ((tenant, ["site-004"]), (island, fleet.sites[:3])):
+            reply = client.get(f"{path}?freshness=true").expect(200)
+            assert reply.json["freshness"]["unavailable_sites"] == unavailable
+            assert reply.headers["skerry-unavailable-sites"] == str(len(unavailable))
+            client.get(f"{path}?complete=true").expect(503)
+    assert tenant.get(paths[1]).json["server_group"]["members"] == members[::-1]
+
+
+@pytest.mark.parametrize(("pause_s", "status"), [(1, 200), (2.6, 503)])
+def test_an_answer_of_many_reads_is_as_old_as_its_first_or_is_refused(
+    fleet, monkeypatch, pause_s, status
+):
+    for _ in range(3):
+        group_with_members(fleet.tenant, "site-002")
+    page = SiteListing.page
+
+    async def slow_page(*arguments):
+        await asyncio.sleep(pause_s)
+        return await page(*arguments)
+
+    monkeypatch.setattr(SiteListing, "page", slow_page)
+    monkeypatch.setattr(server_groups, "MAX_LOOKUPS_AT_ONCE", 1)
+    reply = fleet.tenant.get(GROUPS).expect(status)
+    assert status == 503 or 2000 < int(reply.headers["skerry-age-ms"]) <= 5000

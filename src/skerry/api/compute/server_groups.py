@@ -1,15 +1,18 @@
 """Server groups. The policy is in the directory; the members come from the listing index."""
 
 import asyncio
+from functools import partial
 from typing import Any, Literal
 
 from msgspec import UNSET, UnsetType
 
+from skerry.api.compute.ages import AGE_PARAMETERS, aged_response, scan_for, wants_every_site
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Count, Fields, Name, Numeral, Text, number, query, switch
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
+from skerry.listing.scans import Scan
 from skerry.models.directory import ServerGroup
 from skerry.runtime.errors import Invalid
 
@@ -37,13 +40,17 @@ class _Filters(Fields):
     all_projects: Text | None = None
     limit: Count = MAX_PAGE_ROWS
     offset: Count = 0
+    freshness: Text | None = None
+    complete: Text | None = None
 
 
 def add_routes(routes: ComputeRoutes) -> None:
     path = "/os-server-groups"
     routes.add("GET", path, list_groups, Access.READER, takes=None)
     routes.add("POST", path, create, Access.MEMBER)
-    routes.add("GET", path + "/{group}", show, Access.READER, takes=("all_projects",))
+    routes.add(
+        "GET", path + "/{group}", show, Access.READER, takes=("all_projects", *AGE_PARAMETERS)
+    )
     routes.add("DELETE", path + "/{group}", delete, Access.MEMBER)
 
 
@@ -54,12 +61,8 @@ async def list_groups(call: Call) -> Response:
         caller.require("admin")
     groups = call.services.directory.server_groups.all(caller, all_projects)
     groups = groups[filters.offset :][: min(filters.limit or MAX_PAGE_ROWS, MAX_PAGE_ROWS)]
-    rows: list[dict[str, Any]] = []
-    for start in range(0, len(groups), MAX_LOOKUPS_AT_ONCE):
-        batch = groups[start : start + MAX_LOOKUPS_AT_ONCE]
-        members = await asyncio.gather(*(_members(call, group) for group in batch))
-        rows += (_render(call, *pair) for pair in zip(batch, members, strict=True))
-    return json_response({"server_groups": rows})
+    rows, freshness = await scan_for(call.services, call.request, partial(_rows, call, groups))
+    return aged_response(call.request, {"server_groups": rows}, freshness)
 
 
 async def create(call: Call) -> Response:
@@ -91,7 +94,8 @@ async def create(call: Call) -> Response:
 async def show(call: Call) -> Response:
     request = call.request
     group = await call.services.directory.server_groups.get(request.caller, request.params["group"])
-    return json_response({"server_group": _render(call, group, await _members(call, group))})
+    (row,), freshness = await scan_for(call.services, request, partial(_rows, call, [group]))
+    return aged_response(request, {"server_group": row}, freshness)
 
 
 async def delete(call: Call) -> Response:
@@ -100,14 +104,25 @@ async def delete(call: Call) -> Response:
     return Response(204)
 
 
-async def _members(call: Call, group: ServerGroup) -> list[str]:
+async def _rows(call: Call, groups: list[ServerGroup], scan: Scan) -> list[dict[str, Any]]:
+    rows: list[dict[str, Any]] = []
+    for start in range(0, len(groups), MAX_LOOKUPS_AT_ONCE):
+        batch = groups[start : start + MAX_LOOKUPS_AT_ONCE]
+        members = await asyncio.gather(*(_members(call, group, scan) for group in batch))
+        rows += (_render(call, *pair) for pair in zip(batch, members, strict=True))
+    return rows
+
+
+async def _members(call: Call, group: ServerGroup, scan: Scan) -> list[str]:
     members: list[str] = []
-    marker = None
+    marker, complete = None, wants_every_site(call.request)
     while True:
-        wanted = ListQuery(project_id=group.project_id, server_group_id=group.id, marker=marker)
-        page = await call.services.listing.page(call.request.caller, wanted)
-        members += (server.id for server in page.servers)
-        if (marker := page.next_marker) is None:
+        wanted = ListQuery(
+            project_id=group.project_id, server_group_id=group.id, marker=marker, complete=complete
+        )
+        page, marker = await scan.page(wanted)
+        members += (listed.server.id for listed in page)
+        if marker is None:
             return members
 
 

@@ -10,7 +10,7 @@ from itertools import product
 
 from msgspec.structs import replace
 
-from skerry.api.ages import aged_response, scan_for, wants_ages, wants_every_site
+from skerry.api.compute.ages import aged_response, scan_for, wants_ages, wants_every_site
 from skerry.api.messages import Request, Response
 from skerry.api.network import model
 from skerry.api.network.selection import Row, filters_of, next_link, page_size, passes, trim
