@@ -303,6 +303,7 @@ CASES = [
     Case("anyone", 200, "GET", "/console/main.js"),
     Case("admin", 200, "GET", "/metrics"),
     Case("admin", 200, "GET", "/fleet/v1"),
+    Case("reader", 200, "GET", "/fleet/v1/login"),
     Case("admin", 200, "GET", "/fleet/v1/scrape-targets"),
     Case("admin", 200, "GET", f"/fleet/v1/groups/{SITE}"),
     Case("admin", 200, "GET", f"/fleet/v1/groups/{SITE}/audit"),

@@ -5,9 +5,11 @@ import shutil
 
 import pytest
 from selenium import webdriver
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 from skerry.lab.catalog import IMAGES
+from skerry.lab.client import SERVERS
 from tests.lab.waiting import eventually
 
 MARKUP = "<img src=x onerror=document.title=1> (a+"
@@ -31,9 +33,21 @@ class Console:
             self.browser.find_element(By.NAME, name).send_keys(text)
 
     def click(self, selector):
-        """In one step inside the page, as a redraw may replace the element at any time."""
+        self.find(selector).click()
+
+    def find(self, selector):
         eventually(lambda: self.texts(selector))
-        self.browser.execute_script("document.querySelector(arguments[0]).click()", selector)
+        return self.browser.find_element(By.CSS_SELECTOR, selector)
+
+    def go(self, page):
+        self.browser.execute_script("location.hash = arguments[0]", page)
+
+    def search(self, text):
+        """The ids that are found."""
+        before = self.find(".live")
+        self.type(text=text + "\n")
+        eventually(lambda: self.find(".live") != before and self.texts(".live h2"))
+        return set(self.texts("td code"))
 
     def texts(self, selector):
         script = "return [...document.querySelectorAll(arguments[0])].map((e) => e.innerText)"
@@ -118,6 +132,24 @@ def test_a_cut_shows_from_both_sides(real, console):
 
 
 @pytest.mark.slow
+def test_the_quota_at_a_cut_site_is_shown_as_perhaps_used_and_the_parts_make_the_limit(
+    real, console
+):
+    real.wait_until_healthy()
+    tenant = real.new_tenant("split", cores=100)
+    tenant.boot("site-001", "c4")
+    tenant.boot("site-002", "c8")
+    real.lab.cut("site-002")
+    console.log_in("site-001", **tenant.account)
+    console.click('nav a[href="#quota"]')
+    console.wait_for(".live .banner", "The use at site-002 is not known")
+    console.wait_for("tr", "site-002", "at most")
+    used, idle, silent, free = map(int, console.texts(".units .panel:first-child strong"))
+    assert (used, used + idle + silent + free) == (4, 100)
+    assert silent >= 8
+
+
+@pytest.mark.slow
 def test_a_tenant_sees_its_own_project_and_logging_out_revokes_the_token(real, console):
     account = real.new_tenant("modest").account
     console.log_in("site-003", **account | {"password": "wrong"})
@@ -133,6 +165,133 @@ def test_a_tenant_sees_its_own_project_and_logging_out_revokes_the_token(real, c
     console.click("#account button")
     console.wait_for("h1", "Log in")
     eventually(lambda: client.get("/compute/v2.1/servers").status == 401)
+
+
+@pytest.mark.slow
+def test_a_refresh_keeps_the_selection_the_focus_the_scroll_and_a_click_under_way(real, console):
+    tenant = real.new_tenant("steady")
+    first = tenant.boot("site-002")
+    console.browser.set_window_size(600, 700)
+    console.log_in("site-001", **tenant.account)
+    console.wait_for("tr", first)
+    browser, link = console.browser, console.find('td a[href^="#quota"]')
+    browser.execute_script(
+        """arguments[0].focus();
+        getSelection().selectAllChildren(document.querySelector("td code"));
+        document.querySelector(".scroll").scrollLeft = 40;""",
+        link,
+    )
+    second = tenant.boot("site-002")
+    console.wait_for("tr", second, "ACTIVE")
+    kept = 'return [`${getSelection()}`, document.querySelector(".scroll").scrollLeft]'
+    assert browser.execute_script(kept) == [first, 40]
+    assert browser.switch_to.active_element == link
+
+    ActionChains(browser).click_and_hold(link).perform()
+    stop = f"{SERVERS}/{second}/action"
+    tenant.at("site-002").send("POST", stop, {"os-stop": None}).expect(202)
+    console.wait_for("tr", second, "SHUTOFF")
+    ActionChains(browser).release().perform()
+    console.wait_for(".units .panel", "Cores")
+
+
+@pytest.mark.slow
+def test_a_page_that_cannot_refresh_says_how_old_it_is(real, console):
+    console.log_in("site-003", **real.lab.cluster["admin"])
+    console.wait_for("#fetched", "Fetched")
+    real.lab.pause("site-003/node-1")
+    try:
+        assert float(console.wait_for(".stale #fetched", "ago").split()[1]) >= 6
+    finally:
+        real.lab.resume("site-003/node-1")
+    eventually(lambda: not console.texts(".stale"))
+    real.wait_until_healthy()
+
+
+@pytest.mark.slow
+def test_a_login_made_in_a_cut_survives_its_region_and_learns_of_the_heal(real, console):
+    """site-003 holds a node of the region, which refuses the token at once."""
+    assert "site-003" in [node["site"] for node in real.lab.cluster["regions"][0]["nodes"]]
+    admin = real.lab.cluster["admin"]
+    real.lab.cut("site-003")
+    console.log_in("site-003", **admin)
+    console.wait_for("#local-login:not([hidden])", "good only at site-003")
+    console.wait_for(".live .banner", "site-003 hears from no other site")
+    console.click('h2 a[href$="region-01"]')
+    console.wait_for("#failure", "good only at site-003")
+    console.click('nav a[href="#fleet"]')
+    console.wait_for(".live .banner", "site-003 hears from no other site")
+
+    real.lab.heal()
+    console.wait_for("#local-login", "site-003 reaches the fleet again")
+    eventually(lambda: not console.texts(".live .banner, .tile.critical"))
+    stranded = console.browser.current_window_handle
+    console.browser.switch_to.new_window("window")
+    real.wait_until_healthy()
+    console.log_in("site-003", **admin)
+    eventually(lambda: len(console.texts(".tile.good")) == 4)
+
+    console.browser.switch_to.window(stranded)
+    console.click("#local-login button")
+    console.type(user=admin["username"], password=admin["password"] + "\n")
+    console.wait_for(".figure", "4 of 4")
+    assert console.texts("#local-login:not([hidden])") == []
+
+
+@pytest.mark.slow
+def test_a_site_whose_hosts_are_fenced_is_not_shown_as_well(real, console):
+    services = "/compute/v2.1/os-services"
+
+    def fence(is_fenced):
+        for service in real.admin.get(f"{services}?binary=nova-compute").json["services"]:
+            if service["zone"] == "site-003":
+                change = {"forced_down": is_fenced}
+                real.admin.send("PUT", f"{services}/{service['id']}", change).expect(200)
+
+    console.log_in("site-001", **real.lab.cluster["admin"])
+    fence(True)
+    try:
+        console.wait_for(".figure", "Servers", "2 fenced")
+        console.click('.tile.critical[href$="site-003"]')
+        console.wait_for(".figure.critical", "Hosts up", "0 of 2")
+        console.wait_for("tr", "None of its hosts takes new servers")
+    finally:
+        fence(False)
+    console.wait_for(".figure", "Hosts up", "2 of 2")
+
+
+@pytest.mark.slow
+def test_a_site_is_as_full_as_its_scarcest_unit(real, console):
+    flavor = {"id": "wide", "name": "wide", "vcpus": 3, "ram": 578_000, "disk": 1}
+    real.admin.send("POST", "/compute/v2.1/flavors", {"flavor": flavor}).expect(200)
+    tenant = real.new_tenant("hungry", ram=-1)
+    servers = [tenant.boot("site-001", "wide") for _ in range(2)]
+    console.log_in("site-001", **real.lab.cluster["admin"])
+    console.wait_for(".tile", "site-001", "98% full")
+    assert "by its memory" in console.find(".tile.here").get_attribute("title")
+    for server in servers:
+        tenant.delete("site-001", server)
+
+
+@pytest.mark.slow
+def test_a_search_finds_an_id_in_capitals_and_a_name_that_looks_like_something_else(real, console):
+    tenant = real.new_tenant("seeker")
+    client = tenant.at("site-002")
+
+    def launch(name, networks):
+        server = {"name": name, "flavorRef": "c1", "imageRef": IMAGES["cirros"]}
+        server |= {"availability_zone": "site-002", "networks": networks}
+        return client.send("POST", SERVERS, {"server": server}).expect(202).json["server"]["id"]
+
+    plain = launch("plain", "auto")
+    address = tenant.show("site-002", plain).json["server"]["addresses"]["site-002"][0]["addr"]
+    like_address, like_id = launch(address, "none"), launch(plain, "none")
+    console.log_in("site-002", **tenant.account)
+    assert console.search(plain.upper()) == {plain, like_id}
+    assert console.search(like_id.upper()) == {like_id}
+    assert console.search(address) == {plain, like_address}
+    assert console.search(address.rpartition(".")[0]) == {plain, like_address}
+    assert console.search("10.255.0.1") == set()
 
 
 def test_its_files_come_with_a_strict_policy_and_no_other_file_is_served(make_fleet):

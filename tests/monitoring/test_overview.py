@@ -3,6 +3,8 @@
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
+from skerry.monitoring.access import Onlookers
+from skerry.runtime.errors import Unauthenticated
 
 
 @pytest.fixture
@@ -93,6 +95,64 @@ def test_an_admin_at_a_cut_site_sees_that_site_and_its_rights(fleet, site):
     admin.get("/fleet/v1/groups/site-008").expect(503)
 
 
+@pytest.mark.parametrize("site", ["site-002", "site-004"], ids=["with a region node", "without"])
+def test_a_login_made_in_a_cut_learns_of_the_heal_and_shows_others_no_outage(fleet, site):
+    everywhere = fleet.admin.at(site)
+    assert everywhere.get("/fleet/v1/login").json == {"good_only_at": None, "is_outlived": False}
+    fleet.cut(site)
+    fleet.world.run_for(10)
+    local = fleet.anonymous.at(site).login("admin", PASSWORD, "admin")
+    assert local.get("/fleet/v1/login").json == {"good_only_at": site, "is_outlived": False}
+    fleet.heal()
+    for _ in range(15):
+        fleet.world.run_for(2)
+        overview(local)
+
+    for _ in range(3):
+        fleet.world.run_for(2)
+        seen = overview(local)
+        assert unwell(everywhere) == {}
+        assert not seen["is_cut_off"]
+        assert {s["state"] for s in seen["sites"] if s["name"] != site} == {"unknown"}
+    assert local.get("/fleet/v1/login").json == {"good_only_at": site, "is_outlived": True}
+
+
+def test_a_refusal_of_one_viewer_is_not_shown_to_another(fleet, monkeypatch):
+    """As when a region has heard of a revocation, and the endpoint has not."""
+    refused = fleet.anonymous.login("admin", PASSWORD, "admin")
+    require_admin = Onlookers.require_admin
+
+    async def refuse(self, peer, token):
+        if token == refused.token and self._homes.group.startswith("region"):
+            raise Unauthenticated("It was revoked.")
+        await require_admin(self, peer, token)
+
+    monkeypatch.setattr(Onlookers, "require_admin", refuse)
+    fleet.world.run_for(3)
+    first = refused.begin("GET", "/fleet/v1")
+    fleet.world.run_for(0.002)
+    assert unwell(fleet.admin) == {}
+    assert "It was revoked." in first.result().body.decode()
+
+
+def test_a_site_is_not_ok_if_a_host_is_fenced_or_none_takes_servers(fleet):
+    def change(site, count, **fields):
+        services = fleet.admin.get("/compute/v2.1/os-services").expect(200).json["services"]
+        for service in [s for s in services if s["zone"] == site][:count]:
+            fleet.admin.put(f"/compute/v2.1/os-services/{service['id']}", fields).expect(200)
+
+    change("site-002", 2, forced_down=True)
+    change("site-003", 1, forced_down=True)
+    change("site-004", 2, status="disabled")
+    change("site-005", 1, status="disabled")
+    fleet.world.run_for(3)
+    sites = overview(fleet.admin)["by_name"]
+    assert unwell(fleet.admin) == dict.fromkeys(("site-002", "site-003", "site-004"), "degraded")
+    kinds = [[t["kind"] for t in sites[f"site-00{n}"]["troubles"]] for n in (2, 3, 4)]
+    assert kinds == [["no_hosts", "fenced"], ["fenced"], ["no_hosts"]]
+    assert sites["site-005"]["room"]["free"]["vcpus"] == 16
+
+
 def test_an_endpoint_calls_no_other_site_and_many_viewers_share_one_survey(fleet, monkeypatch):
     calls = []
     for name in ("site-004", "region-02"):
@@ -125,5 +185,8 @@ def test_quota_shows_every_right_once_and_marks_those_at_a_cut_site(fleet):
     idle = sum(holding["idle"]["cores"] for holding in quota["holdings"])
     assert (quota["used"]["cores"], idle + quota["unassigned"]["cores"]) == (8, 92)
     fleet.cut("site-008")
-    holdings = tenant.get(path).expect(200).json["holdings"]
+    reply = tenant.get(path).expect(200)
+    assert reply.headers["skerry-unavailable-sites"] == "1"
+    tenant.get(f"{path}?complete=true").expect(503)
+    holdings = reply.json["holdings"]
     assert [h["holder"] for h in holdings if h["is_unavailable"]] == ["site-008"]

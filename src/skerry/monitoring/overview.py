@@ -1,10 +1,12 @@
 """The whole fleet at a glance, for one call to each region and one to the nearest index.
 
 A region asks its own sites over connections that it already has. An endpoint that is cut off still
-shows its own site, and what it last saw of the others.
+shows its own site, and what it last saw of the others. So does any endpoint for an admin whose
+token is good only there, and such a viewer adds nothing to what other viewers are shown.
 """
 
 import asyncio
+from collections.abc import Iterator
 from functools import partial
 from typing import Literal
 
@@ -15,6 +17,7 @@ from skerry.listing import SiteListing
 from skerry.listing.query import BOUND_MS
 from skerry.mapper import Homes, replace
 from skerry.monitoring.access import Onlookers
+from skerry.monitoring.logins import Logins
 from skerry.monitoring.polls import Latest, Polls
 from skerry.monitoring.reports import Ask, GroupReport, Room, ask_group
 from skerry.monitoring.troubles import Trouble, group_troubles, is_stale, stale_listing
@@ -94,6 +97,7 @@ class RegionSurveyor:
 
 class Overviews:
     def __init__(self, homes: Homes, listing: SiteListing) -> None:
+        self.logins = Logins(homes, SURVEY_WAIT_S)
         self._homes, self._topology, self._listing = homes, homes.topology, listing
         self._glances = _Glances(homes)
         self._surveys = Polls[dict[str, Glance]](homes.runtime, SURVEY_WAIT_S)
@@ -102,16 +106,21 @@ class Overviews:
     async def overview(self, caller: Caller) -> Overview:
         caller.require("admin")
         topology, here = self._topology, self._homes.site
-        regions = [region.name for region in topology.regions()]
-        own, surveys, summaries = await asyncio.gather(
+        is_local = self.logins.is_local(caller)
+        # No index answers such a viewer, so its summaries are kept apart.
+        source = here if is_local else "index"
+        own, surveys, summaries, login = await asyncio.gather(
             self._glances.at([here], caller.token),
-            self._surveys.look(regions, lambda region: self._survey(caller, region)),
-            self._summaries.look(["index"], lambda _: self._summarise(caller)),
+            self._regions(caller),
+            self._summaries.look([source], lambda _: self._summarise(caller)),
+            self.logins.of(caller),
         )
-        listed = summaries["index"]
+        listed = summaries[source]
 
         def standing(group: Group) -> Standing:
             glance = own.get(group.name) or _from_survey(group.name, surveys.get(group.region))
+            if login.is_outlived and group.name != here:
+                return Standing(group.name, group.region, "unknown", [], glance.room, glance.age_ms)
             if group.kind == "region" or listed.value is None:
                 return _standing(group, glance, None)
             age_ms, servers = listed.value.get(group.name, (None, 0))
@@ -125,6 +134,13 @@ class Overviews:
         is_cut_off = bool(others) and all(state == "unreachable" for state in others)
         in_regions = [standing(region) for region in topology.regions()]
         return Overview(self._homes.rpc.name, here, is_cut_off, BOUND_MS, in_regions, sites)
+
+    async def _regions(self, caller: Caller) -> dict[str, Latest[dict[str, Glance]]]:
+        regions = [region.name for region in self._topology.regions()]
+        if self.logins.is_local(caller):
+            fault = f"This login is good only at {self._homes.site}."
+            return {region: self._surveys.last_seen(region, fault) for region in regions}
+        return await self._surveys.look(regions, lambda region: self._survey(caller, region))
 
     async def _survey(self, caller: Caller, region: str) -> dict[str, Glance]:
         """A region whose own nodes are all silent is surveyed by its neighbour."""
@@ -140,6 +156,16 @@ class Overviews:
 
     async def _summarise(self, caller: Caller) -> dict[str, tuple[int | None, int]]:
         return {s.site: (s.age_ms, s.servers) for s in await self._listing.summaries(caller)}
+
+
+def host_troubles(site: str, room: Room | None) -> Iterator[Trouble]:
+    if room is None:
+        return
+    if room.hosts_open == 0:
+        yield Trouble("critical", "no_hosts", site, "None of its hosts takes new servers.")
+    for state, count in (("down", room.hosts_down), ("fenced", room.hosts_fenced)):
+        if count:
+            yield Trouble("warning", state, site, f"{count} of its {room.hosts} hosts are {state}.")
 
 
 def _is_in(group: Group, region: str) -> bool:
@@ -174,9 +200,7 @@ def _standing(group: Group, glance: Glance, listed: tuple[int | None, int] | Non
     elif not glance.has_leader:
         state = "down"
     else:
-        if room and room.hosts_down:
-            message = f"{room.hosts_down} of its {room.hosts} hosts are down."
-            troubles.append(Trouble("warning", "down", name, message))
+        troubles += host_troubles(name, room)
         if listed and is_stale(age_ms):
             troubles.append(stale_listing(name, age_ms, "The nearest listing index"))
         state = "degraded" if troubles else "ok"

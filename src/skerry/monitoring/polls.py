@@ -2,6 +2,7 @@
 
 However many look, each party has at most one question open, and a silent one delays only the
 first look. Its last answer is kept, and comes with its age and the reason why it is not newer.
+A question carries one viewer's token, so a refusal of that token is told to that viewer alone.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from dataclasses import dataclass
 from typing import Generic, NamedTuple, TypeVar
 
 from skerry.runtime import Runtime
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import Forbidden, SkerryError, Unauthenticated
 
 T = TypeVar("T")
 
@@ -33,7 +34,8 @@ class _Poll(Generic[T]):
     fault: str | None = None
     began_at: float = -math.inf
     ended_at: float = -math.inf
-    task: asyncio.Task[None] | None = None
+    # Its result is the party's refusal of the viewer that asked.
+    task: asyncio.Task[str | None] | None = None
 
 
 class Polls(Generic[T]):
@@ -44,30 +46,51 @@ class Polls(Generic[T]):
     async def look(
         self, parties: Iterable[str], ask: Callable[[str], Awaitable[T]]
     ) -> dict[str, Latest[T]]:
-        now, awaited, wait_s = self._now(), [], 0.0
         polls = {party: self._polls.setdefault(party, _Poll()) for party in parties}
-        for party, poll in polls.items():
-            if poll.task is None and now - poll.ended_at > REUSE_FOR_S:
+        refusals = await asyncio.gather(*(self._refresh(p, name, ask) for name, p in polls.items()))
+        return {
+            party: self.last_seen(party, refusal)
+            for party, refusal in zip(polls, refusals, strict=True)
+        }
+
+    def last_seen(self, party: str, fault: str | None) -> Latest[T]:
+        """Asks nobody. `fault` is the viewer's own reason for having nothing newer."""
+        poll = self._polls.get(party) or _Poll()
+        age_s, fault = self._now() - poll.value_at, fault or poll.fault
+        if fault is None and age_s > TRUST_FOR_S:
+            fault = f"{party} has not answered yet."
+        return Latest(poll.value, 0 if poll.value is None else math.ceil(age_s * 1000), fault)
+
+    async def _refresh(
+        self, poll: _Poll[T], party: str, ask: Callable[[str], Awaitable[T]]
+    ) -> str | None:
+        """Returns the party's refusal of this viewer. After another's, it asks for itself."""
+        began_at = self._now()
+        while True:
+            now = self._now()
+            if is_own := poll.task is None and now - poll.ended_at > REUSE_FOR_S:
                 if now - poll.ended_at > TRUST_FOR_S:
                     poll.fault = None
                 poll.began_at = now
                 poll.task = self._runtime.spawn(self._ask(poll, party, ask), f"poll {party}")
-            if poll.task and not poll.fault and (left_s := poll.began_at + self._wait_s - now) > 0:
-                awaited.append(poll.task)
-                wait_s = max(wait_s, left_s)
-        if awaited:
-            await asyncio.wait(awaited, timeout=wait_s)
-        return {party: self._latest(party, poll) for party, poll in polls.items()}
+            task, left_s = poll.task, min(began_at, poll.began_at) + self._wait_s - now
+            if task is None or poll.fault or left_s <= 0:
+                return None
+            await asyncio.wait([task], timeout=left_s)
+            refusal = task.result() if task.done() else None
+            if is_own or refusal is None:
+                return refusal
 
-    async def _ask(self, poll: _Poll[T], party: str, ask: Callable[[str], Awaitable[T]]) -> None:
+    async def _ask(
+        self, poll: _Poll[T], party: str, ask: Callable[[str], Awaitable[T]]
+    ) -> str | None:
         try:
             poll.value, poll.value_at, poll.fault = await ask(party), poll.began_at, None
+        except (Unauthenticated, Forbidden) as refusal:
+            return refusal.message
         except SkerryError as error:
             poll.fault = error.message
-        poll.ended_at, poll.task = self._now(), None
-
-    def _latest(self, party: str, poll: _Poll[T]) -> Latest[T]:
-        age_s, fault = self._now() - poll.value_at, poll.fault
-        if fault is None and age_s > TRUST_FOR_S:
-            fault = f"{party} has not answered yet."
-        return Latest(poll.value, 0 if poll.value is None else math.ceil(age_s * 1000), fault)
+        finally:
+            poll.task = None
+        poll.ended_at = self._now()
+        return None

@@ -31,15 +31,23 @@ class Room(Struct, frozen=True):
     guests: int
     capacity: Shape
     used: Shape
+    hosts_fenced: int = 0
+    # How many hosts take new guests, and the room left on those. None if the node did not say.
+    hosts_open: int | None = None
+    free: Shape | None = None
 
     @classmethod
     def of(cls, hosts: list[Host]) -> "Room":
+        open_hosts = [host for host in hosts if host.takes_guests]
         return cls(
             hosts=len(hosts),
             hosts_down=sum(not host.up and not host.fenced for host in hosts),
             guests=sum(host.guests for host in hosts),
             capacity=sum((host.capacity for host in hosts), Shape()),
             used=sum((host.used for host in hosts), Shape()),
+            hosts_fenced=sum(host.fenced for host in hosts),
+            hosts_open=len(open_hosts),
+            free=sum((host.free for host in open_hosts), Shape()),
         )
 
 

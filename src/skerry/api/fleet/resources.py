@@ -5,13 +5,16 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict
 
+from skerry.api.compute.ages import aged_response, wants_every_site
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
+from skerry.listing.query import Freshness
 from skerry.models.hosts import Host
+from skerry.models.servers import Shape
 from skerry.monitoring.audit.search import Search, search_groups
 from skerry.monitoring.health import health_of
-from skerry.monitoring.overview import GROUP_TIMEOUT_S, Overviews, Standing
+from skerry.monitoring.overview import GROUP_TIMEOUT_S, Overviews, Standing, host_troubles
 from skerry.monitoring.reports import Ask, NodeReport, Room, ask_group
 from skerry.monitoring.troubles import group_troubles
 from skerry.net.topology import Group
@@ -28,6 +31,7 @@ class FleetRoutes:
 
     def add_to(self, routes: Routes) -> None:
         routes.add("GET", ROOT, self._overview, Access.ADMIN)
+        routes.add("GET", f"{ROOT}/login", self._login, Access.READER)
         routes.add("GET", f"{ROOT}/groups/{{name}}", self._group, Access.ADMIN)
         routes.add("GET", f"{ROOT}/groups/{{name}}/audit", self._audit, Access.ADMIN)
         routes.add("GET", f"{ROOT}/quotas/{{project_id}}", self._quota, Access.READER)
@@ -39,6 +43,9 @@ class FleetRoutes:
         )
         return json_response(asdict(overview) | {"regions": regions, "sites": sites})
 
+    async def _login(self, request: Request) -> Response:
+        return json_response(await self._overviews.logins.of(request.caller))
+
     async def _group(self, request: Request) -> Response:
         group = self._named_group(request)
         ask = Ask(request.caller.token, with_hosts=True)
@@ -49,7 +56,10 @@ class FleetRoutes:
         return json_response(
             {
                 **body,
-                "troubles": list(group_troubles(group.name, report)),
+                "troubles": [
+                    *group_troubles(group.name, report),
+                    *host_troubles(group.name, report.room),
+                ],
                 "replicas": replicas,
                 "room": _room(report.room),
                 "hosts": [_host(host) for host in report.hosts],
@@ -70,20 +80,25 @@ class FleetRoutes:
         try:
             usage = await self._services.quota.show(caller, project_id)
         except Unavailable as error:
+            if wants_every_site(request):
+                raise
             # A cut site can still say what it holds, which is all that it can spend.
             inquiry = Inquiry(caller.token, project_id)
             here = await self._homes.read(self._homes.site, READ_SITE, inquiry, GROUP_TIMEOUT_S)
-            return json_response({"fault": error.message, "holdings": _holdings(here.own)})
-        return json_response(
-            {
-                "limit": asdict(usage.limits.requested),
-                "enforced": asdict(usage.limits.enforced),
-                "blocked_by": usage.limits.blocked_by,
-                "used": asdict(usage.used),
-                "unassigned": asdict(usage.unassigned),
-                "holdings": _holdings(usage.holdings),
-            }
-        )
+            others = (s.name for s in self._homes.topology.sites() if s.name != self._homes.site)
+            own = {"fault": error.message, "holdings": _holdings(here.own)}
+            return aged_response(request, own, Freshness(unavailable_sites=tuple(others)))
+        if usage.unavailable and wants_every_site(request):
+            raise Unavailable(f"Cannot count the use at {', '.join(usage.unavailable)}.")
+        body = {
+            "limit": asdict(usage.limits.requested),
+            "enforced": asdict(usage.limits.enforced),
+            "blocked_by": usage.limits.blocked_by,
+            "used": asdict(usage.used),
+            "unassigned": asdict(usage.unassigned),
+            "holdings": _holdings(usage.holdings),
+        }
+        return aged_response(request, body, Freshness(unavailable_sites=tuple(usage.unavailable)))
 
     def _named_group(self, request: Request) -> Group:
         name = request.params["name"]
@@ -104,7 +119,7 @@ def _holdings(holdings: list[Holding]) -> list[dict[str, Any]]:
 def _room(room: Room | None) -> dict[str, Any] | None:
     if room is None:
         return None
-    return asdict(room) | {"capacity": asdict(room.capacity), "used": asdict(room.used)}
+    return {name: asdict(v) if isinstance(v, Shape) else v for name, v in asdict(room).items()}
 
 
 def _replica(name: str, site: str | None, node: NodeReport | str) -> dict[str, Any]:

@@ -1,8 +1,8 @@
 // The whole fleet at a glance, from one request.
 
 import {
-  age, badge, counted, div, el, figure, fullness, link, number, panel, percent, route, span, toneOf,
-  troubleTable,
+  age, badge, counted, div, el, figure, fullness, keyed, link, number, panel, percent, route, span,
+  toneOf, troubleTable,
 } from "./parts.js";
 import { get } from "./session.js";
 
@@ -10,6 +10,7 @@ const MAX_TROUBLES_SHOWN = 8;
 // Beyond this many sites the tiles shrink, so that the fleet still fits a screen.
 const MAX_LARGE_TILES = 60;
 const MAX_NAME_SHOWN = 10;
+const UNITS = { vcpus: "cores", ram_mb: "memory", disk_gb: "disk" };
 
 const shortName = (name) => name.replace(/^site-/, "");
 const sum = (items, measure) => items.reduce((total, item) => total + (measure(item) ?? 0), 0);
@@ -32,19 +33,18 @@ function draw(fleet, showsAll) {
     el(
       "p",
       { className: "note" },
-      `Seen from ${fleet.node}. A bar is the share of a site's cores that is claimed. `,
+      `Seen from ${fleet.node}. A site is as full as the scarcest of its cores, memory and disk, `,
+      "and a host that takes no new servers counts as full. ",
       "An age is how old its servers are in a listing made here.",
     ),
   ];
 }
 
 function cutOff(fleet) {
-  const cause = fleet.sites.find((site) => site.name !== fleet.site).troubles[0].message;
   return div(
     "banner warning",
     `${fleet.site} hears from no other site, and still serves its own servers. `,
-    "The others may be well, and are shown as they were last seen from here. ",
-    span("note", cause),
+    "The others may be well, and are shown as they were last seen from here.",
   );
 }
 
@@ -55,28 +55,39 @@ function figures({ sites, bound_ms: bound }) {
   const fresh = sites.filter((site) => site.listing_age_ms != null && site.listing_age_ms <= bound);
   const oldest = fresh.length ? Math.max(...fresh.map((site) => site.listing_age_ms)) : null;
   const past = sites.length - fresh.length;
-  const [used, cores] = ["used", "capacity"].map((k) => sum(sites, (s) => s.room?.[k].vcpus));
-  const unsized = sites.filter((site) => !site.room).length;
-  const [hosts, hostsDown] = ["hosts", "hosts_down"].map((k) => sum(sites, (s) => s.room?.[k]));
+  const claimed = (unit) => ["used", "capacity"].map((k) => sum(sites, (s) => s.room?.[k][unit]));
+  const [[used, cores], memory] = [claimed("vcpus"), claimed("ram_mb")];
+  const without = (isMissing) => {
+    const missing = sites.filter(isMissing).length;
+    return missing ? `, without ${counted(missing, "site")}` : "";
+  };
+  const hosts = (count) => sum(sites, (site) => site.room?.[count]);
+  const lost = ["down", "fenced"].filter((state) => hosts(`hosts_${state}`));
+  const losses = lost.map((state) => `, ${hosts(`hosts_${state}`)} ${state}`).join("");
   return div(
     "figures",
     figure(
       "Sites seen serving",
       `${serving} of ${sites.length}`,
-      others.map((state) => `${having(state)} ${state}`).join(", ") || "none degraded",
+      others.map((state) => `${having(state)} ${state}`).join(", ") || "none seen degraded",
       down ? "critical" : "",
     ),
-    figure("Out of reach", number(cut), cut ? "cut off, or without power" : "none", cut && "critical"),
+    figure(
+      "Out of reach",
+      number(cut),
+      cut ? "cut off, or without power" : "none known",
+      cut ? "critical" : "",
+    ),
     figure("Listing age", age(oldest), `${counted(past, "site")} past the ${bound / 1000} s bound`),
     figure(
       "Cores claimed",
       percent(used, cores),
-      `${number(used)} of ${number(cores)}${unsized ? `, without ${counted(unsized, "site")}` : ""}`,
+      `of ${number(cores)}, and ${percent(...memory)} of memory${without((site) => !site.room)}`,
     ),
     figure(
       "Servers",
       number(sum(sites, (site) => site.servers)),
-      `on ${counted(hosts, "host")}${hostsDown ? `, ${hostsDown} down` : ""}`,
+      `on ${counted(hosts("hosts"), "host")}${losses}${without((site) => site.servers == null)}`,
     ),
   );
 }
@@ -98,6 +109,7 @@ function attention(fleet, showsAll) {
 
 function regionPanel(fleet, region, isDense) {
   const sites = fleet.sites.filter((site) => site.region === region.name);
+  sites.sort((a, b) => a.name.localeCompare(b.name));
   const counts = [counted(sites.length, "site")];
   if (sites.every((site) => site.servers != null)) {
     counts.push(counted(sum(sites, (site) => site.servers), "server"));
@@ -112,27 +124,38 @@ function regionPanel(fleet, region, isDense) {
   );
 }
 
+// The share of the scarcest unit that no new server can have, and that unit's name.
+function scarcest({ capacity, used, free }) {
+  const shares = Object.entries(UNITS).map(([unit, name]) => {
+    const left = free ? free[unit] : capacity[unit] - used[unit];
+    return [capacity[unit] ? 1 - left / capacity[unit] : 1, name];
+  });
+  return shares.reduce((most, next) => (next[0] > most[0] ? next : most));
+}
+
 function tile(fleet, site, isDense) {
   const { name, state, room, servers } = site;
-  const [used, cores] = [room?.used.vcpus ?? 0, room?.capacity.vcpus ?? 0];
+  const [full, unit] = room ? scarcest(room) : [0];
   const facts = [
     `${name}: ${state}`,
-    room && `${percent(used, cores)} of its cores claimed, as of ${age(site.report_age_ms)} ago`,
+    room && `${percent(full, 1)} full, by its ${unit}, as of ${age(site.report_age_ms)} ago`,
     servers != null && `${counted(servers, "server")}, listed ${age(site.listing_age_ms)} old`,
     ...site.troubles.map((trouble) => `${trouble.subject}: ${trouble.message}`),
   ];
   const title = facts.filter(Boolean).join("\n");
   // From a cut site, the silence of the others says nothing about them.
   const isUnseen = state === "unreachable" && fleet.is_cut_off;
-  const tone = isUnseen ? "plain" : toneOf(state);
+  const isCritical = site.troubles.some((trouble) => trouble.severity === "critical");
+  const tone = isUnseen ? "plain" : isCritical ? "critical" : toneOf(state);
   const className = `tile ${tone} ${state}${name === fleet.site ? " here" : ""}`;
   const word = isUnseen ? "unseen" : state === "unreachable" ? "cut off" : state;
-  const caption = state === "ok" ? `${percent(used, cores)} full` : span("state", word);
-  return el(
+  const caption = state === "ok" ? `${percent(full, 1)} full` : span("state", word);
+  const element = el(
     "a",
     { className, title, ariaLabel: title, href: route("group", { name }) },
     span("name", isDense ? shortName(name) : name),
-    fullness(used / cores),
+    fullness(full),
     !isDense && span("facts", caption, span("", age(site.listing_age_ms))),
   );
+  return keyed(name, element);
 }

@@ -46,10 +46,17 @@ function figures({ room, region }) {
     const note = `${number(scale(used))} of ${number(scale(capacity))}${suffix}`;
     return figure(label, percent(used, capacity), note);
   };
-  const up = `${room.hosts - room.hosts_down} of ${room.hosts}`;
+  const up = room.hosts - room.hosts_down - room.hosts_fenced;
+  const open = room.hosts_open == null ? "" : `, ${counted(room.hosts_open, "host")} open to more`;
+  const isShort = up < room.hosts || room.hosts_open === 0;
   return div(
     "figures",
-    figure("Hosts up", up, counted(room.guests, "guest"), room.hosts_down && "critical"),
+    figure(
+      "Hosts up",
+      `${up} of ${room.hosts}`,
+      counted(room.guests, "guest") + open,
+      isShort ? "critical" : "",
+    ),
     share("Cores claimed", "vcpus", Number, ""),
     share("Memory claimed", "ram_mb", gib, " GiB"),
     share("Disk claimed", "disk_gb", Number, " GB"),
@@ -91,5 +98,6 @@ function changes(entries) {
     entry.outcome,
     entry.request_id && el("code", {}, entry.request_id),
   ]);
-  return table(["Time", "Who", "Action", "Outcome", "Request"], rows, "None was asked for here.");
+  const headings = ["Time", "Who", "Action", "Outcome", "Request"];
+  return table(headings, rows, "None was asked for here.", [0, 4]);
 }

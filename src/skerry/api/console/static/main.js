@@ -5,10 +5,11 @@
 
 import { fleetPage } from "./fleet.js";
 import { groupPage } from "./group.js";
-import { div, el, field, form, link } from "./parts.js";
+import { age, div, el, field, form, link } from "./parts.js";
 import { quotaPage } from "./quota.js";
+import { redraw } from "./redraw.js";
 import { serversPage } from "./servers.js";
-import { forgetSession, logIn, logOut, session } from "./session.js";
+import { forgetSession, logIn, loginState, logOut, session } from "./session.js";
 
 const PAGES = new Map([
   ["fleet", { open: fleetPage, tab: "Fleet", forAdmins: true, everyMs: 2000 }],
@@ -17,11 +18,20 @@ const PAGES = new Map([
   ["quota", { open: quotaPage, tab: "Quota", everyMs: 10_000 }],
 ]);
 
-const [main, nav, account, failure] = ["main", "nav", "#account", "#failure"].map((selector) =>
-  document.querySelector(selector),
-);
+// What was fetched this long before its successor was due is shown faded.
+const LATE_MS = 4000;
+const LOGIN_EVERY_MS = 3000;
+const TICK_MS = 500;
+
+const [main, nav, account, failure, fetched, localLogin] = [
+  "main", "nav", "#account", "#failure", "#fetched", "#local-login",
+].map((selector) => document.querySelector(selector));
 // Counts page changes, so that a late answer for an earlier page is dropped.
 let visit = 0;
+// When what is on the page was fetched, and when it becomes stale. Null while nothing is.
+let drawn = null;
+// Ends the pause between two loads.
+let wake = () => {};
 
 function complain(message) {
   failure.textContent = message ?? "";
@@ -32,6 +42,7 @@ async function show() {
   const thisVisit = ++visit;
   const user = session();
   complain(null);
+  showAge(null);
   if (!user) return showLogin();
 
   const allowed = [...PAGES].filter(([, page]) => user.isAdmin || !page.forAdmins);
@@ -41,42 +52,74 @@ async function show() {
   const live = div("live", el("p", { className: "note" }, "Loading…"));
   main.replaceChildren(live);
 
-  let view, drawnAt;
-  while (thisVisit === visit) {
+  const isCurrent = () => thisVisit === visit;
+  watchLogin(isCurrent);
+  let view;
+  while (isCurrent()) {
     try {
       if (!view) {
         view = await page.open(Object.fromEntries(new URLSearchParams(query)));
-        if (thisVisit !== visit) return;
+        if (!isCurrent()) return;
         main.replaceChildren(...(view.fixed ?? []), live);
       }
       const content = await view.load();
-      if (thisVisit !== visit) return;
-      redraw(live, content);
-      drawnAt = new Date();
+      if (!isCurrent()) return;
+      redraw(live, content.filter(Boolean));
+      showAge({ at: Date.now(), staleAt: Date.now() + page.everyMs + LATE_MS });
       complain(null);
     } catch (error) {
-      if (thisVisit !== visit) return;
-      if (error.status === 401) {
-        forgetSession();
-        show();
-        return complain(error.message);
-      }
-      const since = drawnAt ? ` What is shown is from ${drawnAt.toLocaleTimeString()}.` : "";
-      complain(error.message + since);
-      if (drawnAt) live.classList.add("stale");
+      if (error.status === 401) await checkLogin(isCurrent);
+      if (!isCurrent()) return;
+      complain(error.message);
+      if (drawn) showAge({ ...drawn, staleAt: 0 });
       else live.replaceChildren();
     }
-    do await new Promise((resolve) => setTimeout(resolve, page.everyMs));
-    while (thisVisit === visit && (document.hidden || !getSelection().isCollapsed));
+    await new Promise((resolve) => {
+      wake = resolve;
+      setTimeout(() => document.hidden || resolve(), page.everyMs);
+    });
   }
 }
 
-// A keyboard's place survives the redraw.
-function redraw(live, content) {
-  const focused = live.contains(document.activeElement) ? document.activeElement.href : null;
-  live.replaceChildren(...content.filter(Boolean));
-  live.classList.remove("stale");
-  if (focused) [...live.querySelectorAll("a")].find((a) => a.href === focused)?.focus();
+// Every age on a page is as of its fetch, so the header keeps count of the time since.
+function showAge(latest = drawn) {
+  drawn = latest;
+  const text = drawn ? `Fetched ${age(Math.max(0, Date.now() - drawn.at))} ago` : "";
+  fetched.textContent = text;
+  document.body.classList.toggle("stale", Boolean(drawn) && Date.now() > drawn.staleAt);
+}
+
+// A login that is good only at this site is watched until the fleet is back in reach.
+async function watchLogin(isCurrent) {
+  while (isCurrent() && !(await checkLogin(isCurrent))) {
+    await new Promise((resolve) => setTimeout(resolve, LOGIN_EVERY_MS));
+  }
+}
+
+// Returns whether the login is known to be good everywhere.
+async function checkLogin(isCurrent) {
+  try {
+    const { good_only_at: site, is_outlived: isOutlived } = await loginState();
+    if (!isCurrent()) return false;
+    localLogin.hidden = !site;
+    localLogin.firstElementChild.textContent = isOutlived
+      ? `${site} reaches the fleet again, but this login is good only at ${site}.`
+      : `This login is good only at ${site}, which could reach no region when it was made.`;
+    localLogin.lastElementChild.hidden = !isOutlived;
+    return !site;
+  } catch (error) {
+    if (error.status === 401 && isCurrent()) {
+      forgetSession();
+      show();
+      complain(error.message);
+    }
+    return false;
+  }
+}
+
+function leave() {
+  logOut().catch((error) => complain(`Logged out here, but the token lives on: ${error.message}`));
+  show();
 }
 
 function showHeader(user, allowed, current) {
@@ -86,10 +129,6 @@ function showHeader(user, allowed, current) {
     return tab;
   });
   nav.replaceChildren(...tabs);
-  const leave = () => {
-    logOut().catch((error) => complain(`Logged out here, but the token lives on: ${error.message}`));
-    show();
-  };
   account.replaceChildren(
     `${user.user} in ${user.project.name}`,
     el("button", { className: "quiet", onclick: leave }, "Log out"),
@@ -109,6 +148,7 @@ function showLogin() {
   };
   const button = el("button", {}, "Log in");
   const secret = { name: "password", type: "password", autocomplete: "current-password" };
+  localLogin.hidden = true;
   nav.replaceChildren();
   account.replaceChildren();
   main.replaceChildren(
@@ -125,5 +165,14 @@ function showLogin() {
   main.querySelector("input").focus();
 }
 
+localLogin.lastElementChild.onclick = () => {
+  forgetSession();
+  show();
+};
+document.addEventListener("visibilitychange", () => {
+  showAge();
+  if (!document.hidden) wake();
+});
+setInterval(() => showAge(), TICK_MS);
 addEventListener("hashchange", show);
 show();

@@ -5,7 +5,7 @@ const NEARLY_FULL = 0.9;
 const TONES = {
   good: ["ok", "up", "ACTIVE"],
   critical: ["critical", "down", "unreachable", "disk trouble", "no leader", "ERROR"],
-  warning: ["warning", "degraded", "recovering", "fenced", "disabled", "stranded", "UNKNOWN"],
+  warning: ["warning", "degraded", "recovering", "fenced", "disabled", "UNKNOWN"],
 };
 
 export function el(tag, properties = {}, ...children) {
@@ -19,6 +19,12 @@ export const span = (className, ...children) => el("span", { className }, ...chi
 export const number = (value) => NUMBERS.format(value);
 export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const percent = (part, whole) => (whole ? `${Math.round((100 * part) / whole)}%` : "–");
+
+// Tells a redraw which element on the page this one succeeds.
+export function keyed(key, element) {
+  element.dataset.key = key;
+  return element;
+}
 
 export function age(ms) {
   if (ms == null) return "–";
@@ -63,18 +69,24 @@ export function figure(label, value, note, tone = "") {
   return div(`figure ${tone}`, div("label", label), div("value", value), div("note", note));
 }
 
+// A title is a name, or a list that begins with one.
 export function panel(title, ...children) {
-  return el("section", { className: "panel" }, el("h2", {}, title), ...children);
+  const heading = el("h2", {}, title);
+  const section = el("section", { className: "panel" }, heading, ...children);
+  return keyed(heading.firstChild.textContent, section);
 }
 
-// A heading that starts with "#" marks a column of numbers.
-export function table(headings, rows, whenEmpty = "Nothing to show.") {
+// A heading that starts with "#" marks a column of numbers. The `keys` columns tell rows apart.
+export function table(headings, rows, whenEmpty = "Nothing to show.", keys = [0]) {
   if (!rows.length) return el("p", { className: "note" }, whenEmpty);
   const classes = headings.map((heading) => (heading.startsWith("#") ? "number" : ""));
   const row = (tag, cells) =>
     el("tr", {}, cells.map((cell, i) => el(tag, { className: classes[i] }, cell ?? "–")));
   const head = el("thead", {}, row("th", headings.map((heading) => heading.replace("#", ""))));
-  return div("scroll", el("table", {}, head, el("tbody", {}, rows.map((r) => row("td", r)))));
+  const body = rows
+    .map((cells) => row("td", cells))
+    .map((tr) => keyed(keys.map((column) => tr.cells[column].textContent).join(), tr));
+  return keyed("table", div("scroll", el("table", {}, head, el("tbody", {}, body))));
 }
 
 export function troubleTable(troubles) {
@@ -83,7 +95,7 @@ export function troubleTable(troubles) {
     link(subject, "group", { name: subject.split("/")[0] }),
     message,
   ]);
-  return table(["Severity", "Where", "What"], rows);
+  return table(["Severity", "Where", "What"], rows, "None.", [1]);
 }
 
 export function field(label, properties, tag = "input", ...children) {

@@ -29,26 +29,29 @@ function draw(quota) {
   }
   const isPending = Object.keys(UNITS).some((unit) => quota.limit[unit] !== quota.enforced[unit]);
   const awaited = quota.blocked_by.join(", ") || "every holder";
+  const silent = quota.holdings.filter((holding) => holding.is_unavailable);
+  const names = [...new Set(silent.map(({ holder }) => holder.split("/")[0]))].join(", ");
   return [
+    names && div("banner warning", `The use at ${names} is not known, and may be all that it holds.`),
     isPending && div("banner warning", `A lowered limit is not enforced until ${awaited} answers.`),
     div("units", Object.keys(UNITS).map((unit) => shares(quota, unit))),
     panel("Holders", holders(quota.holdings, "The ledger has all the rights.")),
   ];
 }
 
-function shares({ limit, used, unassigned, holdings }, unit) {
-  const idleWhere = (isUnavailable) =>
+function shares({ limit, unassigned, holdings }, unit) {
+  const total = (part, isUnavailable) =>
     holdings
       .filter((holding) => holding.is_unavailable === isUnavailable)
-      .reduce((total, holding) => total + holding.idle[unit], 0);
+      .reduce((sum, holding) => sum + holding[part][unit], 0);
   const isUnlimited = limit[unit] === UNLIMITED;
   const parts = [
-    ["used", "in use", used[unit]],
-    ["idle", "idle at sites and pools", idleWhere(false)],
-    ["stranded", "stranded at silent sites", idleWhere(true)],
+    ["used", "in use", total("used", false)],
+    ["idle", "idle at sites and pools", total("idle", false)],
+    ["stranded", "at silent sites, perhaps in use", total("used", true) + total("idle", true)],
     ...(isUnlimited ? [] : [["free", "with the ledger", unassigned[unit]]]),
   ];
-  const whole = parts.reduce((total, [, , amount]) => total + amount, 0);
+  const whole = parts.reduce((sum, [, , amount]) => sum + amount, 0);
   const line = ([kind, label, amount]) =>
     div("share", span(`swatch ${kind}`), label, el("strong", {}, number(amount)));
   return panel(
@@ -71,11 +74,14 @@ function holders(holdings, whenEmpty) {
         session().isAdmin ? link(site, "group", { name: site }) : site,
         pool && span("note", " its region's pool "),
         isSilent && " ",
-        isSilent && badge("stranded"),
-        isSilent && span("note", " figures are its lender's estimates"),
+        isSilent && badge("unreachable"),
       ],
-      bar(["used", used.cores / most], [isSilent ? "stranded" : "idle", idle.cores / most]),
-      ...[used.cores, idle.cores, used.instances, idle.instances].map(number),
+      bar([isSilent ? "stranded" : "used", used.cores / most], ["idle", idle.cores / most]),
+      ...["cores", "instances"].flatMap((unit) =>
+        isSilent
+          ? [`at most ${number(used[unit] + idle[unit])}`, null]
+          : [number(used[unit]), number(idle[unit])],
+      ),
     ];
   });
   const headings = ["Holder", "Cores held", "#Cores in use", "#Idle", "#Servers", "#Idle"];

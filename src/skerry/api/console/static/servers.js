@@ -1,16 +1,17 @@
 // Search for servers anywhere in the fleet. Each row says how old it may be.
 
 import {
-  age, badge, counted, div, el, field, form, link, panel, projectField, projectId, route, span,
-  table,
+  age, badge, counted, div, el, field, form, keyed, link, panel, projectField, projectId, route,
+  span, table,
 } from "./parts.js";
 import { get, projectNames, session } from "./session.js";
 
 const PAGE_ROWS = 100;
 const MAX_SITES_NAMED = 6;
 const STATUSES = ["ACTIVE", "BUILD", "ERROR", "SHUTOFF", "PAUSED", "SUSPENDED", "VERIFY_RESIZE"];
-const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/;
+const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 const ADDRESS = /^\d+(\.\d+){3}$/;
+const PART_OF_ADDRESS = /^\d+\.[\d.]*$/;
 
 const literally = (text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
 
@@ -41,31 +42,74 @@ export async function serversPage(wanted) {
   return { fixed: [search], load };
 }
 
+// Any text may be a name, whatever else it looks like.
 async function find(text, query) {
-  if (UUID.test(text)) {
-    const { server, freshness } = await get(`/compute/v2.1/servers/${text}`, { freshness: "true" });
-    return { servers: [server], freshness };
+  const searches = [listing({ ...query, name: text && `(?i)${literally(text)}` })];
+  if (PART_OF_ADDRESS.test(text)) {
+    searches.push(listing({ ...query, ip: `^${literally(text)}${ADDRESS.test(text) ? "$" : ""}` }));
   }
-  const match = ADDRESS.test(text)
-    ? { ip: `^${literally(text)}$` }
-    : { name: text && `(?i)${literally(text)}` };
-  return get("/compute/v2.1/servers/detail", { ...query, ...match });
+  if (UUID.test(text) && !query.marker) searches.push(byId(text.toLowerCase(), query));
+  return merged(await Promise.allSettled(searches));
 }
 
-function draw({ servers, freshness, servers_links: links }, wanted, names) {
+async function listing(query) {
+  const { servers_links: links, ...page } = await get("/compute/v2.1/servers/detail", query);
   const marker = links && new URL(links[0].href).searchParams.get("marker");
+  return { ...page, marker, fetchedAt: Date.now() };
+}
+
+async function byId(id, { availability_zone: site, status, project_id: project }) {
+  try {
+    const { server, freshness } = await get(`/compute/v2.1/servers/${id}`, { freshness: "true" });
+    const wanted = [
+      [site, server["OS-EXT-AZ:availability_zone"]],
+      [server.status !== "UNKNOWN" && status, server.status],
+      [project, server.tenant_id],
+    ];
+    const isMatch = wanted.every(([value, actual]) => !value || value === actual);
+    return { servers: isMatch ? [server] : [], freshness, fetchedAt: Date.now(), isById: true };
+  } catch (error) {
+    if (error.status !== 404) throw error;
+  }
+}
+
+// Listings are by falling id, so together they are whole as far as the one that ends first.
+function merged(outcomes) {
+  const pages = outcomes.map((outcome) => outcome.value).filter(Boolean);
+  const failure = outcomes.find((outcome) => outcome.reason)?.reason;
+  const marker = pages.map((page) => page.marker).filter(Boolean).sort().at(-1);
+  const shown = pages.flatMap((page) =>
+    page.servers.filter(({ id }) => page.isById || !marker || id >= marker),
+  );
+  if (failure && !shown.length) throw failure;
+  const servers = [...new Map(shown.map((server) => [server.id, server])).values()];
+  const ageOf = ({ freshness, fetchedAt }) => freshness.age_ms + Date.now() - fetchedAt;
+  const heard = pages.filter((page) => !(page.isById && page.freshness.unavailable_sites.length));
+  return {
+    servers: servers.sort((a, b) => (a.id < b.id ? 1 : -1)),
+    marker,
+    failure,
+    ageMs: heard.length ? Math.max(...heard.map(ageOf)) : null,
+    unheard: [...new Set(pages.flatMap((page) => page.freshness.unavailable_sites))].sort(),
+  };
+}
+
+function draw({ servers, marker, failure, ageMs, unheard }, wanted, names) {
   const headings = ["Name", "Status", "#Age", "Site", "Project", "Flavor", "Address", "Id"];
   const rows = servers.map((server) => row(server, names));
+  const count = counted(servers.length, "server") + (marker || wanted.marker ? " on this page" : "");
+  const others = unheard.length ? " at the other sites" : "";
+  const ages = ageMs == null ? "" : `, at most ${age(ageMs)} old${others} when fetched`;
+  const none = unheard.length ? "No server is known to match." : "No server matches.";
+  const found = panel(
+    [count, span("note", `newest first${ages}`)],
+    table(headings, rows, none, [headings.indexOf("Id")]),
+    marker && el("p", {}, link("Next page", "servers", { ...wanted, marker })),
+  );
   return [
-    freshness.unavailable_sites.length > 0 && unavailable(freshness.unavailable_sites),
-    panel(
-      [
-        counted(servers.length, "server") + (marker || wanted.marker ? " on this page" : ""),
-        span("note", `newest first, at most ${age(freshness.age_ms)} old`),
-      ],
-      table(headings, rows, "No server matches."),
-      marker && el("p", {}, link("Next page", "servers", { ...wanted, marker })),
-    ),
+    failure && div("banner warning", `There may be more matches. ${failure.message}`),
+    unheard.length > 0 && unavailable(unheard),
+    keyed("servers", found),
   ];
 }
 

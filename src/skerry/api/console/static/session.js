@@ -46,9 +46,12 @@ export function logOut() {
 
 export async function get(path, query = {}) {
   const fields = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
-  const headers = { "X-Auth-Token": session().token, "OpenStack-API-Version": "compute 2.79" };
+  const headers = { "X-Auth-Token": session()?.token, "OpenStack-API-Version": "compute 2.79" };
   return (await send("GET", `${path}?${fields}`, headers)).json();
 }
+
+// What this node makes of the token. Another node's 401 does not mean that the login has ended.
+export const loginState = () => get("/fleet/v1/login");
 
 // The name of each project that the user may see, by id.
 export async function projectNames() {
