@@ -60,8 +60,8 @@ def test_a_batch_goes_to_the_one_site_that_can_hold_all_of_it(make_fleet):
 
 @keyed_or_not
 def test_racing_launches_take_the_last_hosts_of_a_wide_fleet_and_only_then_get_409(make_fleet, key):
-    fleet = make_fleet(sites=22, regions=4)
-    fill_all_but(fleet, "site-015", "site-022")
+    fleet = make_fleet(sites=48, regions=4)
+    fill_all_but(fleet, "site-031", "site-048")
     racing = [fleet.tenant.begin_launch(16, key=key and f"{key}{n}") for n in range(5)]
     assert sorted(launch.result().status for launch in racing) == [202] * 4 + [409]
 
