@@ -80,7 +80,7 @@ def test_a_guest_never_boots_without_a_password_that_nobody_can_read(site):
 def test_the_hypervisor_is_told_every_option_and_follows_a_resize(site):
     flavor = {"id": "fast", "name": "fast", "vcpus": 1, "ram": 512, "disk": 1, "rxtx_factor": 2}
     site.admin.post(f"{COMPUTE}/flavors", {"flavor": flavor}).expect(200)
-    specs = {"extra_specs": {"hw:cpu_policy": "dedicated"}}
+    specs = {"extra_specs": {"hw:cpu_cores": "1"}}
     site.admin.post(f"{COMPUTE}/flavors/fast/os-extra_specs", specs).expect(200)
     server_id = site.tenant.boot(config_drive=True)
 
@@ -91,7 +91,7 @@ def test_the_hypervisor_is_told_every_option_and_follows_a_resize(site):
     assert options() == GuestOptions(config_drive=True)
     site.tenant.act(server_id, "resize", {"flavorRef": "fast", "OS-DCF:diskConfig": "AUTO"})
     site.tenant.wait_for(server_id, "VERIFY_RESIZE")
-    assert options() == GuestOptions(True, "AUTO", 2.0, (("hw:cpu_policy", "dedicated"),))
+    assert options() == GuestOptions(True, "AUTO", 2.0, (("hw:cpu_cores", "1"),))
     site.tenant.act(server_id, "revertResize").expect(202)
     site.tenant.wait_for(server_id, "ACTIVE")
     assert (options().rxtx_factor, options().extra_specs) == (1.0, ())

@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import UNSET
 
-from skerry.compute import claims, edits, history
+from skerry.compute import claims, demands, edits, groups, history
 from skerry.compute.lifecycle import DELETING, STATUS_AT_REST, STEPS, allowed_step
 from skerry.compute.limits import check_user_data
 from skerry.compute.orders import (
@@ -26,7 +26,8 @@ from skerry.compute.settings import reconciled_settings
 from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.servers import GuestSetup, PastAction, Server, ServerFlavor
+from skerry.models.directory import Image
+from skerry.models.servers import GuestSetup, PastAction, Server, ServerFlavor, Shape
 from skerry.net.rpc import any_node
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
 
@@ -71,16 +72,9 @@ def visible_server(reader: Reader, caller: Caller, server_id: str) -> Server:
     server = reader.get(Server, server_id)
     if server is None or not caller.has("reader", server.project_id):
         raise no_such_server(server_id)
+    if server.group is not None and groups.is_deleted(reader, server.group):
+        return replace(server, group=None)
     return server
-
-
-def check_image_fits(flavor: ServerFlavor, min_ram_mb: int, min_disk_gb: int) -> None:
-    # As in Nova, a flavor with no disk takes the size of its image.
-    if flavor.ram_mb < min_ram_mb or 0 < flavor.disk_gb < min_disk_gb:
-        raise Invalid(
-            f"Flavor {flavor.name} is too small for the image, which needs {min_ram_mb} MB of "
-            f"memory and {min_disk_gb} GB of disk. Nothing was done."
-        )
 
 
 class Actions:
@@ -135,10 +129,12 @@ class Actions:
         _check_fence(tx, server, host, must_be_fenced=isinstance(action, Evacuate))
         if isinstance(action, Resize | Migrate | Evacuate):
             reconciled_settings(tx, server.site)
+        if isinstance(action, Resize | Migrate):
+            _check_host_is_up(tx, server)
         match action:
             case Resize():
-                if act.flavor is None or act.flavor.id == server.flavor.id:
-                    raise Invalid("When resizing, instances must change flavor.")
+                assert act.flavor is not None
+                _check_new_flavor(tx, server, act.flavor)
                 server = replace(server, disk_config=action.disk_config or server.disk_config)
                 return progress.move(tx, server, act.flavor)
             case Migrate() | Evacuate() if action.host == server.host:
@@ -152,7 +148,9 @@ class Actions:
             case RevertResize():
                 return progress.revert(tx, server)
             case Rebuild():
-                check_image_fits(server.flavor, act.min_ram_mb, act.min_disk_gb)
+                minimum = Shape(0, act.min_ram_mb, act.min_disk_gb)
+                demands.check_image_fits(server.flavor, minimum)
+                server = replace(server, image_minimum=minimum)
                 password = action.admin_password
                 sealed = None if password is None else self._tokens.seal(password)
                 server = _rebuilt(tx, server, action, act.public_key, sealed)
@@ -188,6 +186,29 @@ def _check_fence(reader: Reader, server: Server, host: str | None, must_be_fence
             f"The host of instance {server.id} is out of service. Nothing was done. "
             "It can be deleted, or evacuated by an admin."
         )
+
+
+def _check_host_is_up(reader: Reader, server: Server) -> None:
+    """A move would otherwise hold a second host's room until this one came back."""
+    assert server.host is not None
+    if not claims.host_named(reader, server.host).up:
+        raise Conflict(f"The host of instance {server.id} is down. Nothing was done.")
+
+
+def _check_new_flavor(reader: Reader, server: Server, new: ServerFlavor) -> None:
+    old = server.flavor
+    # A flavor that was deleted and made again with another size is another flavor.
+    if (new.id, new.shape) == (old.id, old.shape):
+        raise Invalid("When resizing, instances must change flavor.")
+    if new.disk_gb == 0 < old.disk_gb or new.ephemeral_gb < old.ephemeral_gb:
+        raise Invalid(
+            f"Flavor {new.name} has no root disk, or a smaller ephemeral disk, and a resize "
+            "must not drop data. Nothing was done."
+        )
+    minimum = server.image_minimum
+    if minimum is None and (image := reader.get(Image, server.image_id)):
+        minimum = demands.minimum_of(image)
+    demands.check_image_fits(new, minimum or Shape())
 
 
 def _locked(server: Server, caller: Caller, reason: str | None) -> Server:

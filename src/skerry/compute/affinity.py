@@ -1,21 +1,34 @@
 """Keeping an affinity group at one site.
 
 A site can enforce a policy only among its own hosts. That is enough for anti-affinity, but members
-that must share a host must first share a site, so the group's region pins it to the first asked.
+that must share a host must first share a site, so the group's region pins it to one.
+
+Only the pinned site has members. A pin's turns are numbered, and it goes on to its next turn only
+after its site has committed that it has no member, and will take none that was sent in this turn.
+So a refused launch, or a group whose members are all deleted, holds nothing.
 """
+
+from collections.abc import Awaitable, Callable
+from typing import Literal, TypeVar
 
 import msgspec
 
+from skerry.compute import groups
+from skerry.compute.orders import Launched
+from skerry.compute.search import Search
 from skerry.directory import Tokens
-from skerry.mapper import Homes, Procedure, Transaction
+from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.directory import ServerGroup
 from skerry.models.hosts import Claim
-from skerry.models.servers import AffinityPin
+from skerry.models.servers import AffinityExit, AffinityPin, GroupRule
 from skerry.net.rpc import any_node
-from skerry.runtime.errors import Invalid, OutcomeUnknown, Unavailable
+from skerry.runtime.errors import Invalid, NoCapacity, OutcomeUnknown, Unavailable
 
-# Each new pin looks at this many others, and drops those of deleted groups.
-PINS_SWEPT = 4
+A = TypeVar("A")
+R = TypeVar("R")
+
+# Each new pin or exit looks at this many others, and drops those of deleted groups.
+SWEPT = 4
 PIN_TIMEOUT_S = 3.0
 
 
@@ -23,38 +36,127 @@ class Pin(msgspec.Struct, frozen=True):
     token: str
     group_id: str
     site: str
+    # For MOVE: the turn that has ended. With None it moves nothing.
+    ended_turn: int | None = None
 
+
+class Leave(msgspec.Struct, frozen=True):
+    token: str
+    rule: GroupRule
+    turn: int
+
+
+Leaving = Literal["stays", "left", "had left"]
 
 PIN: Procedure[Pin, str] = Procedure("compute.pin_group", Pin, str)
+MOVE: Procedure[Pin, tuple[str, int]] = Procedure("compute.move_pin", Pin, tuple[str, int])
+LEAVE: Procedure[Leave, Leaving] = Procedure("compute.leave_site", Leave, Leaving)
 
 
 def serve_pins(homes: Homes, tokens: Tokens) -> None:
     """For region nodes."""
 
-    def pin(tx: Transaction, ask: Pin) -> str:
+    def move(tx: Transaction, ask: Pin) -> tuple[str, int]:
         group = tx.get(ServerGroup, ask.group_id)
         if group is None or not tokens.check(ask.token).has("member", group.project_id):
             raise Invalid(f"Server group {ask.group_id} could not be found.")
         held = tx.get(AffinityPin, ask.group_id)
         site = homes.topology.find(held.site) if held else None
-        if held is not None and not (site and site.retired):
-            return held.site
-        for other in tx.query(AffinityPin).where(group_id__gt=ask.group_id).limit(PINS_SWEPT).all():
+        if held is not None and held.turn != ask.ended_turn and not (site and site.retired):
+            return held.site, held.turn
+        for other in tx.query(AffinityPin).where(group_id__gt=ask.group_id).limit(SWEPT).all():
             if tx.get(ServerGroup, other.group_id) is None:
                 tx.delete(other)
-        return tx.put(AffinityPin(group_id=ask.group_id, site=ask.site)).site
+        turn = held.turn + 1 if held else 0
+        tx.put(AffinityPin(group_id=ask.group_id, site=ask.site, turn=turn))
+        return ask.site, turn
 
-    homes.serve_write(PIN, pin, any_node)
+    homes.serve_write(PIN, lambda tx, ask: move(tx, ask)[0], any_node)
+    homes.serve_write(MOVE, move, any_node)
 
 
-async def pinned_site(homes: Homes, ask: Pin) -> str:
-    # A pin never moves, so a member here proves it, also while the region is out of reach.
-    if homes.local.query(Claim).where(group_id=ask.group_id).first():
-        return homes.site
-    region = homes.topology.region_for_name(ask.group_id).name
-    try:
-        return await homes.write(region, PIN, ask, PIN_TIMEOUT_S)
-    except OutcomeUnknown as error:
-        raise Unavailable(
-            f"Cannot learn the site of server group {ask.group_id}: {error} Nothing was created."
-        ) from None
+def check_turn(reader: Reader, group_id: str, turn: int) -> None:
+    """In a launch's transaction. A member here proves the pin, whatever turn was named."""
+    if _has_ended(reader, group_id, turn) and not _has_members(reader, group_id):
+        raise NoCapacity(f"The affinity group {group_id} has left this site. Nothing was done.")
+
+
+def _has_ended(reader: Reader, group_id: str, turn: int) -> bool:
+    ended = reader.get(AffinityExit, group_id)
+    return ended is not None and turn <= ended.turn
+
+
+def _has_members(reader: Reader, group_id: str) -> bool:
+    return reader.query(Claim).where(group_id=group_id).first() is not None
+
+
+class Affinity:
+    """For site nodes."""
+
+    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+        self._homes, self._tokens = homes, tokens
+        homes.serve_write(LEAVE, self._leave, any_node)
+
+    async def launch(
+        self,
+        token: str,
+        rule: GroupRule,
+        wanted: str | None,
+        search: Search,
+        deadline: float,
+        launch_at: Callable[[str, int], Awaitable[Launched]],
+    ) -> Launched:
+        """Calls `launch_at` with the group's site and turn, moving the group if it is empty."""
+        homes = self._homes
+        region = homes.topology.region_for_name(rule.id).name
+        site, turn = homes.site, 0
+        # With a member here, the region is not needed.
+        is_here = _has_members(homes.local, rule.id)
+        if not is_here:
+            site = await self._ask(region, PIN, Pin(token, rule.id, wanted or site))
+        while homes.runtime.clock.monotonic() < deadline:
+            try:
+                if wanted in (None, site):
+                    return await launch_at(site, turn)
+                refusal = NoCapacity(
+                    f"No valid host was found: the affinity group {rule.id} lives at {site}. "
+                    "Nothing was created. Launch there, or use another group."
+                )
+            except NoCapacity as error:
+                refusal = error
+            if is_here and site == homes.site and _has_members(await homes.sync(), rule.id):
+                raise refusal
+            pinned = await self._ask(region, MOVE, Pin(token, rule.id, site))
+            if pinned == (site, turn):
+                leaving = await self._ask(site, LEAVE, Leave(token, rule, turn))
+                if leaving == "stays" or (leaving == "left" and site == wanted):
+                    raise refusal
+                if leaving == "left":
+                    search.rule_out(site, refusal)
+                chosen = wanted or await search.site_with_room(deadline)
+                if chosen is None:
+                    raise search.refusal()
+                pinned = await self._ask(region, MOVE, Pin(token, rule.id, chosen, turn))
+            site, turn = pinned
+        raise Unavailable(f"The site of group {rule.id} was not settled in time. Nothing was done.")
+
+    async def _ask(self, home: str, procedure: Procedure[A, R], argument: A) -> R:
+        try:
+            return await self._homes.write(home, procedure, argument, PIN_TIMEOUT_S)
+        except OutcomeUnknown as error:
+            raise Unavailable(
+                f"Cannot learn the site of the affinity group: {error} Nothing was created."
+            ) from None
+
+    def _leave(self, tx: Transaction, ask: Leave) -> Leaving:
+        self._tokens.check(ask.token).require("member")
+        group_id = ask.rule.id
+        if _has_ended(tx, group_id, ask.turn):
+            return "had left"
+        if _has_members(tx, group_id):
+            return "stays"
+        for other in tx.query(AffinityExit).where(group_id__gt=group_id).limit(SWEPT).all():
+            if groups.is_deleted(tx, other.rule):
+                tx.delete(other)
+        tx.put(AffinityExit(group_id=group_id, rule=ask.rule, turn=ask.turn))
+        return "left"

@@ -2,7 +2,7 @@
 
 import re
 
-from skerry.compute import claims
+from skerry.compute import claims, groups
 from skerry.compute.orders import HostChange, HostDetail, HostSpec
 from skerry.compute.progress import Progress, is_awaited
 from skerry.compute.settings import next_serial, settings_of
@@ -76,6 +76,8 @@ def change(tx: Transaction, progress: Progress, name: str, wanted: HostChange) -
     if wanted.disabled is not None:
         reason = wanted.disabled_reason if wanted.disabled else None
         host = replace(host, disabled=wanted.disabled, disabled_reason=reason)
+    if host.fenced and wanted.fenced is False:
+        groups.check_may_unfence(tx, name)
     if wanted.fenced is not None:
         # Tasks that the fence wrote off may have been carried out after all, so a host that
         # comes back takes no guests until its agent has said again what it holds.

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from skerry.compute import addresses, keys
+from skerry.compute import addresses, affinity, keys
 from skerry.compute.claims import host_named
 from skerry.compute.lifecycle import STEPS
 from skerry.compute.limits import check_order
@@ -14,7 +14,15 @@ from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.hosts import Address, Host
-from skerry.models.servers import GroupRule, GuestSetup, LaunchKey, Server, ServerFlavor, new_id
+from skerry.models.servers import (
+    GroupRule,
+    GuestSetup,
+    LaunchKey,
+    Server,
+    ServerFlavor,
+    Shape,
+    new_id,
+)
 from skerry.net.rpc import any_node
 from skerry.quota import SiteQuota
 from skerry.runtime.errors import NoCapacity
@@ -31,6 +39,9 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     # For a keyed launch that names no site: which of its entry site's attempts this is.
     attempt: int | None = None
     public_key: str | None = None
+    image_minimum: Shape | None = None
+    # For a member of an affinity group: the turn of the pin that sent it here.
+    turn: int = 0
 
 
 # The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
@@ -114,6 +125,8 @@ class Launches:
         order, size = launch.order, launch.flavor.size
         network = reconciled_settings(tx, self._site).network
         network = network or addresses.default_network(self._site_number)
+        if launch.group is not None:
+            affinity.check_turn(tx, launch.group.id, launch.turn)
         need = Need(launch.flavor, launch.group, order.host)
         if order.max_count == 1:
             host = self._scheduler.choose(tx, need)
@@ -181,6 +194,7 @@ class Launches:
                 config_drive=order.config_drive,
                 has_user_data=order.user_data is not None,
                 has_setup=not setup.is_empty,
+                image_minimum=launch.image_minimum,
             )
         )
         hold_for(tx, host, server, server.flavor, guest_of(server, "running"))

@@ -3,6 +3,7 @@
 from collections import Counter
 from typing import NamedTuple
 
+from skerry.compute import groups
 from skerry.compute.claims import host_named
 from skerry.mapper import Reader
 from skerry.models.hosts import Claim, Host
@@ -56,6 +57,8 @@ class Scheduler:
 
     def plan(self, reader: Reader, need: Need, min_count: int, max_count: int) -> list[str]:
         """A host for each of as many guests as fit. Any prefix of the plan is valid too."""
+        if need.group and need.server_id and groups.is_deleted(reader, need.group):
+            need = need._replace(group=None)
         shape = need.flavor.shape
         hosts = self._eligible(reader, need)
         free = {host.name: room for host in hosts if (room := host.free).covers(shape)}
@@ -63,7 +66,9 @@ class Scheduler:
         if need.group is None and need.named_host is None:
             ranked = sorted(free, key=lambda name: _roominess(free[name]), reverse=packs)
             self._round = ranked[len(ranked) // 2 :]
-        members = _members(reader, need)
+        members = Counter[str]()
+        if need.group is not None:
+            members = groups.members_by_host(reader, need.group.id, need.server_id)
         planned: list[str] = []
         while len(planned) < max_count and (name := _best(free, members, need.group, packs)):
             planned.append(name)
@@ -109,18 +114,6 @@ class Scheduler:
 
 def _roominess(free: Shape) -> tuple[int, int]:
     return free.vcpus, free.ram_mb
-
-
-def _members(reader: Reader, need: Need) -> Counter[str]:
-    """The group's other members on each host. One that is moving counts on both of its hosts.
-
-    Fenced hosts are left out, so that an affinity group can follow its first evacuated member.
-    """
-    if need.group is None:
-        return Counter()
-    claims = reader.query(Claim).where(group_id=need.group.id)
-    counts = Counter(claim.host for claim in claims if claim.server_id != need.server_id)
-    return Counter({name: n for name, n in counts.items() if not host_named(reader, name).fenced})
 
 
 def _best(

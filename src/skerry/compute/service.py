@@ -5,10 +5,10 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from skerry.compute import actions, keys
+from skerry.compute import actions, demands, keys
 from skerry.compute.actions import About, Act, Actions, no_such_server
 from skerry.compute.admin_calls import AdminGate, known_site
-from skerry.compute.affinity import Pin, pinned_site
+from skerry.compute.affinity import Affinity
 from skerry.compute.aggregates import Aggregates, serve_aggregates
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.key_life import KeyLife
@@ -19,14 +19,14 @@ from skerry.compute.placement import Scheduler
 from skerry.compute.progress import Progress
 from skerry.compute.reconcile import Reconciler
 from skerry.compute.sessions import Sessions
-from skerry.compute.siting import Siting
+from skerry.compute.siting import MIN_ATTEMPT_S, Siting
 from skerry.compute.upkeep import Upkeep
 from skerry.directory import Caller, Directory, Tokens
+from skerry.directory.placement import home_of
 from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace
 from skerry.mapper.homes import TIMEOUT_S
 from skerry.models.directory import Image
-from skerry.models.hosts import Claim
 from skerry.models.servers import (
     GroupRule,
     LaunchKey,
@@ -64,6 +64,7 @@ class Compute:
         self._homes, self._directory, self._listing = homes, directory, listing
         self._clock, self._copy = homes.runtime.clock, tokens.copy
         self._siting, self._keys = Siting(homes), keys.EntryKeys(homes)
+        self._affinity = Affinity(homes, tokens)
         self._site_number = homes.topology.group(homes.site).number
         self.hosts = HostAdmin(homes, tokens.copy)
         self.aggregates = Aggregates(homes, tokens.copy)
@@ -202,14 +203,21 @@ class Compute:
     async def _send(
         self, caller: Caller, launch: Launch, note: LaunchKey | None, deadline: float
     ) -> Launched:
-        site = launch.order.site
-        if launch.group is not None and launch.group.policy == "affinity":
-            site = await self._site_of_group(caller, launch, launch.group.id, deadline)
-        if site is None:
+        wanted, rule = launch.order.site, launch.group
+
+        async def launch_at(site: str, turn: int) -> Launched:
+            if note is not None and wanted is None:
+                await self._keys.send_to(site, note)
+            return await self._siting.launch_at(site, replace(launch, turn=turn), deadline)
+
+        if rule is not None and rule.policy == "affinity":
+            search = self._siting.search(launch, caller.project_id)
+            return await self._affinity.launch(
+                caller.token, rule, wanted, search, deadline - MIN_ATTEMPT_S, launch_at
+            )
+        if wanted is None:
             return await self._siting.launch(launch, caller.project_id, deadline)
-        if note is not None and launch.order.site is None:
-            await self._keys.send_to(site, note)
-        return await self._siting.launch_at(site, launch, deadline)
+        return await self._siting.launch_at(wanted, launch, deadline)
 
     async def _home_of(self, server_id: str) -> str:
         number, topology = site_number_of(server_id), self._homes.topology
@@ -231,34 +239,23 @@ class Compute:
             known_site(self._homes, order.site)
         flavor = await self._flavor(caller, order.flavor_id)
         image = await self._image(caller, order.image_id)
-        actions.check_image_fits(flavor, image.min_ram_mb, image.min_disk_gb)
+        minimum = demands.minimum_of(image)
+        demands.check_image_fits(flavor, minimum)
         key = None if order.key_name is None else await self._public_key(caller, order.key_name)
         rule = None
         if order.group_id is not None:
             group = await _named_in_request(
                 self._directory.server_groups.get(caller, order.group_id)
             )
-            rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1)
+            made = home_of(self._homes.topology, group.id).number, group.sequence
+            rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1, *made)
         fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)
-        return Launch(caller.token, request_id, order, flavor, rule, fingerprint, public_key=key)
-
-    async def _site_of_group(
-        self, caller: Caller, launch: Launch, group_id: str, deadline: float
-    ) -> str:
-        wanted = proposed = launch.order.site
-        if proposed is None and not self._homes.local.query(Claim).where(group_id=group_id).first():
-            proposed = await self._siting.first_with_room(launch, caller.project_id, deadline)
-        pin = Pin(launch.token, group_id, proposed or self._homes.site)
-        site = await pinned_site(self._homes, pin)
-        if wanted not in (None, site):
-            raise Conflict(
-                f"No valid host was found: the affinity group {group_id} lives at {site}. "
-                "Nothing was created. Launch there, or use another group."
-            )
-        return site
+        launch = Launch(caller.token, request_id, order, flavor, rule, fingerprint)
+        return replace(launch, public_key=key, image_minimum=minimum)
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
         f = await _named_in_request(self._directory.flavors.get(caller, flavor_id))
+        demands.check_flavor(f.name, f.extra_specs)
         sizes = f.vcpus, f.ram_mb, f.disk_gb, f.ephemeral_gb, f.swap_mb
         factor = None if f.rxtx_factor == 1 else f.rxtx_factor
         return ServerFlavor(f.id, f.name, *sizes, f.extra_specs, factor)
@@ -267,6 +264,7 @@ class Compute:
         image = await _named_in_request(self._directory.images.get(caller, image_id))
         if image.status != "active":
             raise Invalid(f"Image {image_id} is not active. Nothing was done.")
+        demands.check_image(image)
         return image
 
     async def _public_key(self, caller: Caller, name: str) -> str:

@@ -6,8 +6,6 @@ site commits where attempt n goes before it is sent, and attempt n + 1 exists on
 site has committed that it will never land. Attempt 0 is always local.
 """
 
-import asyncio
-
 import msgspec
 
 from skerry.compute import canvass
@@ -75,16 +73,6 @@ class Siting:
         outcome = await self._homes.write(site, LAUNCH, launch, self.time_left(deadline))
         assert isinstance(outcome, Launched)
         return outcome
-
-    async def first_with_room(self, launch: Launch, project_id: str, deadline: float) -> str:
-        """This site if it has room, or else another. It launches nothing."""
-        here, search = self._homes.site, self.search(launch, project_id)
-        answer = self._sites.ask(here, _question(launch, project_id))
-        if (await asyncio.shield(answer)).get(here):
-            return here
-        if site := await search.site_with_room(deadline - MIN_ATTEMPT_S):
-            return site
-        raise search.refusal()
 
     def search(self, launch: Launch, project_id: str) -> Search:
         return Search(self._homes, self._sites, self._regions, _question(launch, project_id))

@@ -130,6 +130,9 @@ class GroupRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
     id: str
     policy: str
     max_per_host: int = 1
+    # Where the group stands in the directory's log, by which a site can tell that it was deleted.
+    origin: int = 0
+    sequence: int = 0
 
 
 @model("server", home="site", key=("id",))
@@ -178,6 +181,8 @@ class Server(Record, kw_only=True, frozen=True):
     has_user_data: bool = False
     # Whether it has a GuestSetup record.
     has_setup: bool = False
+    # The least that its image needed when the guest was built; None if that was not recorded.
+    image_minimum: Shape | None = None
 
     @property
     def locked(self) -> bool:
@@ -296,3 +301,13 @@ class AffinityPin(Record, kw_only=True, frozen=True):
 
     group_id: str
     site: str
+    turn: int = 0
+
+
+@model("affinity_exit", home="site", key=("group_id",))
+class AffinityExit(Record, kw_only=True, frozen=True):
+    """The last turn of an affinity group's pin that has ended at this site."""
+
+    group_id: str
+    rule: GroupRule
+    turn: int

@@ -1,0 +1,72 @@
+"""What flavors and images demand of a host, and the refusal of what no host can promise.
+
+The scheduler counts vCPUs, memory and disk, and knows aggregates. A demand for anything else would
+be met only by luck, so it is refused. Specs that only tune a guest go to the hypervisor's driver.
+"""
+
+import re
+
+from skerry.models.directory import Image
+from skerry.models.servers import ServerFlavor, Shape
+from skerry.runtime.errors import Invalid
+
+_NO = ("false", "no", "off", "0")
+# Each key, what it asks for, and the values with which it asks for nothing. Flavors write
+# hw:cpu_policy where images write hw_cpu_policy, so the first colon is read as an underscore.
+_DEMANDS = tuple(
+    (re.compile(key), what, harmless)
+    for key, what, harmless in (
+        ("pci_passthrough_.*", "PCI or SR-IOV devices", ()),
+        ("accel_.*", "accelerators", ()),
+        ("resources.*[:_](VCPU|MEMORY_MB|DISK_GB)", "sizes other than the flavor's", ()),
+        ("resources.*[:_][A-Z0-9_]+", "vGPUs or other resource classes", ("0",)),
+        ("trait.*[:_][A-Z0-9_]+", "host traits", ("forbidden",)),
+        ("capabilities_.*", "host capabilities", ()),
+        ("hw_cpu_policy", "dedicated CPUs", ("shared",)),
+        ("hw_cpu_thread_policy", "dedicated CPUs", ("prefer",)),
+        ("hw_emulator_threads_policy", "dedicated CPUs", ("share",)),
+        ("hw_cpu_(realtime|realtime_mask|dedicated_mask)", "dedicated CPUs", _NO),
+        ("hw_numa_.*", "NUMA placement", ()),
+        ("hw_mem_page_size", "huge pages", ("small", "any")),
+        ("hw_(mem_encryption|locked_memory|pmem)", "special memory", _NO),
+        ("hw_(tpm_version|ephemeral_encryption)", "a TPM or encrypted disks", _NO),
+        ("hw_maxphysaddr_bits", "a physical address width", ()),
+        ("os_secure_boot", "secure boot", ("disabled", "optional")),
+        ("(hw_|hw_emulation_)?architecture", "another processor", ("x86_64", "amd64", "i686")),
+        ("img_hv_type|hypervisor_type", "another hypervisor", ("kvm", "qemu")),
+        ("(hw_)?vm_mode", "another hypervisor", ("hvm",)),
+        ("img_hv_requested_version|hypervisor_version_requires", "a hypervisor version", ()),
+    )
+)
+
+
+def check_flavor(flavor_name: str, extra_specs: dict[str, str]) -> None:
+    _check(f"Flavor {flavor_name}", extra_specs)
+
+
+def check_image(image: Image) -> None:
+    _check(f"Image {image.id}", image.properties)
+
+
+def _check(whose: str, items: dict[str, str]) -> None:
+    for key, value in items.items():
+        spelling = key.replace(":", "_", 1)
+        for pattern, what, harmless in _DEMANDS:
+            if pattern.fullmatch(spelling) and value.lower() not in harmless:
+                raise Invalid(
+                    f"{whose} asks for {what} ({key}={value}), which Skerry cannot promise on any "
+                    "host. Nothing was done. To choose special hosts, put them in an aggregate."
+                )
+
+
+def minimum_of(image: Image) -> Shape:
+    return Shape(0, image.min_ram_mb, image.min_disk_gb)
+
+
+def check_image_fits(flavor: ServerFlavor, minimum: Shape) -> None:
+    # As in Nova, a flavor with no disk takes the size of its image.
+    if flavor.ram_mb < minimum.ram_mb or 0 < flavor.disk_gb < minimum.disk_gb:
+        raise Invalid(
+            f"Flavor {flavor.name} is too small for the image, which needs {minimum.ram_mb} MB of "
+            f"memory and {minimum.disk_gb} GB of disk. Nothing was done."
+        )
