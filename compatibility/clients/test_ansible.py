@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from openstack.exceptions import HttpException
 
 
 @pytest.fixture
@@ -50,6 +51,8 @@ def test_a_play_with_no_zone_at_a_cut_site_makes_no_twin(lab, play, wait_until_l
     # No index node stands at site-001, and it forwarded none of those calls.
     with lab.cut("site-001"):
         assert play("site-001", zone="") == {"changed": 0, "failed": 1}
-        assert list(there.servers(name="^shop$")) == []
+        with pytest.raises(HttpException, match="may exist there"):
+            list(there.servers(name="^shop$"))
+        assert list(there.servers(availability_zone="site-001", name="^shop$")) == []
     wait_until_listed("site-001", "shop", "SHUTOFF")
     assert play("site-002", "absent") == {"changed": 2, "failed": 0}

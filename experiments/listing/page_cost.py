@@ -73,7 +73,6 @@ async def main() -> None:
         "  by a hostile pattern": replace(big, name="[^x]*[0-4][^x]{40}x"),
         "  status ERROR": replace(big, statuses=("ERROR",)),
         "  by host": replace(big, host=old.host),
-        "  changes-since, none": replace(big, changes_since_ms=2**60),
         "  sorted by name": replace(big, sort="name"),
         "every project": everything,
         "  deep page ": replace(everything, marker=old.id),

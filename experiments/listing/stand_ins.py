@@ -51,6 +51,9 @@ class OneReplicaStore:
             return None
         return list(takewhile(lambda change: change.revision > after, reversed(self._feed)))[::-1]
 
+    def serve_write(self, *_procedure) -> None:
+        """Nothing here polls for changes, which alone would write."""
+
     async def sync(self, _timeout_s: float) -> None:
         await asyncio.sleep(READ_INDEX_S)
 

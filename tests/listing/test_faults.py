@@ -60,7 +60,7 @@ def test_cut_sites_servers_stay_listed_as_unknown_with_their_true_age(fleet):
 def test_cut_site_lists_its_own_servers_and_names_every_other_site(fleet):
     fleet.cut("site-003")
     others = [site for site in fleet.sites if site != "site-003"]
-    assert listed(fleet, "site-003") == ({"site-003": "ACTIVE"}, others)
+    assert listed(fleet, "site-003") == all_active_but(fleet, *others)
 
 
 def test_cut_site_with_an_index_node_also_lists_what_it_last_knew(fleet):

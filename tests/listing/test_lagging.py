@@ -87,7 +87,8 @@ def test_cut_site_lists_its_own_servers_while_its_index_node_is_catching_up(flee
     fleet.cut("site-004")
     body = fleet.tenant.at("site-004").list("freshness=true").expect(200).json
     assert fleet[FAR_NODES[0]].runtime.counts["listing_pages_withheld"] > 0
-    assert [server["name"] for server in body["servers"]] == ["own"]
+    statuses = {server["name"]: server["status"] for server in body["servers"]}
+    assert statuses == {"own": "ACTIVE", "old": "UNKNOWN", "new": "UNKNOWN"}
     assert len(body["freshness"]["unavailable_sites"]) == 5
 
 

@@ -78,6 +78,11 @@ def test_third_region_collects_and_answers_when_the_nearest_two_are_dead(fleet):
     for node in line[:4]:
         node.start()
     fleet.world.run_for(25)
+    # A collector hedges a late push by hearing a second replica for a moment.
+    for site in fleet.sites:
+        leases = [node.program.listing._publisher._leases for node in fleet.nodes(site)]
+        assert set().union(*leases) == {in_line(fleet, site)[0].name}
+    fleet.world.run_for(1)
     assert subscriptions(fleet) == len(fleet.sites)
 
 

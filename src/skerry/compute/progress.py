@@ -17,6 +17,7 @@ from skerry.compute.lifecycle import (
 )
 from skerry.compute.placement import Need, Scheduler, suits
 from skerry.compute.protocol import Report
+from skerry.listing import deletions
 from skerry.mapper import Transaction, replace
 from skerry.models.hosts import Claim, Guest, GuestOptions, Host
 from skerry.models.servers import (
@@ -97,6 +98,7 @@ class Progress:
         if server.has_setup:
             tx.delete(GuestSetup(server_id=server.id))
         tx.delete(server)
+        deletions.record(tx, server)
         return replace(server, revision=tx.revision)
 
     # Starting steps.

@@ -86,8 +86,6 @@ class Compute:
         check_order(order)
         if order.idempotency_key is None:
             launch = await self._resolve(caller, order, request_id)
-            if order.site is None:
-                self._listing.blind_searches.refuse_twin(caller.project_id, order.name)
             launched = await self._send(caller, launch, None, deadline)
         else:
             note = LaunchKey(

@@ -157,10 +157,15 @@ class Indexes:
             self._rpc.runtime.counts["listing_regions_passed_over"] += 1
         return best
 
-    async def ask_any(self, method: Method[Request, Reply], request: Request) -> Reply | None:
+    async def ask_any(
+        self,
+        method: Method[Request, Reply],
+        request: Request,
+        patience: tuple[float, float | None] = FOR_A_PAGE,
+    ) -> Reply | None:
         for region, members in self._read_lines()[:NEAR_REGIONS]:
             try:
-                return await self._rpc.call_group(region, method, request, *FOR_A_PAGE, members)
+                return await self._rpc.call_group(region, method, request, *patience, members)
             except NO_ANSWER:
                 continue
         return None

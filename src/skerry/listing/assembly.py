@@ -12,6 +12,7 @@ from skerry.listing import merge, order, rows
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, Asked, Indexes
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
+from skerry.listing.kept import KeptRows
 from skerry.listing.merge import Batch, Dating
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges, sync
@@ -46,6 +47,7 @@ class _Fetched(NamedTuple):
     notes: list[Note]
     answered_at: float
     is_answered: bool
+    is_blind: bool = False
 
     def servers(self, wanted: Wanted, own: list[Note]) -> list[Server | Rendered]:
         notes, revisions = self.notes + own, self.dating.revisions
@@ -61,6 +63,7 @@ class Assembly:
         self._homes, self._clock, self._number = homes, homes.runtime.clock, mirror.copy.number
         self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
+        self._kept = KeptRows(homes.rpc, indexes, codec)
 
     async def with_own_rows(self, wanted: Wanted, sites: int) -> MixedPage | None:
         """A page of the sites whose bits are set, with this one exact. None if it has no quorum."""
@@ -109,7 +112,10 @@ class Assembly:
         ]
         asked = await self._indexes.ask(LOOK_UP, LookUp(caller.token, server_id), FOR_A_PAGE)
         fetched = self._read(asked, notes)
-        servers = fetched.servers(Wanted(caller, query, Filters(query), None, Showing()), [])
+        wanted = Wanted(caller, query, Filters(query), None, Showing())
+        if asked is None:
+            fetched = await self._recall(wanted, fetched)
+        servers = [server for server in fetched.servers(wanted, []) if server.id == server_id]
         if not servers:
             return None
         age = fetched.dating.age_of(fetched.notes, NO_SITE, server_id)
@@ -132,7 +138,28 @@ class Assembly:
                 f"Cannot list servers: {asked.answer.index} is catching up with the other listing "
                 "indexes, and would leave some out. Try again shortly, or at another site."
             )
-        return self._read(asked, notes)
+        fetched, others = self._read(asked, notes), sites & ~(1 << self._number)
+        unknown = others & ~fetched.dating.held
+        if not unknown:
+            return fetched
+        if unknown == others:
+            return await self._recall(wanted, fetched)
+        # To an index that hears other sites, one that no peer knows either is yet to be started.
+        is_cut = self._named(fetched, others, fetched.answered_at) == others.bit_count()
+        return fetched._replace(is_blind=is_cut)
+
+    async def _recall(self, wanted: Wanted, nothing: _Fetched) -> _Fetched:
+        """What this node has kept, in place of an index that knows any of the other sites."""
+        kept = self._kept.of_project(wanted.query.project_id)
+        if kept is None:
+            return nothing._replace(is_blind=True)
+        dating, is_blind = (
+            Dating(kept.ages, kept.asked_at, nothing.answered_at),
+            not kept.is_current,
+        )
+        found = await self._kept.search(kept, wanted.query, wanted.filters, wanted.after)
+        notes = [note for note in nothing.notes if not dating.is_newer_than(note)]
+        return _Fetched(Batch(found, True), dating, notes, nothing.answered_at, False, is_blind)
 
     def _read(self, asked: Asked | None, notes: list[Note]) -> _Fetched:
         now = self._clock.monotonic()
@@ -182,7 +209,7 @@ class Assembly:
         dating.move_to(self._clock.monotonic())
         freshness = dating.freshness(dated_sites, self._homes.topology)
         age_of = partial(dating.age_of, fetched.notes, exact_site)
-        return Page(servers, freshness, next_marker, age_of)
+        return Page(servers, freshness, next_marker, age_of, fetched.is_blind)
 
     def _has_aged(self, fetched: _Fetched, sites: int) -> bool:
         then, now = fetched.answered_at, self._clock.monotonic()

@@ -55,6 +55,10 @@ class Pattern:
         text = value.encode()
         return self._literal in text or bool(self._in_value and self._in_value.search(text))
 
+    def matches_whole(self, value: str) -> bool:
+        text = value.encode()
+        return self._literal == text or bool(self._in_value and self._in_value.fullmatch(text))
+
     def may_match(self, lines: bytes) -> bool:
         if self._literal in lines:
             return True
@@ -108,6 +112,10 @@ class Filters:
 
     def admit(self, server: Server) -> bool:
         return all(test(server) for test in self._tests)
+
+    def is_sought(self, server: Server) -> bool:
+        """Of one that it admits: a search for the name "web" is not settled by "web-2"."""
+        return self._name is None or self._name.matches_whole(server.name)
 
     def candidates(self, block: Block, after: bytes | None, descending: bool) -> Iterable[rows.Row]:
         """The block's rows past a position, less many that cannot match."""

@@ -120,6 +120,8 @@ class Index:
         # Each copy's `as_of` again, so that a page need not visit every copy.
         self.watermarks: dict[int, float] = {}
         self.shelves: dict[bytes, Shelf] = {}
+        # Rises whenever any row changes.
+        self.changes = 0
         self._clock = clock
         self._watchers: dict[bytes, list[Watcher]] = {}
 
@@ -205,6 +207,7 @@ class Index:
             del copy.tombstones[:excess]
         copy.revision, copy.digest = revision, digest
         copy.changed_at = self._clock.monotonic()
+        self.changes += 1
 
     def _unshelve(self, server_id: bytes, old: Row) -> None:
         project = old[PROJECT_AT : old.index(LABEL_MARK, PROJECT_AT)]

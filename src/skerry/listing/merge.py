@@ -15,7 +15,7 @@ from skerry.listing.forwarded import Note
 from skerry.listing.protocol import Ages
 from skerry.listing.query import BOUND_MS, Freshness, ListQuery, Rendered
 from skerry.listing.search import NO_SITE, Found
-from skerry.models.servers import Server
+from skerry.models.servers import Server, site_number_of
 from skerry.net.topology import Topology
 
 # A forwarded call is answered within this long, which bounds the age of what it returned.
@@ -34,6 +34,15 @@ class Batch(NamedTuple):
 def site_in(server_id: str) -> int:
     """A listed id's fourth group is its site, and slicing it out is cheaper than parsing the id."""
     return int(server_id[19:23], 16) - 0x8000
+
+
+def of_site(listed: list[Server], site: int, query: ListQuery) -> list[Server | Rendered]:
+    """A site is believed only about its own servers, of the project that it was asked for."""
+    return [
+        server
+        for server in listed
+        if site_number_of(server.id) == site and query.project_id in (None, server.project_id)
+    ]
 
 
 def overlay(
@@ -103,21 +112,23 @@ class Dating:
         self.revisions = ages.revisions
         # Unavailable whatever its age.
         self.doubted_site = NO_SITE
-        self._ages, self._asked_at, self._held = ages, asked_at, int.from_bytes(ages.held)
+        self._ages, self._asked_at, self.held = ages, asked_at, int.from_bytes(ages.held)
         self.move_to(now)
 
     def move_to(self, now: float) -> None:
         self._now, self._elapsed_ms = now, at_most_ms(now - self._asked_at)
 
     def site_age_ms(self, site: int) -> int:
-        if not self._held >> site & 1:
+        if not self.held >> site & 1:
             return NEVER_MS
         return max(self._ages.by_site.get(site, self._ages.others) + self._elapsed_ms, 0)
 
     def has_passed(self, note: Note) -> bool:
         """Whether every index that does not name the note's site as unavailable has its change."""
-        note_age_ms = (self._now - note.noted_at) * 1000
-        return note_age_ms > BOUND_MS and self.site_age_ms(note.site) < note_age_ms
+        return (self._now - note.noted_at) * 1000 > BOUND_MS and self.is_newer_than(note)
+
+    def is_newer_than(self, note: Note) -> bool:
+        return self.site_age_ms(note.site) < (self._now - note.noted_at) * 1000
 
     def age_of(self, notes: list[Note], exact_site: int, server_id: str) -> tuple[int, bool]:
         """A listed server's age, and whether its site is unavailable."""
@@ -130,7 +141,7 @@ class Dating:
 
     def freshness(self, sites: int, topology: Topology) -> Freshness:
         """Of the sites whose bits are set in `sites`."""
-        elapsed_ms, stale, others = self._elapsed_ms, sites & ~self._held, sites & self._held
+        elapsed_ms, stale, others = self._elapsed_ms, sites & ~self.held, sites & self.held
         if others >> self.doubted_site & 1:
             others, stale = others ^ 1 << self.doubted_site, stale | 1 << self.doubted_site
         ages = []

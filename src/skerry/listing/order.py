@@ -6,9 +6,10 @@ server's id is its position.
 """
 
 import base64
+from collections.abc import Iterable
 
 from skerry.listing import rows
-from skerry.listing.query import Rendered, SortKey
+from skerry.listing.query import ListQuery, Rendered, SortKey
 from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import Invalid
 
@@ -33,6 +34,10 @@ def position_of(server: Server | Rendered, sort: SortKey) -> bytes:
 
 def position_of_row(row: rows.Row, sort: SortKey) -> bytes:
     return row[: rows.ID_BYTES] if is_by_id(sort) else position_of(rows.unpack(row), sort)
+
+
+def arranged(found: Iterable[rows.Row], query: ListQuery) -> list[rows.Row]:
+    return sorted(found, key=lambda row: position_of_row(row, query.sort), reverse=query.descending)
 
 
 def is_past(position: bytes, other: bytes | None, descending: bool) -> bool:

@@ -104,6 +104,31 @@ class SitePage(msgspec.Struct, array_like=True):
     is_all: bool
 
 
+class Provide(msgspec.Struct, array_like=True):
+    # By the project's key, the digest of the rows that a node keeps. None if they are outdated.
+    held: dict[int, int | None]
+    # Until then it can afford to learn that rows are outdated, but not to be sent new ones.
+    rows_in_s: float
+
+
+class Provision(msgspec.Struct, array_like=True):
+    """All of a project's rows at other sites."""
+
+    project_id: str
+    digest: int
+    servers: bytes
+
+
+class Provided(msgspec.Struct, array_like=True):
+    """Whatever is held and is not mentioned here agrees with the index."""
+
+    ages: Ages
+    provisions: list[Provision]
+    outdated: list[int]
+    # These projects have left the site, or grown too large.
+    dropped: list[int]
+
+
 SUBSCRIBE: Method[Subscribe, Subscribed] = Method("listing.subscribe", Subscribe, Subscribed)
 # To a site's replica that another has replaced. If it is lost, the subscription soon lapses.
 UNSUBSCRIBE: Method[None, None] = Method("listing.unsubscribe", None, None)
@@ -114,6 +139,7 @@ PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part)
 PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer, may_shed=True)
 SITE_PAGE: Method[PageRequest, SitePage] = Method("listing.site_page", PageRequest, SitePage)
 LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer)
+PROVIDE: Method[Provide, Provided] = Method("listing.provide", Provide, Provided)
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
 
 _decode_updates = msgspec.msgpack.Decoder(list[Update]).decode

@@ -38,6 +38,8 @@ class ListQuery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     not_tags_any: tuple[str, ...] = ()
     changes_since_ms: int | None = None
     changes_before_ms: int | None = None
+    # With either of those two, list deleted servers too.
+    with_deleted: bool = False
     sort: SortKey = "created_at"
     descending: bool = True
     limit: int = MAX_PAGE_ROWS
@@ -45,6 +47,10 @@ class ListQuery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     marker: str | None = None
     # Raise Unavailable rather than answer without a site.
     complete: bool = False
+
+    @property
+    def is_by_change(self) -> bool:
+        return self.changes_since_ms is not None or self.changes_before_ms is not None
 
 
 class Rendered(msgspec.Struct, array_like=True, gc=False):
@@ -93,6 +99,8 @@ class Page(msgspec.Struct, Generic[Item], frozen=True):
     next_marker: str | None
     # From the id of a server on the page to its age, and whether its site is unavailable.
     age_of: Callable[[str], tuple[int, bool]] = exact_age
+    # Nothing current was known of the other sites when they were lost, so any server may be there.
+    is_blind: bool = False
 
 
 class SiteSummary(msgspec.Struct, frozen=True, array_like=True):

@@ -14,13 +14,17 @@ from skerry.listing.protocol import (
     LOOK_UP,
     NO_AGES,
     PAGE,
+    PROVIDE,
     SUMMARIES,
     Ages,
     Answer,
     Codec,
     LookUp,
     PageRequest,
+    Provide,
+    Provided,
 )
+from skerry.listing.provisions import Provisions
 from skerry.listing.query import BOUND_MS, SiteSummary
 from skerry.listing.renderings import Renderings, Styles
 from skerry.listing.search import Searcher
@@ -54,6 +58,8 @@ class RegionListing:
         self.collection = Collection(homes.rpc, self.index, self._codec, disk)
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
+        self._provisions = Provisions(self._clock, self.index, self._codec)
+        homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(LOOK_UP, self._serve_look_up, any_node)
         homes.rpc.serve(SUMMARIES, self._serve_summaries, nodes_and_operators)
@@ -103,6 +109,17 @@ class RegionListing:
         # A peer's copy of the site may be newer, and have the row.
         is_behind |= not found and ages.by_site.get(site, math.inf) > LAGGING_S * 1000
         return Answer(self._rpc.name, is_behind, ages, self._codec.pack_servers(found), True)
+
+    async def _serve_provide(self, peer: Identity, request: Provide) -> Provided:
+        arrived_at, site = self._clock.monotonic(), self._rpc.topology.group(peer.site).number
+
+        def ages() -> Ages:
+            is_behind, ages = self._date(set(), arrived_at, self._standing(peer, []))
+            if is_behind or not self.collection.is_ready:
+                raise Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
+            return ages
+
+        return await self._provisions.provide(site, request, ages)
 
     async def _serve_summaries(self, peer: Identity, token: str) -> list[SiteSummary]:
         self._require_ready()

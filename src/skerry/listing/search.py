@@ -31,6 +31,15 @@ class Found(NamedTuple):
     is_all: bool
 
 
+def within(found: Found, room_bytes: int) -> Found:
+    """As many of the rows as fit, and at least the first."""
+    count, size = len(found.rows), sum(map(len, found.rows))
+    while size > room_bytes and count > 1:
+        count -= 1
+        size -= len(found.rows[count])
+    return found if count == len(found.rows) else Found(found.rows[:count], False)
+
+
 class Searcher:
     def __init__(self, runtime: Runtime, index: Index) -> None:
         self.runtime, self.index, self.pacer = runtime, index, Pacer()
@@ -61,13 +70,7 @@ class Search:
         elif not self._take_turn(count, without_site):
             await self._take_more_turns(count, without_site)
             self._restore_changed(after, without_site)
-        found = self._found[:count]
-        is_all = len(found) < count
-        size = sum(map(len, found))
-        while size > MAX_PAGE_BYTES and len(found) > 1:
-            size -= len(found.pop())
-            is_all = False
-        return Found(found, is_all)
+        return within(Found(self._found[:count], len(self._found) < count), MAX_PAGE_BYTES)
 
     def _take_unfiltered(self, count: int, without_site: int) -> None:
         """The common page, with no call for each row. At worst it skips one site's rows."""
@@ -142,8 +145,4 @@ class Search:
                 and order.is_past(order.position_of_row(row, query.sort), after, query.descending)
             ):
                 rows[server_id] = row
-        self._found = sorted(
-            rows.values(),
-            key=lambda row: order.position_of_row(row, query.sort),
-            reverse=query.descending,
-        )
+        self._found = order.arranged(rows.values(), query)

@@ -6,20 +6,35 @@ of bytes are not tracked by the garbage collector, as the lists of a sorted cont
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
-from skerry.listing.rows import Row, label_of
+from skerry.listing.rows import TAG, Row, label_of
 
 MAX_BLOCK_ROWS = 256
 
 
+class Tally(NamedTuple):
+    size_bytes: int
+    digest: int
+
+    @staticmethod
+    def of(rows: Iterable[Row]) -> "Tally":
+        size = digest = 0
+        for row in rows:
+            size += len(row)
+            digest ^= int.from_bytes(row[TAG])
+        return Tally(size, digest)
+
+
 class Block:
-    __slots__ = ("labels", "positions", "rows")
+    __slots__ = ("labels", "positions", "rows", "tally")
 
     def __init__(self, rows: dict[bytes, Row]) -> None:
         self.rows = rows
         self.positions: tuple[bytes, ...] | None = None
         self.labels: bytes | None = None
+        self.tally: Tally | None = None
 
     def sorted_positions(self) -> tuple[bytes, ...]:
         if self.positions is None:
@@ -52,11 +67,24 @@ class Shelf:
     def __len__(self) -> int:
         return sum(len(block.rows) for block in self._blocks)
 
+    def rows(self) -> list[Row]:
+        return [row for block in self._blocks for row in block.rows.values()]
+
+    def tally(self, most_bytes: int) -> Tally | None:
+        """None if the rows take more than that."""
+        size = digest = 0
+        for block in self._blocks:
+            block.tally = block.tally or Tally.of(block.rows.values())
+            size, digest = size + block.tally.size_bytes, digest ^ block.tally.digest
+            if size > most_bytes:
+                return None
+        return Tally(size, digest)
+
     def put(self, position: bytes, row: Row) -> None:
         at = bisect_right(self._floors, position) - 1
         block = self._blocks[at]
         block.rows[position] = row
-        block.positions = block.labels = None
+        block.positions = block.labels = block.tally = None
         if len(block.rows) > MAX_BLOCK_ROWS:
             self._split(at)
 
@@ -65,7 +93,7 @@ class Shelf:
         at = bisect_right(self._floors, position) - 1
         block = self._blocks[at]
         block.rows.pop(position, None)
-        block.positions = block.labels = None
+        block.positions = block.labels = block.tally = None
         if len(self._blocks) == 1:
             return not block.rows
         lower = max(at - 1, 0)

@@ -10,7 +10,7 @@ from skerry.listing import merge, order, rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import NO_ANSWER, Indexes
 from skerry.listing.assembly import Assembly, MixedPage, Wanted
-from skerry.listing.blind_searches import BlindSearches
+from skerry.listing.changes import Changes
 from skerry.listing.clocks import at_most_ms
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
@@ -19,7 +19,7 @@ from skerry.listing.merge import Batch
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import SITE_PAGE, SUMMARIES, Codec, PageRequest, SitePage
 from skerry.listing.publisher import Publisher
-from skerry.listing.query import Freshness, Listed, ListQuery, Page, Rendered, Showing, SiteSummary
+from skerry.listing.query import Freshness, Listed, ListQuery, Page, Showing, SiteSummary
 from skerry.listing.search import NO_SITE
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
@@ -42,7 +42,7 @@ class SiteListing:
         self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
         self._indexes = Indexes(homes.rpc)
         self._forwarded = Forwarded(self._clock)
-        self.blind_searches = BlindSearches(self._clock)
+        self._changes = Changes(homes, tokens, self._mirror, self._codec)
         self._assembly = Assembly(homes, self._mirror, self._indexes, self._forwarded, self._codec)
         # Bit n is set for each live site n.
         self._sites = sum(1 << site.number for site in homes.topology.sites())
@@ -57,25 +57,20 @@ class SiteListing:
         """With a style, any of the servers may come rendered in it."""
         require_reader(caller, query.project_id)
         filters = check_query(query)
-        try:
-            async with asyncio.timeout(MAX_PAGE_S):
-                page = await self._page(caller, query, filters, showing)
-        except TimeoutError:
-            raise Unavailable("No listing index answered in time. Try again.") from None
+        page = await self._page_in_time(caller, query, filters, showing)
         if names := page.freshness.unavailable_sites:
             self._counts["listing_partial_pages"] += 1
-            if query.complete:
+            if why := _why_refused(page, query, filters):
                 more = len(names) - MAX_SITES_IN_AN_ERROR
                 listed = ", ".join(names[:MAX_SITES_IN_AN_ERROR]) + f" and {more} more" * (more > 0)
-                raise Unavailable(
-                    f"Cannot list every server, as nothing recent is known of {listed}. "
-                    "Try again later, or leave out complete=true to see what is known."
-                )
-        if query.name and query.site is None:
-            was_blind = len(set(names) - {self._rpc.site}) >= max(self._sites.bit_count() - 1, 1)
-            project_id = query.project_id or caller.project_id
-            self.blind_searches.note(project_id, query.name, was_blind=was_blind)
+                raise Unavailable(f"Nothing recent is known of {listed}, so {why}")
         return page
+
+    async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
+        """Those that a listing from here would name."""
+        query = ListQuery(project_id=caller.project_id, limit=1)
+        page = await self._page_in_time(caller, query, check_query(query), Showing())
+        return page.freshness.unavailable_sites
 
     async def last_known(self, caller: Caller, server_id: str) -> Listed | None:
         """A server whose home is out of reach. None does not mean that it does not exist."""
@@ -118,13 +113,24 @@ class SiteListing:
             bit = 1 << group.number
             self._sites = self._sites & ~bit if group.retired else self._sites | bit
 
+    async def _page_in_time(
+        self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
+    ) -> MixedPage:
+        try:
+            async with asyncio.timeout(MAX_PAGE_S):
+                return await self._page(caller, query, filters, showing)
+        except TimeoutError:
+            raise Unavailable("No listing index answered in time. Try again.") from None
+
     async def _page(
         self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
     ) -> MixedPage:
         after = await self._position(caller, query)
-        if query.project_id is None or not order.is_by_id(query.sort):
-            showing = showing._replace(style="")  # Merging these takes more than a row's id.
+        if query.project_id is None or query.name or not order.is_by_id(query.sort):
+            showing = showing._replace(style="")  # These need more of a row than its id.
         wanted = Wanted(caller, query, filters, after, showing)
+        if query.is_by_change:
+            return await self._changes.page(wanted)
         if query.site is None:
             page = await self._assembly.with_own_rows(wanted, self._sites)
             sites = self._sites
@@ -175,12 +181,7 @@ class SiteListing:
             except NO_ANSWER:
                 return None
             listed, is_all = self._codec.unpack_servers(reply.servers), reply.is_all
-        own: list[Server | Rendered] = [
-            server
-            for server in listed
-            if site_number_of(server.id) == site.number
-            and query.project_id in (None, server.project_id)
-        ]
+        own = merge.of_site(listed, site.number, query)
         servers, next_marker = merge.cut_page(own, [Batch(list(own), is_all)], query)
         return Page(servers, Freshness(), next_marker)
 
@@ -191,3 +192,16 @@ class SiteListing:
         if found is None:
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
         return SitePage(self._codec.pack_servers(found.rows), found.is_all)
+
+
+def _why_refused(page: MixedPage, query: ListQuery, filters: Filters) -> str | None:
+    """Of a page that lacks some sites."""
+    if query.is_by_change:
+        return "some changes could be missed. Ask again later with the same times."
+    if query.complete:
+        return "not every server can be listed. Try again later, or leave out complete=true."
+    is_whole = query.marker is None and page.next_marker is None
+    servers = cast(list[Server], page.servers)  # As they are, if a name is sought.
+    if page.is_blind and is_whole and not any(map(filters.is_sought, servers)):
+        return "what was not found here may exist there. Try again later, or name a zone."
+    return None

@@ -49,7 +49,7 @@ class Views:
                 return Shelf() if by_id is None else by_id
             if len(by_id) <= ROWS_PER_TURN:
                 small = View(sort)
-                for row in _rows_on(by_id):
+                for row in by_id.rows():
                     small.follow(b"", None, row)
                 return small.shelf
         while True:
@@ -90,17 +90,10 @@ class Views:
     async def _fill(self, project: bytes, view: View) -> None:
         index, shelved = self._index, 0
         for name in list(index.shelves) if project == EVERY_PROJECT else [project]:
-            for row in _rows_on(index.shelves.get(name)):
+            for row in index.shelves.get(name, Shelf()).rows():
                 # A row that has changed meanwhile reached the view through `follow`.
                 if index.get(row[:ID_BYTES]) is row:
                     view.follow(b"", None, row)
                 shelved += 1
                 if shelved % ROWS_PER_TURN == 0:
                     await self._pacer.next_turn()
-
-
-def _rows_on(shelf: Shelf | None) -> list[Row]:
-    rows: list[Row] = []
-    for block in () if shelf is None else shelf.blocks_from(None, descending=False):
-        rows += block.rows.values()
-    return rows

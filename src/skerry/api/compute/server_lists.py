@@ -140,7 +140,7 @@ def _list_query(call: Call, sent: _Filters) -> ListQuery:
         sent, tags=26, tags_any=26, not_tags=26, not_tags_any=26, changes_before=66, locked=73
     )
     if switch(sent.deleted, "deleted"):
-        raise Invalid("Skerry keeps no deleted servers, so it cannot list them.")
+        raise Invalid("Deleted servers are listed only by changes-since or changes-before.")
     host, sort = sent.host or sent.node, _sort_key(call, sent)
     if (host or sort == "host") and not call.request.caller.is_admin:
         raise Forbidden("Only an admin may filter or sort servers by host.")
@@ -165,6 +165,9 @@ def _list_query(call: Call, sent: _Filters) -> ListQuery:
         not_tags_any=_tags(call, "not-tags-any") if sent.not_tags_any else (),
         changes_since_ms=since_ms,
         changes_before_ms=before_ms,
+        # As in Nova, which ignores a tenant's `deleted`. The stock client always sends it.
+        with_deleted=(since_ms, before_ms) != (None, None)
+        and not (call.request.caller.is_admin and sent.deleted is not None),
         sort=sort,
         descending=sent.sort_dir == "desc",
         limit=0 if named and named != project_id else min(sent.limit, MAX_PAGE_ROWS),

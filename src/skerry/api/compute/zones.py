@@ -7,7 +7,6 @@ from skerry.api.compute.host_services import BINARY
 from skerry.api.compute.hypervisors import all_hosts
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
-from skerry.listing.query import ListQuery
 
 
 def add_routes(routes: ComputeRoutes) -> None:
@@ -30,11 +29,7 @@ async def list_zones_with_hosts(call: Call) -> Response:
 
 async def _zones(call: Call) -> list[dict[str, Any]]:
     """A zone is available when a listing from here is current for it."""
-    caller = call.request.caller
-    page = await call.services.listing.page(
-        caller, ListQuery(project_id=caller.project_id, limit=1)
-    )
-    unavailable = set(page.freshness.unavailable_sites)
+    unavailable = set(await call.services.listing.unavailable_sites(call.request.caller))
     return [
         {
             "zoneName": site.name,

@@ -67,7 +67,8 @@ class Service:
         self._split = Spans((a, b + HEAL_S) for spans in split for a, b in spans.spans)
         self._any_fault = Spans((o.began, o.ended + HEAL_S) for o in run.outages)
 
-    def take(self, call: Call) -> None:
+    def take(self, call: Call, may_find_nothing: bool = False) -> None:
+        """A cut site may refuse a listing of the fleet in which it finds nothing."""
         findings = self._findings
         findings.checked["answers"] += 1
         if call.status in _ANY_CALL:
@@ -81,14 +82,14 @@ class Service:
         if is_late or call.status in (NOT_SENT, BROKEN):
             findings.violation("answers", f"a healthy node did not answer in time: {call}")
         elif not self._site_out[call.site].touch(call):
-            self._check_served(call)
+            self._check_served(call, may_find_nothing)
 
-    def _check_served(self, call: Call) -> None:
+    def _check_served(self, call: Call, may_find_nothing: bool) -> None:
         findings = self._findings
         needs_rights = isinstance(call, Launch) or (isinstance(call, Change) and call.cores > 0)
         is_local = call.home == call.site and not needs_rights
         if isinstance(call, Read) and not call.server and call.home < 0:
-            is_local = not call.wants_complete
+            is_local = not (call.wants_complete or may_find_nothing)
         if call.is_done and self._cut[call.site].cover(call):
             findings.counts[f"served at a cut site: {type(call).__name__.lower()}"] += 1
         if is_local or not self._split.touch(call):

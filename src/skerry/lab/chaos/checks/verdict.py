@@ -121,7 +121,7 @@ def check_part(run: Run, part: Part) -> PartResult:
     servers, service = gather_servers(part, findings), Service(run, findings)
     reads = Reads(run, part.rows, servers, findings)
     for read in part.reads:
-        service.take(read)
+        service.take(read, may_find_nothing=reads.may_find_nothing(read))
         reads.take(read)
     reads.finish()
     limits: defaultdict[int, list[Limit]] = defaultdict(list)

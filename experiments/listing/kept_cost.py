@@ -1,0 +1,56 @@
+"""What the rows that sites keep for a cut cost the WAN, at rest and at the peak's changes."""
+
+import argparse
+import gc
+
+from experiments.listing.compare import LAUNCHES_PER_S, Trial
+from skerry.listing.kept import SAVED_S, KeptRows
+
+# Within its allowance, a node that starts with nothing takes several minutes to fill.
+FILLING_S = 1200
+
+
+async def _keep_nothing(_kept: KeptRows) -> None:
+    pass
+
+
+def _report(trial: Trial, label: str, for_s: float) -> None:
+    sites = trial.topology.sites()
+
+    def site_bytes() -> int:
+        return sum(trial.wan.bytes_by_process[m.name] for site in sites for m in site.members)
+
+    before = site_bytes()
+    cores, _, _ = trial.measure(for_s)
+    kbit_s = (site_bytes() - before) * 8e-3 / for_s / len(sites)
+    nodes = [process.program.listing._assembly._kept for process in trial.endpoints.values()]
+    kept = [project for node in nodes for project in node._projects.values()]
+    print(
+        f"{label}: {kbit_s:.2f} kbit/s a site; cores at sites {cores['site']:.3f}, at indexes "
+        f"{cores['region']:.3f}; a node keeps {len(kept) / len(sites):.0f} projects in "
+        f"{sum(len(project.packed) for project in kept) / len(sites) / 1000:.0f} kB, of which "
+        f"{sum(project.is_current for project in kept) / len(sites):.0f} are current",
+        flush=True,
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sites", type=int, default=60)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--off", action="store_true", help="keep no rows, for comparison")
+    options = parser.parse_args()
+    gc.disable()
+    if options.off:
+        KeptRows._follow = _keep_nothing
+    trial = Trial("full", options.sites, 0.01, options.seed, replicas=3)
+    trial.fill(1)
+    trial.world.run_for(FILLING_S)
+    _report(trial, "idle", 480)
+    trial.poisson(LAUNCHES_PER_S * trial.scale, 5 * SAVED_S, trial._launch)
+    trial.world.run_for(2 * SAVED_S)
+    _report(trial, "the peak's changes", 3 * SAVED_S)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,153 @@
+"""Listings by time of change, which every site answers for itself.
+
+A poller never asks about the same minute twice, so what one answer leaves out is lost for good. An
+answer therefore holds every change that any site has stamped with a time in its range, up to
+SETTLE_EVERY_S before the request, or else it is refused. No index can vouch for that.
+"""
+
+import asyncio
+import math
+from datetime import UTC, datetime
+
+import msgspec
+from msgspec.structs import replace
+
+from skerry.directory import Tokens
+from skerry.listing import deletions, merge, order, rows
+from skerry.listing.access import check_query, require_reader
+from skerry.listing.asking import NO_ANSWER
+from skerry.listing.assembly import MixedPage, Wanted
+from skerry.listing.filters import Filters
+from skerry.listing.merge import Batch
+from skerry.listing.mirror import Mirror
+from skerry.listing.protocol import Codec, SitePage
+from skerry.listing.query import Freshness, ListQuery, Page
+from skerry.listing.search import MAX_PAGE_BYTES, Found, within
+from skerry.mapper import Homes, Procedure, Transaction
+from skerry.models.deletions import NoticedRestore
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Elsewhere, Invalid
+
+SITE_TIMEOUT_S = 5.0
+HEDGE_AFTER_S = 1.0
+# However many poll, a site's node commits about once in this long for them.
+SETTLE_EVERY_S = 1.0
+
+
+class Poll(msgspec.Struct, array_like=True):
+    token: str
+    query: ListQuery
+    after: bytes | None
+    # The site's share of the page.
+    room_bytes: int
+    # By the endpoint's wall clock.
+    sent_at_ms: int
+
+
+class Settled(msgspec.Struct, array_like=True):
+    """By the wall clock that stamps the site's changes."""
+
+    now_ms: int
+    restored_at_ms: int | None
+
+
+POLL: Method[Poll, SitePage] = Method("listing.poll", Poll, SitePage, may_shed=True)
+SETTLE: Procedure[None, Settled] = Procedure("listing.settle", None, Settled)
+
+
+def _settle(tx: Transaction, _nothing: None) -> Settled:
+    """A change is stamped before it commits. This commits after all that are stamped so far."""
+    if not tx.restored_at:
+        return Settled(tx.now_ms, None)
+    restore = tx.get(NoticedRestore, tx.restored_at) or tx.put(
+        NoticedRestore(restored_at=tx.restored_at, at_ms=tx.now_ms)
+    )
+    return Settled(tx.now_ms, restore.at_ms)
+
+
+class Changes:
+    def __init__(self, homes: Homes, tokens: Tokens, mirror: Mirror, codec: Codec) -> None:
+        self._homes, self._clock = homes, homes.runtime.clock
+        self._tokens, self._mirror, self._codec = tokens, mirror, codec
+        self._settled_at, self._settled = -math.inf, Settled(0, None)
+        homes.serve_write(SETTLE, _settle, homes.rpc.own_group)
+        homes.rpc.serve(POLL, self._serve_poll, any_node)
+
+    async def page(self, wanted: Wanted) -> MixedPage:
+        """It names the sites that did not answer, and must then be refused."""
+        query = wanted.query
+        sites = [s for s in self._homes.topology.sites() if query.site in (None, s.name)]
+        room_bytes, now_ms = MAX_PAGE_BYTES // max(len(sites), 1), int(self._clock.wall() * 1000)
+        poll = Poll(wanted.caller.token, query, wanted.after, room_bytes, now_ms)
+        call = self._homes.rpc.call_group
+        replies = await asyncio.gather(
+            *(call(site.name, POLL, poll, SITE_TIMEOUT_S, HEDGE_AFTER_S) for site in sites),
+            return_exceptions=True,
+        )
+        batches, silent = [], []
+        for site, reply in zip(sites, replies, strict=True):
+            if isinstance(reply, NO_ANSWER):
+                silent.append(site.name)
+            elif isinstance(reply, BaseException):
+                raise reply
+            else:
+                listed = self._codec.unpack_servers(reply.servers)
+                batches.append(Batch(merge.of_site(listed, site.number, query), reply.is_all))
+        everything = [server for batch in batches for server in batch.servers]
+        servers, next_marker = merge.cut_page(everything, batches, query)
+        return Page(servers, Freshness(unavailable_sites=tuple(silent)), next_marker)
+
+    async def _serve_poll(self, _peer: Identity, poll: Poll) -> SitePage:
+        query, homes = poll.query, self._homes
+        require_reader(await self._tokens.authenticate(poll.token), query.project_id)
+        arrived_at = self._clock.monotonic()
+        if arrived_at - self._settled_at > SETTLE_EVERY_S:
+            self._settled = await homes.write(homes.site, SETTLE, None, SITE_TIMEOUT_S)
+            self._settled_at = arrived_at
+        if query.changes_since_ms is not None:
+            # A slow clock has stamped recent changes with times that the poller is already past.
+            now_ms = self._settled.now_ms + math.ceil((arrived_at - self._settled_at) * 1000)
+            slow_by_ms = max(poll.sent_at_ms - now_ms, 0)
+            query = replace(query, changes_since_ms=query.changes_since_ms - slow_by_ms)
+        filters = check_query(query)
+        found = await self._mirror.search(query, filters, poll.after)
+        if found is None:
+            raise Elsewhere(f"{homes.rpc.name} cannot reach a majority of its site.")
+        if query.with_deleted:
+            found = await self._with_deleted(found, query, filters, poll.after)
+        # Last, as deletions may have been forgotten during the search.
+        self._require_remembered(query)
+        found = within(found, poll.room_bytes)
+        return SitePage(self._codec.pack_servers(found.rows), found.is_all)
+
+    async def _with_deleted(
+        self, living: Found, query: ListQuery, filters: Filters, after: bytes | None
+    ) -> Found:
+        sort, descending = query.sort, query.descending
+        end = None if living.is_all else order.position_of_row(living.rows[-1], sort)
+        by_id = {row[: rows.ID_BYTES]: row for row in living.rows}
+        local = self._homes.local
+        async for server in deletions.newest_first(local, query.project_id, query.changes_since_ms):
+            position = order.position_of(server, sort)
+            is_on_page = order.is_past(position, after, descending) and not (
+                end and order.is_past(position, end, descending)
+            )
+            if is_on_page and filters.admit(server):
+                by_id[rows.id_bytes(server.id)] = rows.pack(server)
+        found = order.arranged(by_id.values(), query)
+        return Found(found[: query.limit], living.is_all and len(found) <= query.limit)
+
+    def _require_remembered(self, query: ListQuery) -> None:
+        losses = {"was restored from a backup": self._settled.restored_at_ms}
+        if query.with_deleted:
+            reason = f"keeps only its latest {deletions.MAX_KEPT:,} deletions"
+            losses[reason] = deletions.forgotten_until_ms(self._homes.local)
+        for reason, until_ms in losses.items():
+            since_ms = query.changes_since_ms
+            if since_ms is not None and until_ms is not None and since_ms <= until_ms:
+                until = datetime.fromtimestamp(until_ms // 1000 + 1, UTC)
+                raise Invalid(
+                    f"{self._homes.site} {reason}, so it cannot list every change before "
+                    f"{until:%Y-%m-%dT%H:%M:%SZ}. List all the servers, and poll on from there."
+                )

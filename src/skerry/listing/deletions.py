@@ -1,0 +1,48 @@
+"""A site's latest deletions. Each new one displaces the oldest, so nothing has to sweep them."""
+
+import asyncio
+from collections.abc import AsyncIterator
+
+from skerry.mapper import Reader, Transaction, replace
+from skerry.mapper.schema import encode_record
+from skerry.models.deletions import Deletion
+from skerry.models.servers import Server
+
+MAX_KEPT = 10_000
+ROWS_PER_TURN = 100
+
+
+def record(tx: Transaction, server: Server) -> None:
+    """Keep a deleted server, less its address and the bulky fields that no filter reads."""
+    latest = tx.query(Deletion).order_by("-number").first()
+    slim = replace(server, address=None, metadata={}, description=None, fault=None, move=None)
+    deletion = Deletion(
+        number=latest.number + 1 if latest else 0,
+        at_ms=server.updated_at,
+        project_id=server.project_id,
+        server=encode_record(replace(slim, power="absent")),
+    )
+    tx.put(deletion)
+    tx.delete(replace(deletion, number=deletion.number - MAX_KEPT))
+
+
+def forgotten_until_ms(reader: Reader) -> int | None:
+    """Every deletion after this time is still kept. None if all of them are."""
+    oldest = reader.query(Deletion).first()
+    return oldest.at_ms if oldest and oldest.number else None
+
+
+async def newest_first(
+    reader: Reader, project_id: str | None, since_ms: int | None
+) -> AsyncIterator[Server]:
+    cursor = None
+    while True:
+        deletions, cursor = reader.query(Deletion).order_by("-number").page(ROWS_PER_TURN, cursor)
+        for deletion in deletions:
+            if since_ms is not None and deletion.at_ms < since_ms:
+                return
+            if project_id in (None, deletion.project_id):
+                yield Server.schema.decode(deletion.server)
+        if cursor is None:
+            return
+        await asyncio.sleep(0)

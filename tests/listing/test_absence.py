@@ -1,0 +1,160 @@
+"""A cut site never says that a server is absent unless it knew so when it was cut."""
+
+import pytest
+
+from skerry.listing import kept, provisions
+
+CUT = "site-003"
+NODES = [f"{CUT}/node-{number}" for number in (1, 2, 3)]
+SPELLINGS = ("name=shop", "name=^shop$", "name=ho", "tags=front")
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(sites=4)
+
+
+def open_shop(fleet, **fields):
+    return fleet.tenant.at("site-001").boot(site="site-001", name="shop", tags=["front"], **fields)
+
+
+def open_till(fleet, name="till"):
+    return fleet.tenant.at(CUT).boot(site=CUT, name=name)
+
+
+def cut(fleet):
+    fleet.world.run_for(5)
+    fleet.cut(CUT)
+    fleet.world.run_for(6)
+
+
+def found(reply):
+    return {row["name"]: row["status"] for row in reply.expect(200).json["servers"]}
+
+
+@pytest.mark.parametrize("openings", [(open_shop, open_till), (open_till, open_shop)])
+def test_every_node_of_a_cut_site_lists_its_projects_other_servers_as_unknown(fleet, openings):
+    for opening in openings:
+        opening(fleet)
+        fleet.world.run_for(20)
+    cut(fleet)
+    for node in NODES:
+        tenant = fleet.tenant.at(node)
+        assert found(tenant.list()) == {"shop": "UNKNOWN", "till": "ACTIVE"}
+        for spelling in SPELLINGS:
+            assert found(tenant.list(spelling)) == {"shop": "UNKNOWN"}
+
+
+def test_a_kept_row_has_its_true_age_and_can_be_shown_and_paged(fleet):
+    shop, till = open_shop(fleet), open_till(fleet)
+    cut(fleet)
+    fleet.world.run_for(600)
+    tenant = fleet.tenant.at(CUT)
+    (row,) = tenant.list("name=shop&freshness=true").json["servers"]
+    assert 606_000 < row["skerry:age_ms"] < 630_000
+    assert tenant.show(shop).server["status"] == "UNKNOWN"
+    assert found(tenant.list("limit=1")) == {"till": "ACTIVE"}
+    assert found(tenant.list(f"limit=1&marker={till}")) == {"shop": "UNKNOWN"}
+    assert found(tenant.list(f"limit=1&marker={shop}")) == {}
+
+
+def test_a_cut_site_still_creates_a_server_whose_name_it_knew_to_be_free(fleet):
+    shop = open_shop(fleet)
+    open_till(fleet)
+    fleet.world.run_for(5)
+    fleet.tenant.at("site-001").destroy(shop).expect(204)
+    cut(fleet)
+    tenant = fleet.tenant.at(CUT)
+    assert found(tenant.list("name=shop")) == {}
+    tenant.launch(name="shop").expect(202)
+
+
+def test_a_search_that_finds_nothing_is_refused_where_nothing_is_kept(fleet):
+    open_shop(fleet)
+    cut(fleet)
+    for node in NODES:
+        for query in (*SPELLINGS, ""):
+            assert b"site-001" in fleet.tenant.at(node).list(query).expect(503).body
+    tenant = fleet.tenant.at(CUT)
+    fleet.admin.at(CUT).list("all_tenants=1&name=shop").expect(503)
+    assert found(tenant.list(f"name=shop&availability_zone={CUT}")) == {}
+    tenant.show("shop").expect(404)
+    tenant.get("/compute/v2.1/os-availability-zone").expect(200)
+
+
+def restart_a_node(fleet, _monkeypatch):
+    cut(fleet)
+    fleet[NODES[0]].kill()
+    fleet[NODES[0]].start()
+    fleet.world.run_for(5)
+
+
+def outgrow_the_bound(fleet, monkeypatch):
+    monkeypatch.setattr(provisions, "MAX_PROJECT_BYTES", 2000)
+    fleet.tenant.at("site-001").boot(metadata={f"{n}": "x" * 255 for n in range(8)})
+    cut(fleet)
+
+
+def outrun_the_allowance(fleet, monkeypatch):
+    monkeypatch.setattr(kept, "BYTES_PER_S", 0.1)
+    for _ in range(2):
+        fleet.tenant.at("site-001").boot()
+        fleet.world.run_for(5)
+    cut(fleet)
+
+
+@pytest.mark.parametrize("lose_track", [restart_a_node, outgrow_the_bound, outrun_the_allowance])
+def test_a_node_that_lost_track_serves_its_own_servers_and_denies_no_other(
+    fleet, monkeypatch, lose_track
+):
+    open_till(fleet, "web-2")
+    fleet.world.run_for(5)
+    lose_track(fleet, monkeypatch)
+    tenant = fleet.tenant.at(NODES[0])
+    assert found(tenant.list())["web-2"] == "ACTIVE"
+    assert found(tenant.list("name=web-2")) == found(tenant.list("name=^web-2$")) != {}
+    tenant.list("name=web").expect(503)
+    # A search changes the answer to no later call.
+    tenant.launch(name="web").expect(202)
+
+
+def test_a_busy_project_does_not_make_a_quiet_ones_rows_doubtful(fleet, monkeypatch):
+    quiet = fleet.new_tenant("quiet")
+    quiet.at(CUT).boot(site=CUT)
+    open_till(fleet)
+    fleet.world.run_for(5)
+    outrun_the_allowance(fleet, monkeypatch)
+    fleet.tenant.at(CUT).list("name=free").expect(503)
+    assert found(quiet.at(CUT).list("name=free")) == {}
+
+
+def test_a_site_is_sent_rows_only_when_its_projects_change_elsewhere(fleet):
+    def sent_bytes():
+        return fleet[NODES[0]].runtime.counts["listing_kept_bytes"]
+
+    open_shop(fleet)
+    open_till(fleet)
+    stranger = fleet.new_tenant("stranger").at("site-001")
+    fleet.world.run_for(5)
+    before = sent_bytes()
+    open_till(fleet, "scales")
+    stranger.boot(site="site-001")
+    fleet.world.run_for(120)
+    assert sent_bytes() == before
+    open_shop(fleet)
+    fleet.world.run_for(2)
+    assert sent_bytes() > before
+
+
+def test_kept_rows_stay_current_when_the_index_that_gave_them_is_lost(fleet):
+    open_till(fleet)
+    for index in fleet.nodes("region-01")[:2]:
+        index.power_off()
+        fleet.world.run_for(15)
+        name = index.name.replace("/", "-")
+        fleet.tenant.at("site-001").boot(site="site-001", name=name)
+        cut(fleet)
+        assert found(fleet.tenant.at(CUT).list(f"name={name}")) == {name: "UNKNOWN"}
+        fleet.heal()
+        index.start()
+        fleet.world.run_for(40)
