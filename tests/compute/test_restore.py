@@ -159,3 +159,50 @@ def test_a_cross_check_waits_until_the_comparison_of_guests_is_committed(site):
     for node in site.fleet.nodes(site.name):
         node.drive.sync_s = (0.2, 0.2)
     assert kinds(site) == {server_id: "missing_guest"}
+
+
+def backed_up_in_mid_move(site, action, argument):
+    server_id = site.tenant.boot()
+    site.admin.act(server_id, action, argument).expect(202)
+    site.tenant.wait_for(server_id, "VERIFY_RESIZE")
+    return server_id, back_up(site)
+
+
+MOVES = [("resize", {"flavorRef": "c2"}), ("migrate", None)]
+
+
+@pytest.mark.parametrize("move", MOVES)
+def test_a_server_deleted_after_a_backup_in_mid_move_does_not_come_back_active(site, move):
+    server_id, backup = backed_up_in_mid_move(site, *move)
+    site.tenant.destroy(server_id)
+    site.tenant.wait_for(server_id, "DELETED")
+
+    restore(site, backup)
+    assert b"no longer has its guest" in site.tenant.wait_for(server_id, "ERROR").body
+
+
+@pytest.mark.parametrize("move", MOVES)
+def test_a_move_that_was_reverted_after_the_backup_cannot_confirm_its_only_guest_away(site, move):
+    site.configure(confirm_resize_after_s=30)
+    server_id, backup = backed_up_in_mid_move(site, *move)
+    site.tenant.act(server_id, "revertResize").expect(202)
+    site.tenant.wait_for(server_id, "ACTIVE")
+    guests = site.guests_of(server_id)
+
+    restore(site, backup)
+    site.world.run_for(60)
+    assert site.guests_of(server_id) == guests
+    assert site.tenant.show(server_id).server["status"] == "ACTIVE"
+    assert cores_used(site.tenant) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="A restored site returns rights before its hosts report.")
+def test_a_restored_site_keeps_the_rights_of_guests_that_its_agent_has_yet_to_report(make_site):
+    site = make_site(sites=3)
+    tenant = site.fleet.new_tenant("haunted", cores=8)
+    backup = back_up(site)
+    tenant.boot(8, site.name)
+    site.agent.kill()
+    restore(site, backup)
+    site.world.run_for(10)
+    assert tenant.at("site-002").launch(8, "site-002").status in (403, 503)

@@ -176,6 +176,20 @@ class Progress:
             return _restart_at_source(tx, server, move)
         return _instruct(tx, server, claims.claim_on(tx, move.target, server.id), "absent")
 
+    def keep_only(
+        self, tx: Transaction, server: Server, kept: Claim, flavor: ServerFlavor
+    ) -> Server:
+        """End an unconfirmed move with no instruction, as its other copy is found to be gone."""
+        assert kept.guest is not None
+        tx.delete(UnconfirmedResize(server_id=server.id))
+        for claim in claims.claims_of(tx, server):
+            if claim.host != kept.host:
+                claims.release(tx, claim)
+        server = self._end_move(tx, replace(server, power=kept.guest.power), kept.host, flavor)
+        # Its guest may be larger than the record says.
+        claims.reserve(tx, claims.claim_on(tx, kept.host, server.id), kept.reserved)
+        return server
+
     # Carrying them on.
 
     def take_report(self, tx: Transaction, report: Report) -> None:

@@ -26,6 +26,20 @@ def to_compare(reader: Reader, host: str, guests: list[Guest]) -> list[Pair]:
     return [(server_id, found.pop(server_id, None)) for server_id in claimed] + list(found.items())
 
 
+def put_off(reader: Reader, host: str, guests: list[Guest]) -> list[str]:
+    """Servers whose guest is not what its claim says, and which a move keeps from showing that."""
+    found = {guest.server_id: guest.generation for guest in guests}
+    return [
+        claim.server_id
+        for claim in reader.query(Claim).where(host=host)
+        if claim.guest
+        and claim.guest.generation != found.get(claim.server_id)
+        and (server := reader.get(Server, claim.server_id))
+        and server.move
+        and not is_awaited(server, claim)
+    ]
+
+
 class Reconciler:
     def __init__(self, quota: SiteQuota, progress: Progress) -> None:
         self._quota, self._progress = quota, progress
@@ -64,6 +78,19 @@ class Reconciler:
             return guest is not None and claim.is_removal
         server = tx.get(Server, claim.server_id)
         assert server is not None, f"the claim of {claim.server_id} outlived it"
+        if (move := server.move) and server.task is None:
+            # Or a confirmation, which also comes by itself, could destroy the only guest.
+            if guest is None and move.source != move.target:
+                (kept,) = (c for c in claims.claims_of(tx, server) if c.host != claim.host)
+                flavor = move.new_flavor if kept.host == move.target else move.old_flavor
+                self._progress.save(tx, self._progress.keep_only(tx, server, kept, flavor))
+                return False
+            if move.source == move.target and (guest is None or is_newer):
+                is_reverted = guest is not None and guest.shape == move.old_flavor.shape
+                flavor = move.old_flavor if is_reverted else move.new_flavor
+                server = self._progress.save(
+                    tx, self._progress.keep_only(tx, server, claim, flavor)
+                )
         is_due = is_awaited(server, claim)
         if guest and is_newer:
             self._catch_up(tx, server, claim, guest)

@@ -27,12 +27,12 @@ from skerry.compute.protocol import (
     Setup,
     Welcome,
 )
-from skerry.compute.reconcile import Pair, Reconciler, to_compare
+from skerry.compute.reconcile import Pair, Reconciler, put_off, to_compare
 from skerry.compute.settings import settings_of
 from skerry.directory import Tokens
 from skerry.mapper import Homes, RecordChange, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
-from skerry.models.servers import GuestSetup
+from skerry.models.servers import GuestSetup, Server
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.batches import until_full
@@ -62,6 +62,8 @@ class Session:
     # Hosts whose comparison with their claims is committed.
     reconciled: set[str] = field(default_factory=set)
     is_heard: bool = True
+    # Servers whose guests must be compared again once their moves have ended.
+    put_off: list[str] = field(default_factory=list)
     # The latest instruction for each guest, by host and server, until a reply has room for it.
     unsent: dict[tuple[str, str], Guest] = field(default_factory=dict)
 
@@ -129,6 +131,7 @@ class Sessions:
             guests, pairs = await self._homes.write_now(reconcile)
             due |= {(host, guest.server_id): guest for guest in guests}
         session.reconciled.add(host)
+        session.put_off += put_off(self._homes.local, host, inventory.guests)
         session.unsent |= due
         return [guest for _, guest in session.send(list(due))]
 
@@ -265,6 +268,10 @@ class Sessions:
         expected = (host for host in self._homes.local.query(Host) if host.up and not host.fenced)
         return [host.name for host in expected if host.name not in attached]
 
+    def _has_settled(self, server_id: str) -> bool:
+        server = self._homes.local.get(Server, server_id)
+        return server is not None and server.move is None and server.task is None
+
     async def _watch_liveness(self) -> None:
         silent: dict[str, int] = {}
         try:
@@ -274,6 +281,7 @@ class Sessions:
                 heard = {host for s in sessions if s.is_heard for host in s.hosts}
                 for session in sessions:
                     session.is_heard = False
+                self._end([s for s in sessions if any(map(self._has_settled, s.put_off))])
                 up = [host.name for host in self._homes.local.query(Host) if host.up]
                 silent = {name: silent.get(name, 0) + 1 for name in up if name not in heard}
                 down = [name for name, rounds in silent.items() if rounds >= SILENT_ROUNDS]
