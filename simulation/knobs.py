@@ -4,6 +4,7 @@ import importlib
 import random
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from types import ModuleType
 from unittest.mock import patch
 
 SMALL_VALUES: dict[str, tuple[float, ...]] = {
@@ -23,8 +24,26 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "listing.publisher.MAX_PUSH_BYTES": (1500,),
     "listing.shelf.MAX_BLOCK_ROWS": (4,),
     "directory.log.MAX_BATCH_ENTRIES": (2,),
+    "runtime.batches.BATCH_BYTES": (1, 1500),
     "net.detours.SMALL_FLEET_SITES": (0,),
 }
+
+
+def _place(path: str) -> tuple[ModuleType, str]:
+    module, _, name = f"skerry.{path}".rpartition(".")
+    return importlib.import_module(module), name
+
+
+_SHIPPED_BYTES = {path: getattr(*_place(path)) for path in SMALL_VALUES if path.endswith("_BYTES")}
+
+
+@contextmanager
+def shipped_sizes() -> Iterator[None]:
+    """For a run with the largest records, whose point is to meet the real limits on bytes."""
+    with ExitStack() as patches:
+        for path, value in _SHIPPED_BYTES.items():
+            patches.enter_context(patch.object(*_place(path), value))
+        yield
 
 
 @contextmanager
@@ -34,7 +53,5 @@ def shrunk_limits(chance: random.Random, but: tuple[str, ...]) -> Iterator[None]
     with ExitStack() as patches:
         for path, values in SMALL_VALUES.items():
             if chance.random() < share and path not in but:
-                module, _, name = f"skerry.{path}".rpartition(".")
-                value = chance.choice(values)
-                patches.enter_context(patch.object(importlib.import_module(module), name, value))
+                patches.enter_context(patch.object(*_place(path), chance.choice(values)))
         yield

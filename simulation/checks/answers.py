@@ -4,8 +4,9 @@ from collections import Counter, defaultdict
 from typing import Any
 
 from simulation.checks import Violation
+from simulation.checks.limits import UNITS
 from simulation.checks.order import Order
-from simulation.checks.records import UNITS, Records
+from simulation.checks.records import Records
 from simulation.fleet import Reply
 from simulation.world import World
 from skerry.models.servers import History, Server
@@ -24,7 +25,7 @@ class Effects:
         self._refused: set[str] = set()
         # For each launch, however often it was sent with its key, the request that made it.
         self._made_by: dict[str, str] = {}
-        self._batches: dict[str, list[str]] = defaultdict(list)
+        self._batches: dict[tuple[str, str], list[str]] = defaultdict(list)
         self._deletes_not_refused: Counter[str] = Counter()
         records.on_server, records.on_history = self._server, self._history
 
@@ -46,8 +47,9 @@ class Effects:
     def launch_answered(self, launch: str, reply: Reply, least: int, most: int) -> None:
         if reply.status != 202:
             return self.answered(reply.headers["x-openstack-request-id"], reply)
-        batch = self._batches[launch]
-        if reply.id not in batch:
+        batches = (ids for (made, _), ids in self._batches.items() if made == launch)
+        batch = next((ids for ids in batches if reply.id in ids), None)
+        if batch is None:
             raise Violation("what is acknowledged is committed", f"launch {launch} got {reply}")
         if not least <= len(batch) <= most:
             raise Violation("one request has one effect", f"launch {launch} made {batch}")
@@ -55,13 +57,15 @@ class Effects:
     def delete_sent(self, server_id: str) -> None:
         self._deletes_not_refused[server_id] += 1
 
-    def delete_answered(self, server_id: str, reply: Reply) -> None:
-        is_going = _is_going(self._records.living.get(server_id))
-        if reply.status < 300 and not is_going:
+    def delete_answered(self, server_id: str, began: float, reply: Reply) -> None:
+        records = self._records
+        is_going = _is_going(records.living.get(server_id))
+        rewound_at = records.rewound_at.get(server_id, -1)
+        if reply.status < 300 and not is_going and rewound_at < began:
             raise Violation("what is acknowledged is committed", f"{server_id} is not deleted")
         if is_refusal(reply):
             self._deletes_not_refused[server_id] -= 1
-            if is_going:
+            if is_going and rewound_at < 0:
                 self._check_deleted_on_request(server_id)
 
     def _server(self, before: Server | None, after: Server | None) -> None:
@@ -71,9 +75,10 @@ class Effects:
             raise Violation("a delete is final", f"{after} came back")
         if after and before is None:
             launch = after.metadata["launch"]
-            if self._made_by.setdefault(launch, after.request_id) != after.request_id:
+            is_repeat = self._made_by.setdefault(launch, after.request_id) != after.request_id
+            if is_repeat and launch not in self._records.forgotten_keys:
                 raise Violation("one key has one effect", f"launch {launch} was made twice")
-            self._batches[launch].append(after.id)
+            self._batches[launch, after.request_id].append(after.id)
             self._land(after.request_id)
         elif after and before and after.name != before.name:
             if after.name in self._landed:
@@ -139,7 +144,7 @@ class Reads:
                 continue
             if site not in (None, server.site) or server.site in freshness["unavailable_sites"]:
                 continue
-            if server.id in own_launches:
+            if server.id in own_launches and server.id not in self._records.rewound_at:
                 raise Violation("a client sees what it just did", f"{server.id} is not listed")
             if None not in self._records.servers[server.id].since(as_of):
                 raise Violation("ages are true", f"{server.id} is missing at {freshness}")
@@ -162,20 +167,10 @@ class Reads:
         for unit in UNITS:
             use = records.use[project_id].values()
             peak = sum(max(getattr(size, unit) for size in site.since(began)) for site in use)
-            ledgers = records.ledgers[project_id].since(began)
-            if peak + getattr(wanted, unit) > min(getattr(x.limit, unit) for x in ledgers):
+            if peak + getattr(wanted, unit) > min(records.limits.of_unit(project_id, unit, began)):
                 return
         evidence = f"{wanted} on top of {records.total_use(project_id)} got {reply}"
         raise Violation("403 means that the quota is used up", evidence)
-
-    def limit_set(self, project_id: str, limits: dict[str, int], began: float) -> None:
-        """A later change may have overtaken this one, but not before this one was committed."""
-        is_committed = False
-        for ledger in self._records.ledgers[project_id].since(began):
-            is_committed |= ledger.limit.instances == limits["instances"]
-            if is_committed and ledger.limit.covers(ledger.enforced):
-                return
-        raise Violation("an acknowledged limit is in force", f"{limits}, but {ledger}")
 
     def _as_of(self, age_ms: int, began: float) -> float:
         """An age of 0 means linearizable: true at some moment while the client waited."""

@@ -2,6 +2,9 @@
 
 Use of hosts and quota is added up here from the servers themselves, not read from the counters
 that the product keeps, so a counter that drifts cannot hide its own error.
+
+A restore takes a site's records back to its backup, and leaves its guests as they are. What that
+excuses is excused only for the servers that it changed, and on hosts that have yet to be compared.
 """
 
 from bisect import bisect_left
@@ -10,17 +13,16 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from simulation.checks import Violation
+from simulation.checks.limits import UNITS, Limits
 from simulation.checks.replication import KeyChange
 from simulation.world import World
 from skerry.agent.fake import FakeHypervisor
 from skerry.models.hosts import Claim, Host
-from skerry.models.quota import Ledger
-from skerry.models.servers import History, Server, Shape
+from skerry.models.servers import History, LaunchKey, LaunchRoute, Server, Shape
 from skerry.models.size import Size
 
 T = TypeVar("T")
 
-UNITS = ("instances", "cores", "ram_mb")
 # During these a server may name a host from which its guest has already gone.
 BETWEEN_HOSTS = ("deleting", "resize_reverting")
 
@@ -45,14 +47,19 @@ class Versions(Generic[T]):
 
 
 class Records:
-    def __init__(self, world: World, hypervisors: dict[str, FakeHypervisor]) -> None:
-        self._world, self._hypervisors = world, hypervisors
+    def __init__(
+        self, world: World, hypervisors: dict[str, FakeHypervisor], limits: Limits
+    ) -> None:
+        self._world, self._hypervisors, self.limits = world, hypervisors, limits
         self.servers: dict[str, Versions[Server | None]] = defaultdict(lambda: Versions(None))
         self.living: dict[str, Server] = {}
         self.hosts: dict[str, Host] = {}
         self.claims: dict[str, dict[str, Claim]] = defaultdict(dict)
-        self.ledgers: dict[str, Versions[Ledger]] = {}
-        # By project, and then by site.
+        # When a restore or the loss of its site last changed each server.
+        self.rewound_at: dict[str, float] = {}
+        # Idempotency keys that a restored site has forgotten.
+        self.forgotten_keys: set[str] = set()
+        # By project, and then by site: servers, and the guests that a restore left without one.
         self.use: dict[str, dict[str, Versions[Size]]] = defaultdict(
             lambda: defaultdict(lambda: Versions(Size()))
         )
@@ -64,7 +71,8 @@ class Records:
                 (Server, self._server),
                 (Host, self._host),
                 (Claim, self._claim),
-                (Ledger, self._ledger),
+                (LaunchKey, self._key),
+                (LaunchRoute, self._key),
                 (History, lambda _, after: after and self.on_history(after)),
             )
         }
@@ -72,12 +80,15 @@ class Records:
         self._touched_site: str | None = None
         self._written: list[str] = []
         self._ever_fenced: set[str] = set()
+        self._is_rewinding = False
+        self._rewound_groups: set[str] = set()
+        # For each host of a restored site, a revision that its next comparison will reach.
+        self._restored_at: dict[str, int] = {}
+        self._just_compared: set[str] = set()
+        self._overcommitted: dict[str, Shape] = {}
 
     def commit(self, changes: list[KeyChange]) -> None:
-        for key, before, after in changes:
-            if (found := self._handlers.get(key[: key.find(0) + 1])) and before != after:
-                decode, handler = found
-                handler(before and decode(before), after and decode(after))
+        self._apply(changes)
         if self._touched_site:
             site, self._touched_site = self._touched_site, None
             self._check_hosts(site)
@@ -88,6 +99,31 @@ class Records:
         while self._use_before:
             self._check_quota(*self._use_before.popitem())
 
+    def rewind(self, group: str, changes: list[KeyChange]) -> None:
+        """These changes take a group back to its backup, or undo a loss that was accepted."""
+        hosts = [host for host in self.hosts.values() if host.site == group]
+        self._restored_at |= {host.name: host.reconciled_restore + 1 for host in hosts}
+        self._is_rewinding = True
+        self._apply(changes)
+        self._is_rewinding = False
+        self._use_before.clear()
+
+    def lose_site(self, site: str) -> None:
+        """It is dead, and is about to be retired."""
+        self._is_rewinding = True
+        for server in [server for server in self.living.values() if server.site == site]:
+            self._server(server, None)
+        for name in [name for name, host in self.hosts.items() if host.site == site]:
+            for claim in list(self.claims[name].values()):
+                self._claim(claim, None)
+            del self.hosts[name]
+        del self._hypervisors[site]
+        self._is_rewinding, self._touched_site = False, None
+        self._use_before.clear()
+
+    def unknown_guests(self) -> list[Claim]:
+        return [claim for held in self.claims.values() for claim in held.values() if claim.unknown]
+
     def total_use(self, project_id: str) -> Size:
         return sum((use.latest for use in self.use[project_id].values()), Size())
 
@@ -97,6 +133,8 @@ class Records:
             raise Violation("no host is exceeded", str(hypervisor.overcommit_attempts[0]))
         running: dict[str, str] = {}
         for host in hypervisor.hosts:
+            if self._awaits_comparison(host.name):
+                continue
             # A fence writes off a resize, and until the host is back nothing is placed on it.
             is_written_off = (
                 host.name in self._ever_fenced and not self.hosts[host.name].takes_guests
@@ -107,29 +145,55 @@ class Records:
                     continue  # The operator has declared that this guest does not run.
                 if claim is None or not (claim.reserved.covers(guest.shape) or is_written_off):
                     raise Violation("every guest has its claim", f"{guest} has {claim}")
-                if guest.power == "running" and not self.hosts[host.name].fenced:
+                if guest.power == "running" and not (self.hosts[host.name].fenced or claim.unknown):
                     if guest.server_id in running:
                         evidence = f"{guest} on {host.name} and {running[guest.server_id]}"
                         raise Violation("no guest runs twice", evidence)
                     running[guest.server_id] = host.name
 
+    def _apply(self, changes: list[KeyChange]) -> None:
+        for key, before, after in changes:
+            if (found := self._handlers.get(key[: key.find(0) + 1])) and before != after:
+                decode, handler = found
+                handler(before and decode(before), after and decode(after))
+
+    def _awaits_comparison(self, host: str) -> bool:
+        restored_at = self._restored_at.get(host)
+        return restored_at is not None and self.hosts[host].reconciled_restore < restored_at
+
     def _server(self, before: Server | None, after: Server | None) -> None:
         server = after or before
         assert server is not None
+        self._use_before.setdefault(server.project_id, self._certain_use(server.project_id))
         self.servers[server.id].add(self._world.now, after)
         if after:
             self.living[server.id] = after
         else:
             del self.living[server.id]
         self._touched_site = server.site
-        self._use_before.setdefault(server.project_id, self.total_use(server.project_id))
-        use = self.use[server.project_id][server.site]
-        use.add(self._world.now, use.latest + _charge(after) - _charge(before))
-        self.on_server(before, after)
-        self._written.append(server.id)
+        self._count(server.project_id, server.site, _charge(after) - _charge(before))
+        if not self._is_rewinding:
+            self.on_server(before, after)
+            self._written.append(server.id)
+        else:
+            self.rewound_at[server.id] = self._world.now
+            if server.group_id and before is None:
+                self._rewound_groups.add(server.group_id)
+            if after is None:
+                self.forgotten_keys.add(server.metadata["launch"])
+
+    def _count(self, project_id: str, site: str, change: Size) -> None:
+        use = self.use[project_id][site]
+        use.add(self._world.now, use.latest + change)
+
+    def _key(self, before: LaunchKey | LaunchRoute | None, _: object) -> None:
+        if before and self._is_rewinding:
+            self.forgotten_keys.add(before.key)
 
     def _host(self, _: Host | None, after: Host | None) -> None:
         assert after is not None, "no scenario removes a host"
+        if self._awaits_comparison(after.name):
+            self._just_compared.add(after.name)
         self.hosts[after.name], self._touched_site = after, after.site
         if after.fenced:
             self._ever_fenced.add(after.name)
@@ -141,12 +205,11 @@ class Records:
             self.claims[claim.host][claim.server_id] = after
         else:
             del self.claims[claim.host][claim.server_id]
-        self._touched_site = self.hosts[claim.host].site
-
-    def _ledger(self, _: Ledger | None, after: Ledger | None) -> None:
-        assert after is not None, "no scenario deletes a project"
-        versions = self.ledgers.setdefault(after.project_id, Versions(after))
-        versions.add(self._world.now, after)
+        site = self._touched_site = self.hosts[claim.host].site
+        if after and after.unknown and after.server_id not in self.rewound_at:
+            raise Violation("every guest has its server", str(after))
+        if claim.guest and (change := _unknown_size(after) - _unknown_size(before)):
+            self._count(claim.guest.project_id, site, change)
 
     def _check_hosts(self, site: str) -> None:
         needed: dict[str, Shape] = defaultdict(Shape)
@@ -161,10 +224,17 @@ class Records:
             if host.site != site:
                 continue
             claimed = sum((claim.reserved for claim in self.claims[host.name].values()), Shape())
-            if not (host.physical.covers(claimed) and host.physical.covers(needed[host.name])):
+            # Guests that the backup does not know are claimed on top of those that it does.
+            if self._awaits_comparison(host.name) or host.name in self._just_compared:
+                self._overcommitted[host.name] = claimed
+            room = host.physical.at_least(self._overcommitted.get(host.name, Shape()))
+            if host.physical.covers(claimed):
+                self._overcommitted.pop(host.name, None)
+            if not (room.covers(claimed) and host.physical.covers(needed[host.name])):
                 raise Violation("no host is exceeded", f"{host} holds {claimed}")
             if host.used != claimed:
                 raise Violation("the books balance", f"{host} has claims for {claimed}")
+        self._just_compared.clear()
 
     def _check_neighbours(self, server: Server) -> None:
         for other in self.living.values():
@@ -175,20 +245,43 @@ class Records:
             is_placed = all(s.host and not s.move and not s.task for s in (server, other))
             if is_placed and server.group and server.group == other.group:
                 is_together = server.host == other.host
-                # An affinity group leaves a fenced host behind, and that host may come back.
-                is_excused = not is_together and {server.host, other.host} & self._ever_fenced
+                # An affinity group leaves a fenced host one member at a time.
+                is_excused = not is_together and any(
+                    self.hosts[s.host].fenced for s in (server, other) if s.host
+                )
+                # A restored site may bring back a member after the group has moved on.
+                is_excused = is_excused or (
+                    server.site != other.site and server.group.id in self._rewound_groups
+                )
                 if is_together != (server.group.policy == "affinity") and not is_excused:
                     raise Violation("server groups hold", f"{server} and {other}")
 
     def _check_quota(self, project_id: str, before: Size) -> None:
         """Use may stay above a limit that was lowered, but it may not rise there."""
-        after = self.total_use(project_id)
+        after = self._certain_use(project_id)
         for unit in UNITS:
             if getattr(after, unit) > getattr(before, unit):
-                limit = self.ledgers[project_id].latest.enforced
-                if getattr(after, unit) > getattr(limit, unit):
-                    evidence = f"use rose from {before} to {after}, past {limit}"
+                limit = max(self.limits.of_unit(project_id, unit, self._world.now))
+                if getattr(after, unit) > limit:
+                    evidence = f"use rose from {before} to {after}, past {limit} {unit}"
                     raise Violation("no quota is exceeded", evidence)
+
+    def _certain_use(self, project_id: str) -> Size:
+        """A server that a restore changed counts only as much as its guest really takes."""
+        servers = (s for s in self.living.values() if s.project_id == project_id)
+        use = sum((_charge(s) for s in servers if s.id not in self.rewound_at), Size())
+        guests = {
+            guest.server_id: guest.size
+            for host in map(self.hosts.get, self._restored_at)
+            if host and host.name not in self._ever_fenced
+            for guest in self._hypervisors[host.site].guests(host.name)
+            if guest.project_id == project_id and guest.server_id in self.rewound_at
+        }
+        return sum(guests.values(), use)
+
+
+def _unknown_size(claim: Claim | None) -> Size:
+    return claim.guest.size if claim and claim.guest and claim.unknown else Size()
 
 
 def _charge(server: Server | None) -> Size:

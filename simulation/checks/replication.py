@@ -32,6 +32,8 @@ class TrueLog:
     ) -> None:
         self._nodes, self._is_recovered = nodes, is_recovered
         self.entries: list[Entry] = []
+        # The index before the first of them.
+        self._origin = 0
         self.values: dict[bytes, bytes] = {}
         self._on_commit, self._on_loss = on_commit, on_loss
         self.lost_entries = 0
@@ -51,8 +53,22 @@ class TrueLog:
     def terms_led(self) -> int:
         return len(self._leaders)
 
+    @property
+    def last(self) -> int:
+        return self._origin + len(self.entries)
+
+    def restored(self, values: dict[bytes, bytes], revision: int) -> "TrueLog":
+        """The log of the same group, once it has begun again from a backup."""
+        log = TrueLog(self._nodes, self._is_recovered, self._on_commit, self._on_loss)
+        log.values, log._origin, start = values, revision - 1, Entry(revision, b"")
+        log._apply(start, 0)
+        log._ever_committed[revision, revision] = start, 0
+        return log
+
     def observe(self, process: Process, replica: Replica) -> None:
         raft = replica.raft
+        if raft.log.base.index < self._origin:
+            return
         if raft.recovery is None:
             process.drive.was_tampered_with = False
         elif raft.recovery.phase is Phase.SEAL and process.drive.was_tampered_with:
@@ -87,7 +103,7 @@ class TrueLog:
     def _history(self, log: Log) -> list[Entry]:
         """Every entry of that log, those in its snapshot too."""
         history, term = [], log.base.term
-        for index in range(log.base.index, 0, -1):
+        for index in range(log.base.index, self._origin, -1):
             entry, term = self._ever_committed[index, term]
             history.append(entry)
         return history[::-1] + log.entries_after(log.base.index)
@@ -119,7 +135,7 @@ class TrueLog:
             self._set(key, before)
         self._on_loss(undone)
         # What an earlier loss took may come back, from a replica that was left out then.
-        for entry in history[shared : leader.raft.leadership.first_index]:
+        for entry in history[shared : leader.raft.leadership.first_index - self._origin]:
             self._apply(entry, term)
         self._settled_term = max(settled)
         for since in settled:
@@ -128,12 +144,16 @@ class TrueLog:
     def _check_complete(self, process: Process, replica: Replica) -> None:
         log, term = replica.raft.log, replica.raft.state.term
         index = self._must_keep(term)
-        if term > self._settled_term and index and not log.has(index, self.entries[index - 1].term):
+        if (
+            term > self._settled_term
+            and index
+            and not log.has(self._origin + index, self.entries[index - 1].term)
+        ):
             evidence = f"{process.name} leads term {term} without committed entry {index}"
             raise Violation("nothing committed is lost", evidence)
 
     def _compare(self, process: Process, replica: Replica) -> None:
-        log, entries = replica.raft.log, self.entries
+        log, entries, first = replica.raft.log, self.entries, self._origin + 1
         compared_base, compared = self._compared.get(replica, (None, 0))
         start = max(compared if compared_base is log.base else 0, log.base.index)
         self._compared[replica] = log.base, log.commit
@@ -142,18 +162,18 @@ class TrueLog:
             self._ever_committed[index, entry.term] = entry, log.term_at(index - 1)
         if log.committed_position[0] < self._settled_term:
             return
-        if start > len(entries):
+        if start > self.last:
             raise Violation("snapshots hold only committed entries", f"{process.name} at {start}")
-        if start and log.term_at(start) != entries[start - 1].term:
+        if start and log.term_at(start) != entries[start - first].term:
             raise Violation("committed entries never change", f"{process.name} at {start}")
         for index in range(start + 1, log.commit + 1):
             entry = log.entry(index)
-            if index > len(entries):
+            if index > self.last:
                 if entry.data:
                     self._check_synced(index, replica)
                 self._apply(entry, replica.raft.state.term)
-            elif entry != entries[index - 1]:
-                evidence = f"{process.name} has {entry} at {index}, not {entries[index - 1]}"
+            elif entry != entries[index - first]:
+                evidence = f"{process.name} has {entry} at {index}, not {entries[index - first]}"
                 raise Violation("committed entries never change", evidence)
 
     def _check_synced(self, index: int, replica: Replica) -> None:

@@ -158,7 +158,8 @@ class Fleet:
         return round_trip_ms(self.groups[one].position, self.groups[other].position) / 1000
 
     def not_serving(self) -> list[str]:
-        leaderless = [group for group in self.groups if self.current_leader(group) is None]
+        groups = [name for name, group in self.groups.items() if not group.retired]
+        leaderless = [group for group in groups if self.current_leader(group) is None]
         processes = self.world.processes.values()
         return leaderless + [p.name for p in processes if p.running and not _is_ready(p)]
 

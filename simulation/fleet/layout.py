@@ -56,7 +56,7 @@ class Layout:
 
 
 def member(name: str, site: str, keeps_index: bool = False) -> Member:
-    address = f"{name}:1"
+    address = name.replace("/", ".") + ":1"
     public_key = signing_key(name).public_key().public_bytes_raw()
     return Member(name, site, address, address, keeps_index, (public_key,))
 

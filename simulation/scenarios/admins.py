@@ -3,32 +3,52 @@
 import random
 
 from simulation.checks import Violation
-from simulation.checks.answers import Reads, is_refusal
+from simulation.checks.answers import is_refusal
 from simulation.checks.records import Records
-from simulation.fleet import COMPUTE, Reply
+from simulation.fleet import COMPUTE, Client, Reply
 from simulation.scenarios.load import Load
+from simulation.world import Pending
+from skerry.models.directory import Flavor
 
 MOST_INSTANCES = 16
 CONTESTED_NAMES = 4
 
 
-def random_limits(chance: random.Random) -> dict[str, int]:
+def _random_limits(chance: random.Random, scale: int) -> dict[str, int]:
     cores = chance.choice((-1, 3, 6, 9, 12, 16, 24))
-    return {"instances": chance.randint(2, MOST_INSTANCES), "cores": cores}
+    return {"instances": chance.randint(2, MOST_INSTANCES) * scale, "cores": max(cores * scale, -1)}
 
 
 class Admins:
-    def __init__(self, load: Load, records: Records, reads: Reads, project_ids: list[str]) -> None:
+    def __init__(self, load: Load, records: Records, project_ids: list[str], scale: int) -> None:
+        """`scale` multiplies the limits."""
         self._load, self._chance, self._admin = load, load.chance, load.fleet.admin
-        self._records, self._reads, self._project_ids = records, reads, project_ids
+        self._records, self._project_ids, self._scale = records, project_ids, scale
         # Flavors' ids, by their names, which several creates compete for.
         self._made: dict[str, str] = {}
         self._refused: set[str] = set()
+        # Every flavor that was asked for, and those that a restored region may have lost.
+        self._sent: list[str] = []
+        self._may_be_lost: set[str] = set()
         self.habits = {
             self._set_limits: (0, 0.3, 1.5),
             self._fence: (0, 0, 0.7),
             self._create_flavor: (0, 0.7),
         }
+
+    def set_first_limits(self) -> None:
+        for project_id in self._project_ids:
+            self._send_limits(self._load.somewhere(self._admin), project_id).result().expect(200)
+
+    def region_went_back(self, values: dict[bytes, bytes]) -> None:
+        """A flavor that a region made after its backup survives only if another region had it."""
+        kept = {
+            Flavor.schema.decode(row).id
+            for key, row in values.items()
+            if key.startswith(Flavor.schema.primary.prefix)
+        }
+        self._may_be_lost.update(set(self._sent) - kept)
+        self._made = {name: made for name, made in self._made.items() if made in kept}
 
     def stale_directories(self) -> object:
         """What is wrong with any site's list of flavors, once faults have stopped."""
@@ -48,39 +68,57 @@ class Admins:
         return lists if any(flavors != lists[0] for flavors in lists) else None
 
     def _set_limits(self) -> None:
-        admin, limits = self._load.somewhere(self._admin), random_limits(self._chance)
-        project_id = self._chance.choice(self._project_ids)
+        self._send_limits(self._load.somewhere(self._admin), self._chance.choice(self._project_ids))
 
-        def judge(began: float, reply: Reply) -> None:
+    def _send_limits(self, admin: Client, project_id: str) -> Pending[Reply]:
+        known, limits = self._records.limits, _random_limits(self._chance, self._scale)
+        setting = known.sent(project_id, limits)
+
+        def judge(_: float, reply: Reply) -> None:
             if reply.status == 200:
-                self._reads.limit_set(project_id, limits, began)
+                known.acknowledged(project_id, setting)
+            elif is_refusal(reply):
+                known.refused(setting)
+            else:
+                known.timed_out(setting)
 
         pending = admin.begin_set_limits(project_id, **limits)
         self._load.follow(f"limit {project_id} {limits}", admin, pending, (200,), judge)
+        return pending
 
     def _fence(self) -> None:
         admin = self._load.somewhere(self._admin)
         host = self._chance.choice(list(self._records.hosts.values()))
         body = {"forced_down": not host.fenced}
+
+        def judge(_: float, reply: Reply) -> None:
+            if reply.status == 404 and host.name in self._records.hosts:
+                raise Violation("a 404 is never a guess", f"{host.name} exists")
+
         pending = admin.begin("PUT", f"{COMPUTE}/os-services/{host.id}", body)
-        self._load.follow(f"fence {host.name} {body}", admin, pending, (200, 409), lambda *_: None)
+        self._load.follow(f"fence {host.name} {body}", admin, pending, (200, 404, 409), judge)
 
     def _create_flavor(self) -> None:
         load = self._load
         # A number, since a cut-off site takes any other unknown text for a name that it lacks.
         admin, flavor_id = load.somewhere(self._admin), load.unique("")
+        self._sent.append(flavor_id)
         name = f"contested-{self._chance.randrange(CONTESTED_NAMES)}"
 
         def judge(_: float, reply: Reply) -> None:
             if is_refusal(reply):
                 self._refused.add(flavor_id)
-            elif reply.status == 200:
+            elif reply.status == 200 and flavor_id not in self._may_be_lost:
                 if self._made.setdefault(name, flavor_id) != flavor_id:
                     raise Violation("a name is unique", f"{name} was given out twice")
                 # Any other site has it or says that it cannot tell. A 404 would be a guess.
                 other = load.somewhere(admin)
                 shown = other.begin("GET", f"{COMPUTE}/flavors/{flavor_id}")
-                load.follow(f"show {flavor_id}", other, shown, (200,), lambda *_: None)
+                load.follow(f"show {flavor_id}", other, shown, (200, 404), judge_show)
+
+        def judge_show(_: float, reply: Reply) -> None:
+            if reply.status == 404 and flavor_id not in self._may_be_lost:
+                raise Violation("a 404 is never a guess", f"flavor {flavor_id} exists")
 
         flavor = {"id": flavor_id, "name": name, "vcpus": 1, "ram": 1, "disk": 1}
         pending = admin.begin("POST", f"{COMPUTE}/flavors", {"flavor": flavor})

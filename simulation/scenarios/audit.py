@@ -1,16 +1,22 @@
 """Once faults stop, the fleet must settle, agree with itself, and have leaked nothing."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
 from simulation.checks import Violation
 from simulation.checks.answers import Effects
+from simulation.checks.limits import UNITS
 from simulation.checks.records import Records
 from simulation.checks.replication import TrueLog
 from simulation.fleet import COMPUTE, Client, Fleet, Reply
 from simulation.scenarios.load import NOT_SERVED
 from simulation.world import Process
+from skerry.compute.host_admin import HostAdmin
+from skerry.models.hosts import Host
+from skerry.monitoring.doctor import diagnose
+from skerry.runtime.errors import SkerryError
 
 T = TypeVar("T")
 
@@ -26,13 +32,13 @@ class Audit:
         if left := self._still(remaining, RECOVERY_S):
             raise Violation(f"progress: {promise}", str(left))
 
-    def check_settling(self) -> None:
+    def check_settling(self, effects: Effects) -> None:
         fleet, records = self._fleet, self._records
         self.eventually("every node serves", fleet.not_serving)
         for host in [host for host in records.hosts.values() if host.fenced]:
-            url = f"{COMPUTE}/os-services/{host.id}"
-            self._insist(partial(fleet.admin.put, url, {"forced_down": False}), 200)
+            self._unfence(host, effects)
         self.eventually("every task ends", lambda: [s for s in records.living.values() if s.task])
+        self.eventually("guests that a restore forgot are removed", self._remove_unknown_guests)
         self.eventually("guests match their servers", self._stray_guests)
         self.eventually("listings catch up", self._stale_listings)
 
@@ -48,28 +54,66 @@ class Audit:
         self.eventually(
             "hosts come back", lambda: [h for h in records.hosts.values() if not h.takes_guests]
         )
-        self.eventually(
-            "limits take effect",
-            lambda: [p for p, x in records.ledgers.items() if x.latest.pending],
-        )
+        self.eventually("the doctor finds nothing", self._troubles)
         spare, *homes = self._chance.sample(fleet.sites, len(tenants) + 1)
         for tenant, home in zip(tenants, homes, strict=True):
-            limit = records.ledgers[tenant.project_id].latest.limit
-            self._launch(tenant, home, min(limit.instances, limit.cores), 202)
+            self._launch(tenant, home, self._most_servers(tenant), 202)
             self._launch(tenant, spare, 1, 403)
 
     def check_replicas(self, true_logs: dict[str, TrueLog]) -> None:
-        unchecked = {n: log for group, log in true_logs.items() for n in self._fleet.nodes(group)}
+        fleet = self._fleet
+        unchecked = {n: true_logs[g] for g in fleet.sites + fleet.regions for n in fleet.nodes(g)}
 
         def behind() -> list[Process]:
             for node, true_log in list(unchecked.items()):
                 replica = node.program.store.replica
-                if replica.view.revision == len(true_log.entries):
+                if replica.raft.log.committed_position == (
+                    true_log.entries[-1].term,
+                    true_log.last,
+                ):
                     true_log.check_state(node, replica)
                     del unchecked[node]
             return list(unchecked)
 
         self.eventually("replicas catch up", behind)
+
+    def _most_servers(self, tenant: Client) -> int:
+        """By the limits that the API shows, which an admin must have set."""
+        url = f"{COMPUTE}/os-quota-sets/{tenant.project_id}"
+        shown = self._insist(partial(self._fleet.admin.get, url), 200).json["quota_set"]
+        limits = {unit: shown[unit] for unit in UNITS}
+        possible = self._records.limits.possible(tenant.project_id, self._world.now)
+        if limits not in possible:
+            raise Violation("an acknowledged limit is in force", f"{limits} is not in {possible}")
+        return min(limit for limit in limits.values() if limit != -1)
+
+    def _troubles(self) -> object:
+        operator = self._fleet.operator
+        groups = [group for group in self._fleet.groups.values() if not group.retired]
+        return operator.run(diagnose(operator.program, groups)).troubles
+
+    def _remove_unknown_guests(self) -> object:
+        operator, records = self._fleet.operator, self._records
+        admin = HostAdmin(operator.program)
+        for claim in records.unknown_guests():
+            if not claim.is_removal:
+                host = records.hosts[claim.host]
+                with suppress(SkerryError):
+                    operator.run(admin.remove_unknown_guest(None, host, claim.server_id))
+        return records.unknown_guests() or [h for h in records.hosts.values() if not h.up]
+
+    def _unfence(self, host: Host, effects: Effects) -> None:
+        """A fence stays while an affinity group has left members behind, so those are deleted."""
+        admin, url = self._fleet.admin, f"{COMPUTE}/os-services/{host.id}"
+        unfence = partial(admin.put, url, {"forced_down": False})
+        if self._insist(unfence, 200, 409).status == 200:
+            return
+        for server in list(self._records.living.values()):
+            hosts = (server.move.source, server.move.target) if server.move else (server.host,)
+            if host.name in hosts and server.group and server.group.policy == "affinity":
+                effects.delete_sent(server.id)
+                self._insist(partial(admin.destroy, server.id), 204, 404)
+        self._insist(unfence, 200)
 
     def _launch(self, tenant: Client, site: str, count: int, status: int) -> None:
         key = f"audit-{tenant.project_id}-{status}"
@@ -99,15 +143,18 @@ class Audit:
         fleet, living = self._fleet, self._records.living.values()
         for site in fleet.sites:
             client = fleet.admin.at(self._chance.choice(fleet.nodes(site)))
-            reply = client.list("all_tenants=1&complete=true")
-            if reply.status != 200:
-                return site, reply
-            listed = {(row["id"], row["name"], row["status"]) for row in reply.json["servers"]}
+            listed, query = set(), "all_tenants=1&complete=true"
+            while query:
+                if (reply := client.list(query)).status != 200:
+                    return site, reply
+                listed |= {(row["id"], row["name"], row["status"]) for row in reply.json["servers"]}
+                links = reply.json.get("servers_links")
+                query = links and links[0]["href"].partition("?")[2]
             if wrong := listed ^ {(server.id, server.name, server.status) for server in living}:
                 return site, sorted(wrong)
         return None
 
-    def _insist(self, request: Callable[[], Reply], *statuses: int) -> None:
+    def _insist(self, request: Callable[[], Reply], *statuses: int) -> Reply:
         deadline = self._world.now + RECOVERY_S
         while (reply := request()).status in NOT_SERVED:
             if self._world.now > deadline:
@@ -115,6 +162,7 @@ class Audit:
             self._world.run_for(0.5)
         if reply.status not in statuses:
             raise Violation("the books balance", f"expected {statuses}, got {reply}")
+        return reply
 
     def _still(self, remaining: Callable[[], T], patience_s: float) -> T:
         deadline = self._world.now + patience_s

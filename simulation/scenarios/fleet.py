@@ -3,25 +3,37 @@
 Most seeds have a short, violent storm. Some have a slow one, whose outages outlast the leases and
 heartbeats that a short one never reaches. In the rest only the WAN and the regions fail, and one
 node of a site at a time, so each site must also go on serving whatever it can decide alone.
+
+In the first two, an operator's repairs are among the faults. Some of the violent ones have records
+of the largest permitted size, and floods of them that pile up behind a stopped agent.
 """
 
 import logging
 from collections import Counter
+from contextlib import nullcontext
 from functools import partial
 
 from msgspec.structs import replace
 
 from simulation.checks.answers import Effects, Reads
+from simulation.checks.limits import Limits
 from simulation.checks.records import Records
-from simulation.checks.replication import TrueLog
+from simulation.checks.replication import KeyChange, TrueLog
 from simulation.faults import KINDS, Storm, Target
 from simulation.fleet import Fleet, Layout
-from simulation.scenarios.admins import Admins, random_limits
+from simulation.fleet.desk import Desk
+from simulation.fleet.largest import add_largest_flavor
+from simulation.knobs import shipped_sizes
+from simulation.scenarios.admins import Admins
 from simulation.scenarios.audit import Audit
 from simulation.scenarios.load import Load
+from simulation.scenarios.repairs import Repairs
 from simulation.scenarios.tenants import Tenants
 from simulation.world import Process, World
 from skerry.agent.fake import Faults
+from skerry.net.topology import group_of
+from skerry.store.snapshot import read_snapshot
+from skerry.store.tables import RESTORED_AT, REVISION_LEAD
 
 log = logging.getLogger(__name__)
 
@@ -36,13 +48,21 @@ DIRECTORY_SPREAD_S = 5.0
 LONGEST_CUT_S = 12.0
 # The most that NTP slews a clock.
 CLOCK_DRIFT = 0.0005
+# The load goes on for this long after the last repair.
+AFTERMATH_S = 3.0
+# With the largest records, hosts and limits are this many times as large, to make room for floods.
+BULKY_SCALE = 8
+FLOOD_SERVERS = 35
+
+Values = dict[bytes, bytes | None]
 
 
 class FleetScenario:
     def __init__(self, world: World) -> None:
         self.world = world
         self.chance = chance = world.random_for("scenario")
-        (self.style,) = chance.choices(("violent", "slow", "wan"), (7, 1, 2))
+        (self.style,) = chance.choices(("violent", "bulky", "slow", "wan"), (6, 1, 1, 2))
+        self.scale = BULKY_SCALE if self.style == "bulky" else 1
         self.pace = SLOW_PACE if self.style == "slow" else 1.0
         sites, regions = chance.choice(((3, 1), (3, 1), (4, 1), (4, 2), (6, 2)))
         layout = Layout(
@@ -50,58 +70,100 @@ class FleetScenario:
             regions=regions,
             replicas=5 if sites == 3 and chance.random() < 0.3 else 3,
             index_nodes=chance.choice((1, 2)),
-            host_vcpus=8,
+            host_vcpus=8 * self.scale,
             geography=chance.randrange(1000),
         )
         log.info("a %s storm over %s", self.style, layout)
         self.fleet = fleet = Fleet(world, layout)
-        self.records = Records(world, fleet.hypervisors)
+        self.records = Records(world, fleet.hypervisors, Limits(world))
+        # Every machine that has ever been in each group.
+        self.machines: dict[str, list[Process]] = {group: [] for group in fleet.groups}
         self.true_logs = {
-            group: TrueLog(fleet.nodes(group), _is_recovered, self.records.commit)
-            for group in fleet.groups
+            group: TrueLog(machines, _is_recovered, self.records.commit, partial(self._lost, group))
+            for group, machines in self.machines.items()
         }
-        for group, true_log in self.true_logs.items():
+        for group in fleet.groups:
             for node in fleet.nodes(group):
-                node.after_step = partial(_observe, true_log)
-                node.clock_rate = 1 + chance.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
+                self._watch(node)
         for site in fleet.sites:
             fleet.agent(site).after_step = lambda p: self.records.check_guests(p.identity.site)
 
     def run(self) -> Counter[str]:
+        sizes = shipped_sizes() if self.style == "bulky" else nullcontext()
+        with sizes, Desk.opened(self.fleet, self._restored) as desk:
+            return self._run(desk)
+
+    def _run(self, desk: Desk) -> Counter[str]:
         world, fleet, records = self.world, self.fleet.start(), self.records
-        clients = [fleet.tenant, fleet.new_tenant("other")]
-        for client in clients:
-            fleet.admin.set_limits(client.project_id, **random_limits(self.chance)).expect(200)
+        clients, is_bulky = [fleet.tenant, fleet.new_tenant("other")], self.style == "bulky"
+        if is_bulky:
+            add_largest_flavor(fleet.admin)
         load = Load(fleet, sites_stay_up=self.style == "wan")
         effects, reads = Effects(world, records), Reads(world, records)
-        tenants = Tenants(load, records, effects, reads, clients)
-        admins = Admins(load, records, reads, [client.project_id for client in clients])
+        self.tenants = tenants = Tenants(load, records, effects, reads, clients, is_bulky)
+        self.admins = admins = Admins(load, records, [c.project_id for c in clients], self.scale)
+        admins.set_first_limits()
 
         load.start(tenants.habits | admins.habits, MEAN_REQUEST_GAP_S * self.pace)
         world.run_for(DIRECTORY_SPREAD_S if self.style == "wan" else self.chance.uniform(0, 2))
-        storm = self._storm()
+        targets = {
+            group: Target(
+                nodes, len(nodes) // 2, partial(fleet.current_leader, group), _is_recovered
+            )
+            for group in fleet.groups
+            if (nodes := fleet.nodes(group))
+        }
+        repairs = Repairs(fleet, desk, targets, records, [fleet.admin, *clients], self._watch)
+        storm = self._storm(list(targets.values()), repairs)
         storm.rage()
         world.run_for(STORM_S * self.pace)
-        load.is_running = False
         storm.calm()
+        audit = Audit(fleet, records)
+        if repairs.under_way:
+            audit.eventually("every repair ends", lambda: repairs.under_way)
+            world.run_for(AFTERMATH_S)
+        load.is_running = False
         world.run_for(STRAGGLERS_S)
 
-        audit = Audit(fleet, records)
         audit.eventually("every request is answered", lambda: load.waiting)
-        audit.check_settling()
+        audit.check_settling(effects)
         audit.eventually("directories catch up", admins.stale_directories)
         audit.check_books(clients, effects)
         audit.check_replicas(self.true_logs)
         counts = Counter({"servers": len(records.servers), f"{self.style} storms": 1})
         return load.tally + storm.counts + counts
 
-    def _storm(self) -> Storm:
-        fleet = self.fleet
-        targets = [
-            Target(nodes, len(nodes) // 2, partial(fleet.current_leader, group), _is_recovered)
-            for group in fleet.groups
-            if (nodes := fleet.nodes(group))
-        ]
+    def _watch(self, node: Process) -> None:
+        self.machines[group_of(node.name)].append(node)
+        node.after_step = self._observe
+        node.clock_rate = 1 + self.chance.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
+
+    def _observe(self, node: Process) -> None:
+        if node.program is not None:
+            self.true_logs[group_of(node.name)].observe(node, node.program.store.replica)
+
+    def _restored(self, group: str, backup: bytes, revision: int) -> None:
+        """The first replica that is told to restore ends the group's former life."""
+        former = self.true_logs[group]
+        if former.last >= revision:
+            return
+        before, after = former.values, read_snapshot(backup).values
+        after[RESTORED_AT] = b"%d" % revision
+        after.pop(REVISION_LEAD, None)
+        self.true_logs[group] = former.restored(after, revision)
+        self._went_back(group, before, after)
+
+    def _lost(self, group: str, undone: list[KeyChange]) -> None:
+        after = self.true_logs[group].values
+        self._went_back(group, after | {key: latest for key, _, latest in reversed(undone)}, after)
+
+    def _went_back(self, group: str, before: Values, after: Values) -> None:
+        keys = sorted(before | after)
+        self.records.rewind(group, [(key, before.get(key), after.get(key)) for key in keys])
+        if group in self.fleet.regions:
+            self.admins.region_went_back(after)
+
+    def _storm(self, targets: list[Target], repairs: Repairs) -> Storm:
         own = {
             "cut_site": self._cut_site,
             "cut_sites_apart": self._cut_sites_apart,
@@ -109,8 +171,22 @@ class FleetScenario:
             "upset_agent": self._upset_agent,
             "upset_hypervisor": self._upset_hypervisor,
         }
-        kinds = own | ({"lose_one_node": self._lose_one_node} if self.style == "wan" else KINDS)
-        return Storm(self.world, targets, kinds, MEAN_FAULT_GAP_S, self.pace, favoured=tuple(own))
+        if self.style == "wan":
+            kinds, favoured = own | {"lose_one_node": self._lose_one_node}, tuple(own)
+        else:
+            kinds, favoured = own | KINDS | {"repair": repairs.strike}, (*own, *["repair"] * 3)
+        storm = Storm(self.world, targets, kinds, MEAN_FAULT_GAP_S, self.pace, favoured)
+        if self.style == "bulky":
+            self.world.after(self.chance.uniform(0, STORM_S / 2), self._flood, storm)
+        return storm
+
+    def _flood(self, storm: Storm) -> None:
+        site = storm.chance.choice(self.fleet.sites)
+        storm.note("flood %s", site)
+        agent = self.fleet.agent(site)
+        agent.kill()
+        storm.later(agent.start, shortest_s=2.0)
+        self.tenants.flood(site, FLOOD_SERVERS)
 
     def _cut_site(self, storm: Storm) -> None:
         site, internet = storm.chance.choice(self.fleet.sites), self.world.internet
@@ -160,11 +236,6 @@ class FleetScenario:
         hypervisor.faults = replace(delays, **{f"{chance.choice(verbs)}_fails_on": (failing,)})
         storm.note("%s at %s", hypervisor.faults, hypervisor.hosts[0].name)
         storm.later(lambda: setattr(hypervisor, "faults", Faults()), shortest_s=0.5)
-
-
-def _observe(true_log: TrueLog, process: Process) -> None:
-    if process.program is not None:
-        true_log.observe(process, process.program.store.replica)
 
 
 def _is_recovered(node: Process) -> bool:

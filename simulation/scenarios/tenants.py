@@ -2,16 +2,21 @@
 
 from collections import defaultdict
 
+from simulation.checks import Violation
 from simulation.checks.answers import UNKNOWN_OUTCOME, Effects, Reads
 from simulation.checks.records import Records
 from simulation.fleet import COMPUTE, IMAGE_ID, Client, Reply, flavor_id
 from simulation.fleet.fleet import RAM_MB_PER_CORE
+from simulation.fleet.largest import LARGEST_FLAVOR_ID, largest_labels
 from simulation.scenarios.load import Load
 from skerry.models.servers import Server
 from skerry.models.size import Size
 
 MAX_KEYED_ATTEMPTS = 3
 PAGE_ROWS = 3
+LARGE_SHARE = 0.2
+# Of one request. So many of the largest servers fit in one transaction.
+FLOOD_COUNT = 5
 
 ACTIONS_BY_STATUS = {
     "ACTIVE": ("resize", "resize", "resize", "migrate", "os-stop", "reboot", "pause", "suspend"),
@@ -27,8 +32,15 @@ ADMINS_ACTIONS = ("migrate", "evacuate")
 
 class Tenants:
     def __init__(
-        self, load: Load, records: Records, effects: Effects, reads: Reads, clients: list[Client]
+        self,
+        load: Load,
+        records: Records,
+        effects: Effects,
+        reads: Reads,
+        clients: list[Client],
+        is_bulky: bool,
     ) -> None:
+        self._large_share = LARGE_SHARE * is_bulky
         self._load, self._fleet, self._chance = load, load.fleet, load.chance
         self._records, self._effects, self._reads = records, effects, reads
         self._clients = {client.project_id: client for client in clients}
@@ -45,16 +57,40 @@ class Tenants:
             self._list_in_pages: (0, 1),
         }
 
+    def flood(self, site: str, servers: int) -> None:
+        """Launch that many of the largest servers at one site, all at once."""
+        for _ in range(servers // FLOOD_COUNT):
+            tenant = self._load.somewhere(self._any_tenant(), site)
+            self._send_launch(tenant, site, 1, FLOOD_COUNT, FLOOD_COUNT, None, is_large=True)
+
     def _launch(self) -> None:
-        load, chance = self._load, self._chance
-        tenant, launch = self._any_tenant(), load.unique("launch-")
-        entry_site = load.site_of(tenant)
-        site = chance.choice((None, entry_site, chance.choice(self._fleet.sites)))
-        cores, key = chance.choice((1, 1, 2, 4)), chance.choice((None, launch))
+        chance, tenant = self._chance, self._any_tenant()
+        site = chance.choice((None, self._load.site_of(tenant), chance.choice(self._fleet.sites)))
+        cores, is_large = chance.choice((1, 1, 2, 4)), chance.random() < self._large_share
         least, most = chance.choice(((1, 1),) * 5 + ((2, 2), (1, 4)))
         group = chance.choice(self._groups[tenant.project_id]) if chance.random() < 0.2 else None
-        fields = {"min_count": least, "max_count": most, "metadata": {"launch": launch}}
+        self._send_launch(tenant, site, cores, least, most, group, is_large)
+
+    def _send_launch(
+        self,
+        tenant: Client,
+        site: str | None,
+        cores: int,
+        least: int,
+        most: int,
+        group: str | None,
+        is_large: bool,
+    ) -> None:
+        load, chance, sites = self._load, self._chance, self._fleet.sites
+        launch, entry_site = load.unique("launch-"), load.site_of(tenant)
+        key = chance.choice((None, launch))
+        metadata = {"launch": launch}
+        if is_large:
+            metadata |= list(largest_labels("key").items())[1:]
+        fields = {"min_count": least, "max_count": most, "metadata": metadata}
         fields |= {"name": launch, "networks": chance.choice(("none", "auto"))}
+        if is_large and cores == 1:
+            fields["flavorRef"] = LARGEST_FLAVOR_ID
 
         def send(client: Client, attempt: int) -> None:
             if not load.is_running:
@@ -63,6 +99,8 @@ class Tenants:
             life = endpoint.name, endpoint.lives
 
             def judge(began: float, reply: Reply) -> None:
+                if reply.status == 400 and site in (None, *sites):
+                    raise Violation("only documented answers", f"{launch} got {reply}")
                 self._effects.launch_answered(launch, reply, least, most)
                 if reply.status == 202:
                     self._launched_through[life].append(reply.id)
@@ -72,7 +110,7 @@ class Tenants:
 
             pending = client.begin_launch(cores, site, key, group, **fields)
             what = f"{launch}: {least}-{most} of c{cores} at {site}, key {key}, group {group}"
-            load.follow(what, client, pending, (202, 403, 409), judge)
+            load.follow(what, client, pending, (202, 400, 403, 409), judge)
             if key and attempt < MAX_KEYED_ATTEMPTS and chance.random() < 0.6:
                 # A key that names no site is good only through the same site.
                 again = load.somewhere(client, None if site else entry_site)
@@ -85,7 +123,7 @@ class Tenants:
             client, is_local = self._owner(server)
 
             def judge(began: float, reply: Reply) -> None:
-                self._effects.delete_answered(server.id, reply)
+                self._effects.delete_answered(server.id, began, reply)
                 if reply.status == 404:
                     self._reads.not_found(server.id, began)
 
@@ -165,7 +203,7 @@ class Tenants:
         own_launches = list(self._launched_through[endpoint.name, endpoint.lives])
 
         def judge(began: float, reply: Reply) -> None:
-            if reply.status == 200:
+            if reply.status == 200 and not reply.json.get("servers_links"):
                 load.tally["partial lists"] += bool(reply.json["freshness"]["unavailable_sites"])
                 self._reads.listing(client.project_id, site, began, reply, own_launches)
 

@@ -99,6 +99,8 @@ class Process:
         self.lives = 0
         self.resumed_at = 0.0
         self.running = False
+        # While this is set, nothing starts it.
+        self.is_out_of_service = False
         # Called inside the process whenever it has run, which is the only time that it changes.
         self.after_step: Callable[[Process], None] | None = None
         self._chance = world.random_for(f"process {self.name}")
@@ -112,7 +114,7 @@ class Process:
         return self.running and self.loop.paused
 
     def start(self) -> "Process":
-        if self.running:
+        if self.running or self.is_out_of_service:
             return self
         world = self.world
         self.running = True

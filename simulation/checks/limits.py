@@ -1,0 +1,62 @@
+"""Which limits may be in force for a project, judged only by the admin's calls and their answers.
+
+A call may count from when it is sent, unless it is refused. It stops counting once a call that was
+sent after its answer has been acknowledged.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from simulation.world import World
+
+UNITS = ("instances", "cores")
+
+
+@dataclass
+class Setting:
+    limits: dict[str, int]
+    sent_at: float
+    answered_at: float = math.inf
+    void_at: float = math.inf
+
+
+class Limits:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._settings: dict[str, list[Setting]] = defaultdict(list)
+        self._restored: list[Setting] = []
+
+    def sent(self, project_id: str, limits: dict[str, int]) -> Setting:
+        self._settings[project_id].append(setting := Setting(limits, self._world.now))
+        return setting
+
+    def acknowledged(self, project_id: str, setting: Setting) -> None:
+        now = setting.answered_at = self._world.now
+        for earlier in self._settings[project_id]:
+            if earlier.answered_at < setting.sent_at:
+                earlier.void_at = min(earlier.void_at, now)
+
+    def timed_out(self, setting: Setting) -> None:
+        setting.answered_at = self._world.now
+
+    def refused(self, setting: Setting) -> None:
+        setting.answered_at = setting.void_at = self._world.now
+
+    def restore_began(self, backup_began: float) -> None:
+        """Whatever counted since a region's backup may count again, as if it were sent anew."""
+        for project_id in self._settings:
+            for limits in self.possible(project_id, backup_began):
+                self._restored.append(self.sent(project_id, limits))
+
+    def restore_ended(self) -> None:
+        while self._restored:
+            self.timed_out(self._restored.pop())
+
+    def possible(self, project_id: str, since: float) -> list[dict[str, int]]:
+        """Those that may have been in force at some moment from then until now."""
+        return [s.limits for s in self._settings[project_id] if s.void_at >= since]
+
+    def of_unit(self, project_id: str, unit: str, since: float) -> list[float]:
+        values = (limits[unit] for limits in self.possible(project_id, since))
+        return [math.inf if value == -1 else value for value in values]
