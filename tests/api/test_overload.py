@@ -2,12 +2,16 @@
 
 from collections import Counter
 
+import pytest
+
 from simulation.fleet.client import COMPUTE
 from skerry.api import admission
 
 
-def test_everything_reconnects_while_clients_fill_the_api(fleet, monkeypatch):
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_everything_reconnects_while_clients_fill_the_api(make_fleet, monkeypatch, seed):
     """hashicorp/nomad#17180: the leaders stay, the excess is shed, and listings are soon fresh."""
+    fleet = make_fleet(seed)
     monkeypatch.setattr(admission, "MAX_WAITING", 16)
     servers = {fleet.tenant.at(site).boot() for site in fleet.sites}
     leaders = {site: fleet.leader(site) for site in fleet.sites}

@@ -176,6 +176,11 @@ class Leadership:
                 follower.is_due = True
         return heard >= self._others_needed and self._log.may_be_needed_to_lead(self._stable.name)
 
+    def reassure(self, member: str) -> None:
+        """A follower whose connection closed will campaign before the next heartbeat."""
+        if follower := self.followers.get(member):
+            follower.is_due = self.needs_flush = True
+
     def flush(self, now: float) -> None:
         log, successor = self._log, self.successor
         self.needs_flush = False

@@ -271,6 +271,9 @@ class Replica:
         if member == self.raft.leader:
             self.raft.suspect_leader(self._now())
             self.wake()
+        elif self.raft.leadership:
+            self.raft.leadership.reassure(member)
+            self.wake()
 
     def _synced(self) -> None:
         now = self._now()
