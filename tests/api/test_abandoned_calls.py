@@ -120,17 +120,21 @@ def test_a_create_held_in_a_cut_does_not_bring_back_what_was_deleted_later(fleet
     assert connected.get(f"{key_pairs}/mine").status == 404
 
 
-def test_a_new_password_held_in_a_cut_does_not_follow_later_changes(fleet):
+def test_a_new_password_held_in_a_cut_does_not_follow_later_changes(make_fleet):
+    fleet = make_fleet(sites=4)
     users = "/identity/v3/users"
     made = fleet.admin.post(users, {"user": {"name": "ann", "password": "the first one"}})
     user = f"{users}/{made.expect(201).json['user']['id']}"
-    cut, connected = two_sites(fleet, fleet.regions[0])
+    # A region's node at the cut site would refuse the call before it reached the WAN.
+    hosts = {node.identity.site for node in fleet.nodes(fleet.regions[0])}
+    (cut,), connected = set(fleet.sites) - hosts, min(hosts)
     fleet.world.run_for(5)
 
     def change(site, original, new):
         body = {"user": {"original_password": original, "password": new}}
         return fleet.tenant.at(site).post(f"{user}/password", body)
 
+    change(cut, "the first one", "the first one").expect(204)
     fleet.cut(cut)
     change(cut, "the first one", "the abandoned one").expect(504)
     change(connected, "the first one", "the first one").expect(204)
