@@ -22,6 +22,7 @@ from skerry.models.directory import ServerGroup
 from skerry.models.hosts import Claim
 from skerry.models.servers import AffinityExit, AffinityPin, GroupRule
 from skerry.net.rpc import any_node
+from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Invalid, NoCapacity, OutcomeUnknown, Unavailable
 
 A = TypeVar("A")
@@ -103,7 +104,7 @@ class Affinity:
         rule: GroupRule,
         wanted: str | None,
         search: Search,
-        deadline: float,
+        spare_s: float,
         launch_at: Callable[[str, int], Awaitable[Launched]],
     ) -> Launched:
         """Calls `launch_at` with the group's site and turn, moving the group if it is empty."""
@@ -114,7 +115,7 @@ class Affinity:
         is_here = _has_members(homes.local, rule.id)
         if not is_here:
             site = await self._ask(region, PIN, Pin(token, rule.id, wanted or site))
-        while homes.runtime.clock.monotonic() < deadline:
+        while time_left(homes.runtime.clock) > spare_s:
             try:
                 if wanted in (None, site):
                     return await launch_at(site, turn)
@@ -133,7 +134,7 @@ class Affinity:
                     raise refusal
                 if leaving == "left":
                     search.rule_out(site, refusal)
-                chosen = wanted or await search.site_with_room(deadline)
+                chosen = wanted or await search.site_with_room(spare_s)
                 if chosen is None:
                     raise search.refusal()
                 pinned = await self._ask(region, MOVE, Pin(token, rule.id, chosen, turn))

@@ -23,12 +23,17 @@ from skerry.runtime.errors import Conflict, Refused, SkerryError, Unavailable
 # Long enough for an election. An entry site with no majority must still forward launches.
 NOTE_TIMEOUT_S = 1.0
 # The first call to a far region also opens connections.
-REGION_NOTE_TIMEOUT_S = 2.0
+FAR_NOTE_TIMEOUT_S = 2.0
 MAX_HOLDERS = 8
 
-# With no holder, a note only starts a known key's life again.
+# At an entry site, by its own nodes.
 NOTE = Procedure[LaunchKey, bool]("compute.note_key", LaunchKey, bool)
 UNNOTE = Procedure[LaunchKey, None]("compute.unnote_key", LaunchKey, None)
+# At a region.
+HOLD = Procedure[LaunchKey, bool]("compute.hold_key", LaunchKey, bool)
+FREE = Procedure[LaunchKey, None]("compute.free_key", LaunchKey, None)
+# Anywhere. It only starts a known key's life again.
+RENEW = Procedure[LaunchKey, None]("compute.renew_key", LaunchKey, None)
 REMIND = Procedure[list[KeyReminder], None]("compute.remind_of_key", list[KeyReminder], None)
 
 
@@ -48,8 +53,13 @@ def reused() -> Conflict:
 
 
 def serve_notes(homes: Homes) -> None:
-    homes.serve_write(NOTE, _note, any_node)
-    homes.serve_write(UNNOTE, _unnote, any_node)
+    homes.serve_write(RENEW, _renew, any_node)
+    if homes.rpc.identity.role == "region":
+        homes.serve_write(HOLD, _note, any_node)
+        homes.serve_write(FREE, _unnote, any_node)
+    else:
+        homes.serve_write(NOTE, _note, homes.rpc.own_group)
+        homes.serve_write(UNNOTE, _unnote, homes.rpc.own_group)
 
 
 def homes_tried(reader: Reader, project_id: str, key: str) -> list[str]:
@@ -62,11 +72,14 @@ def homes_tried(reader: Reader, project_id: str, key: str) -> list[str]:
 async def deliver(homes: Homes, reminder: KeyReminder) -> None:
     """Raises Conflict if a note finds the key held for another body."""
     note, group = reminder.note, reminder.group
-    timeout_s = REGION_NOTE_TIMEOUT_S if group != homes.site else NOTE_TIMEOUT_S
-    if reminder.verb == "free":
-        await homes.write(group, UNNOTE, note, NOTE_TIMEOUT_S)
+    is_here = group == homes.site
+    timeout_s = NOTE_TIMEOUT_S if is_here else FAR_NOTE_TIMEOUT_S
+    if reminder.verb == "hold":
+        await homes.write(group, NOTE if is_here else HOLD, note, timeout_s)
+    elif reminder.verb == "free":
+        await homes.write(group, UNNOTE if is_here else FREE, note, timeout_s)
     else:
-        await homes.write(group, NOTE, note, timeout_s)
+        await homes.write(group, RENEW, note, timeout_s)
 
 
 class EntryKeys:
@@ -129,7 +142,6 @@ async def _heard(delivery: Awaitable[None]) -> bool:
 
 
 def _reminder(group: str, verb: str, note: LaunchKey) -> KeyReminder:
-    note = replace(note, holders=()) if verb == "renew" else note
     return KeyReminder(group=group, project_id=note.project_id, key=note.key, verb=verb, note=note)
 
 
@@ -146,24 +158,25 @@ def _joined(old: LaunchKey | None, new: LaunchKey) -> tuple[str, ...]:
 
 def _note(tx: Transaction, note: LaunchKey) -> bool:
     seen = tx.get(LaunchKey, note.project_id, note.key)
-    if not note.holders:
-        if seen is not None:
-            tx.put(seen)
-    elif seen is not None and seen.is_used and seen.fingerprint != note.fingerprint:
+    if seen is not None and seen.is_used and seen.fingerprint != note.fingerprint:
         raise reused()
-    else:
-        kept = seen or note
-        holders, sent_to = _joined(seen, note), note.sent_to or kept.sent_to
-        tx.put(replace(kept, fingerprint=note.fingerprint, holders=holders, sent_to=sent_to))
+    kept = seen or note
+    holders, sent_to = _joined(seen, note), note.sent_to or kept.sent_to
+    tx.put(replace(kept, fingerprint=note.fingerprint, holders=holders, sent_to=sent_to))
     return seen is None
 
 
 def _unnote(tx: Transaction, note: LaunchKey) -> None:
     seen = tx.get(LaunchKey, note.project_id, note.key)
-    if seen is None:
+    if seen is None or seen.fingerprint != note.fingerprint:
         return
     holders = tuple(holder for holder in seen.holders if holder not in note.holders)
     if holders or seen.server_ids or seen.declined:
         tx.put(replace(seen, holders=holders))
-    elif seen.holders:
+    else:
         tx.delete(seen)
+
+
+def _renew(tx: Transaction, note: LaunchKey) -> None:
+    if seen := tx.get(LaunchKey, note.project_id, note.key):
+        tx.put(seen)

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from skerry.compute import canvass
 from skerry.compute.canvass import PATIENCE_S, Canvass, Question, Room
 from skerry.mapper import Homes
+from skerry.runtime.errands import time_left
 from skerry.runtime.errors import NoCapacity, Refused, Unavailable
 
 NEAR_SITES = 6
@@ -32,10 +33,13 @@ class Search:
         """Anything but NoCapacity leaves open whether that site could have taken the launch."""
         self._refusals[site] = refusal
 
-    async def site_with_room(self, deadline: float) -> str | None:
-        """One that is not ruled out, drawn by its room. After None, `refusal` says why."""
+    async def site_with_room(self, spare_s: float) -> str | None:
+        """One that is not ruled out, drawn by its room. After None, `refusal` says why.
+
+        It leaves `spare_s` of the request's time for the launch itself.
+        """
         runtime = self._homes.runtime
-        while (left_s := deadline - runtime.clock.monotonic()) > 0:
+        while (left_s := time_left(runtime.clock) - spare_s) > 0:
             for answer in self._asked:
                 self._room |= answer.result() if answer.done() else {}
             self._asked = [answer for answer in self._asked if not answer.done()]

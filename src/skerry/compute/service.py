@@ -25,7 +25,6 @@ from skerry.directory import Caller, Directory, Tokens
 from skerry.directory.placement import home_of
 from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace
-from skerry.mapper.homes import TIMEOUT_S
 from skerry.models.directory import Image
 from skerry.models.servers import (
     GroupRule,
@@ -62,7 +61,7 @@ class Compute:
         listing: SiteListing,
     ) -> None:
         self._homes, self._directory, self._listing = homes, directory, listing
-        self._clock, self._copy = homes.runtime.clock, tokens.copy
+        self._copy = tokens.copy
         self._siting, self._keys = Siting(homes), keys.EntryKeys(homes)
         self._affinity = Affinity(homes, tokens)
         self._site_number = homes.topology.group(homes.site).number
@@ -81,12 +80,11 @@ class Compute:
         serve_aggregates(gate, homes.topology.group(homes.site))
 
     async def launch(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:
-        deadline = self._clock.monotonic() + TIMEOUT_S
         caller.require("member" if order.host is None else "admin")
         check_order(order)
         if order.idempotency_key is None:
             launch = await self._resolve(caller, order, request_id)
-            launched = await self._send(caller, launch, None, deadline)
+            launched = await self._send(caller, launch, None)
         else:
             note = LaunchKey(
                 project_id=caller.project_id,
@@ -95,7 +93,7 @@ class Compute:
                 holders=(request_id,),
             )
             try:
-                launched = await self._launch_keyed(caller, order, note, deadline)
+                launched = await self._launch_keyed(caller, order, note)
             except (Unavailable, Overloaded, OutcomeUnknown):
                 self._keys.keep_alive(note, order.site)
                 raise
@@ -136,7 +134,6 @@ class Compute:
         return await self._homes.read(await self._home_of(server_id), actions.HISTORY, about)
 
     async def act(self, caller: Caller, server_id: str, action: Action, request_id: str) -> Server:
-        deadline = self._clock.monotonic() + TIMEOUT_S
         home = await self._home_of(server_id)
         act = Act(caller.token, request_id, server_id, action)
         if isinstance(action, Resize):
@@ -146,18 +143,16 @@ class Compute:
             act = replace(act, min_ram_mb=image.min_ram_mb, min_disk_gb=image.min_disk_gb)
             if isinstance(action.key_name, str):
                 act = replace(act, public_key=await self._public_key(caller, action.key_name))
-        server = await self._homes.write(home, actions.ACT, act, self._siting.time_left(deadline))
+        server = await self._homes.write(home, actions.ACT, act, self._siting.time_for_attempt())
         if server.status == "DELETED":
             self._listing.note_gone(server.id, server.project_id)
         elif home != self._homes.site:
             self._listing.note_write(server)
         return server
 
-    async def _launch_keyed(
-        self, caller: Caller, order: LaunchOrder, note: LaunchKey, deadline: float
-    ) -> Launched:
+    async def _launch_keyed(self, caller: Caller, order: LaunchOrder, note: LaunchKey) -> Launched:
         """A repeat gets its first answer, even if the order could not be accepted today."""
-        recall = partial(self._recall, caller, order, note, deadline)
+        recall = partial(self._recall, caller, order, note)
         try:
             async with self._keys.noted(note):
                 # A group may be gone, or may have moved since.
@@ -165,7 +160,7 @@ class Compute:
                     return first
                 try:
                     launch = await self._resolve(caller, order, note.holders[0])
-                    return await self._send(caller, launch, note, deadline)
+                    return await self._send(caller, launch, note)
                 except (Invalid, Forbidden, Conflict):
                     if first := await recall():
                         return first
@@ -177,10 +172,8 @@ class Compute:
                     return first
             raise
 
-    async def _recall(
-        self, caller: Caller, order: LaunchOrder, note: LaunchKey, deadline: float
-    ) -> Launched | None:
-        homes, time_left = self._homes, partial(self._siting.time_left, deadline)
+    async def _recall(self, caller: Caller, order: LaunchOrder, note: LaunchKey) -> Launched | None:
+        homes, time_left = self._homes, self._siting.time_for_attempt
         if order.site is None:
             tried = keys.homes_tried(await homes.sync(time_left()), note.project_id, note.key)
             sites = list(dict.fromkeys((homes.site, *tried)))
@@ -198,24 +191,22 @@ class Compute:
                     ) from None
         return None
 
-    async def _send(
-        self, caller: Caller, launch: Launch, note: LaunchKey | None, deadline: float
-    ) -> Launched:
+    async def _send(self, caller: Caller, launch: Launch, note: LaunchKey | None) -> Launched:
         wanted, rule = launch.order.site, launch.group
 
         async def launch_at(site: str, turn: int) -> Launched:
             if note is not None and wanted is None:
                 await self._keys.send_to(site, note)
-            return await self._siting.launch_at(site, replace(launch, turn=turn), deadline)
+            return await self._siting.launch_at(site, replace(launch, turn=turn))
 
         if rule is not None and rule.policy == "affinity":
             search = self._siting.search(launch, caller.project_id)
             return await self._affinity.launch(
-                caller.token, rule, wanted, search, deadline - MIN_ATTEMPT_S, launch_at
+                caller.token, rule, wanted, search, MIN_ATTEMPT_S, launch_at
             )
         if wanted is None:
-            return await self._siting.launch(launch, caller.project_id, deadline)
-        return await self._siting.launch_at(wanted, launch, deadline)
+            return await self._siting.launch(launch, caller.project_id)
+        return await self._siting.launch_at(wanted, launch)
 
     async def _home_of(self, server_id: str) -> str:
         number, topology = site_number_of(server_id), self._homes.topology

@@ -13,8 +13,8 @@ from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch
 from skerry.compute.orders import Launched
 from skerry.compute.search import Search
 from skerry.mapper import Homes, Procedure, Transaction, replace
-from skerry.mapper.homes import TIMEOUT_S
 from skerry.models.servers import LaunchRoute
+from skerry.runtime.errands import time_left
 from skerry.runtime.errors import NoCapacity, Overloaded, SkerryError, Unavailable
 
 # An attempt with less time than this would only end as unknown.
@@ -54,68 +54,62 @@ class Siting:
         canvass.serve_room(homes)
         homes.serve_write(ADVANCE, _advance, homes.rpc.own_group)
 
-    async def launch(self, launch: Launch, project_id: str, deadline: float) -> Launched:
+    async def launch(self, launch: Launch, project_id: str) -> Launched:
         if (key := launch.order.idempotency_key) is not None:
-            return await self._launch_keyed(launch, project_id, key, deadline)
+            return await self._launch_keyed(launch, project_id, key)
         try:
-            return await self.launch_at(self._homes.site, launch, deadline)
+            return await self.launch_at(self._homes.site, launch)
         except NoCapacity as refusal:
             search = self.search(launch, project_id)
             search.rule_out(self._homes.site, refusal)
-        while site := await search.site_with_room(deadline - MIN_ATTEMPT_S):
+        while site := await search.site_with_room(MIN_ATTEMPT_S):
             try:
-                return await self.launch_at(site, launch, deadline)
+                return await self.launch_at(site, launch)
             except (NoCapacity, Unavailable, Overloaded) as refusal:
                 search.rule_out(site, refusal)
         raise search.refusal()
 
-    async def launch_at(self, site: str, launch: Launch, deadline: float) -> Launched:
-        outcome = await self._homes.write(site, LAUNCH, launch, self.time_left(deadline))
+    async def launch_at(self, site: str, launch: Launch) -> Launched:
+        outcome = await self._homes.write(site, LAUNCH, launch, self.time_for_attempt())
         assert isinstance(outcome, Launched)
         return outcome
 
     def search(self, launch: Launch, project_id: str) -> Search:
         return Search(self._homes, self._sites, self._regions, _question(launch, project_id))
 
-    def time_left(self, deadline: float) -> float:
-        left_s = deadline - self._clock.monotonic()
+    def time_for_attempt(self) -> float:
+        left_s = time_left(self._clock)
         if left_s < MIN_ATTEMPT_S:
             raise Unavailable("No site with room answered in time. Nothing was created.")
-        return min(left_s, TIMEOUT_S)
+        return left_s
 
-    async def _launch_keyed(
-        self, launch: Launch, project_id: str, key: str, deadline: float
-    ) -> Launched:
+    async def _launch_keyed(self, launch: Launch, project_id: str, key: str) -> Launched:
         """A refusal that is not committed ends it, since a repeat of the attempt may yet land."""
         here, search = self._homes.site, None
         route = LaunchRoute(project_id=project_id, key=key, site=here, attempt=0)
         while True:
             numbered = replace(launch, attempt=route.attempt)
-            outcome = await self._homes.write(
-                route.site, LAUNCH, numbered, self.time_left(deadline)
-            )
+            outcome = await self._homes.write(route.site, LAUNCH, numbered, self.time_for_attempt())
             if isinstance(outcome, Launched):
                 return outcome
             search = search or self.search(launch, project_id)
             if outcome != DECLINED_BEFORE:
                 search.rule_out(route.site, NoCapacity(outcome))
-            elif later := await self._after(route, None, deadline):
+            elif later := await self._after(route, None):
                 route = later
                 continue
-            chosen = await search.site_with_room(deadline - 2 * MIN_ATTEMPT_S)
+            chosen = await search.site_with_room(2 * MIN_ATTEMPT_S)
             # With no site to go to, the route comes home, so that no far site can hold the key up.
-            later = await self._after(route, chosen or here, deadline)
+            later = await self._after(route, chosen or here)
             assert later is not None
             if chosen is None and later.site == here:
                 raise search.refusal()
             route = later
 
-    async def _after(
-        self, declined: LaunchRoute, site: str | None, deadline: float
-    ) -> LaunchRoute | None:
+    async def _after(self, declined: LaunchRoute, site: str | None) -> LaunchRoute | None:
         ask = Advance(declined.project_id, declined.key, declined.attempt, site)
         try:
-            return await self._homes.write(self._homes.site, ADVANCE, ask, self.time_left(deadline))
+            return await self._homes.write(self._homes.site, ADVANCE, ask, self.time_for_attempt())
         except SkerryError as error:
             # Whether or not the route was written, no launch was sent along it.
             raise Unavailable(f"Cannot choose a site: {error} Nothing was created.") from None

@@ -26,6 +26,7 @@ from skerry.lab.chaos.recorder import (
     Recorder,
     Vm,
 )
+from skerry.lab.chaos.seeker import Seeker
 
 SKIPPED = "skipped"
 MAX_TASKS = 50_000
@@ -40,6 +41,7 @@ RIVAL_LIFE_S = 4.0
 LIMIT_CHANGE_EVERY_S = 5.0
 CROWD_EVERY_S = 12.0
 CROWD_STAYS_S = 4.0
+LAST_SEARCHES = 4
 # The bench's tenants have the numbers below this.
 FIRST_OWN_TENANT = 1_000_000
 
@@ -88,6 +90,10 @@ class Driver:
     def _ending(self) -> Ending:
         return Ending(self._fleet, self._access, self._recorder, self._habits, self._lanes)
 
+    @cached_property
+    def _seeker(self) -> Seeker:
+        return Seeker(self._fleet, self._habits, self._crowd, self._random)
+
     async def create_tenants(self) -> dict[str, int]:
         """The tenant's number for each project."""
 
@@ -122,6 +128,7 @@ class Driver:
             self._running.start(work)
         self._running.start(self._squeeze(self._squeezed))
         self._running.start(self._crowd_sites(self._crowd))
+        self._running.start(self._seek_room())
         kinds = (self._status, self._listing, self._resize)
         steps = list(accumulate((STATUS_CALLS, LISTINGS, RESIZES)))
         rate = self._share * self._workload.launches_per_s * steps[-1]
@@ -176,6 +183,13 @@ class Driver:
     async def refill_hosts(self, parts: int) -> None:
         sites = range(self._part, len(self._fleet.sites), parts)
         await self._ending.refill_hosts(self._crowd, sites)
+
+    async def seek_the_last_empty_site(self) -> None:
+        if self._part == 0:
+            await self._seeker.spoil_all_but_one_site()
+            for _ in range(LAST_SEARCHES):
+                await self._ending.delete(await self._seeker.launch_a_whole_site())
+            await self._ending.empty([self._crowd])
 
     async def find_late_vms(self) -> list[Subject]:
         return await self._ending.find_late_vms(list(self._accounts.values()))
@@ -235,6 +249,12 @@ class Driver:
             for limits in (self._low_limits, RIVAL_LIMITS):
                 await self._recorder.set_limits(account, self._habits.entry(NO_SITE), *limits)
                 await self._habits.rest(self._random.uniform(0, 2 * LIMIT_CHANGE_EVERY_S))
+
+    async def _seek_room(self) -> None:
+        while not self._habits.is_ending:
+            for vm in await self._seeker.launch_a_large_batch():
+                self._running.start(self._habits.live(vm, 1.0, False))
+            await self._habits.rest(self._random.uniform(0, 2 * CROWD_EVERY_S))
 
     async def _crowd_sites(self, account: Account) -> None:
         """Takes all the room at one site after another, so that others race for the last slots."""

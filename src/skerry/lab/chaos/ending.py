@@ -89,6 +89,9 @@ class Ending:
         await self.count_leaks(accounts)
 
     async def delete_all(self, accounts: list[Account]) -> None:
+        await self.delete([vm for account in accounts for vm in account.vms.values()])
+
+    async def delete(self, vms: list[Vm]) -> None:
         patience_s = PATIENCE_S / 2
 
         async def delete(vm: Vm) -> None:
@@ -97,7 +100,6 @@ class Ending:
             if vm.id in vm.account.vms:
                 patience_s = RETRY_S  # The run has failed, and only needs to end.
 
-        vms = [vm for account in accounts for vm in account.vms.values()]
         await for_each(vms, delete, self._lanes * DELETES_A_LANE)
 
     async def count_leaks(self, accounts: list[Account]) -> None:

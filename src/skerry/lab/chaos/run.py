@@ -225,6 +225,7 @@ class _Recording:
         await self._step("refill_quotas", "Filling quotas again")
         if self._plan.refills_hosts and self._plan.parts == 1:
             await self._step("refill_hosts", "Filling every host again", self._run.parts - 1)
+            await self._step("seek_the_last_empty_site", "Launching what only one site can hold")
 
     async def _unless_stuck(self, work: Awaitable[None]) -> None:
         """A fleet that does not mend has failed, but what was recorded is still worth checking."""

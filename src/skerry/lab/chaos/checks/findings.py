@@ -12,6 +12,7 @@ PROMISES = {
     "keys": "one key has one effect",
     "quota": "no quota is exceeded",
     "over quota": "403 only when the quota is used up",
+    "no room": "409 only when no site has room",
     "hosts": "no host is exceeded",
     "leaks": "nothing leaks",
     "linearizability": "each VM's history is linearizable",

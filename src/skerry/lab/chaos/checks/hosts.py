@@ -37,6 +37,8 @@ class Guests:
 
     def __init__(self, run: Run, launched: Container[str], findings: Findings) -> None:
         self._run, self._launched, self._findings = run, launched, findings
+        # Those that have had guests of projects from outside the run.
+        self.shared_sites: set[str] = set()
         self._moves: defaultdict[int, list[tuple[int, int, int]]] = defaultdict(list)
 
     def take(self, site: Site, record: Iterable[Guest]) -> None:
@@ -48,6 +50,8 @@ class Guests:
             if guest.event != "applied":  # It refused a guest that did not fit.
                 self._findings.violation("hosts", f"a hypervisor recorded {guest}")
                 continue
+            if guest.project_id and guest.project_id not in self._run.projects:
+                self.shared_sites.add(site.name)
             own = copies[guest.server_id]
             cores_before = _largest(own)
             old = own.pop(guest.host).shape if guest.host in own else (0, 0, 0)

@@ -57,8 +57,8 @@ def check_refusals(
     refused: list[Launch | Change], servers: list[Server], limits: Limits, findings: Findings
 ) -> None:
     """Holders are polled one by one, so all that was held at any time during the call counts."""
-    rises = _Total([rise for server in servers for rise in _rises(server)])
-    falls = _Total([(s.gone_at, 1, sum(rise[2] for rise in _rises(s))) for s in servers])
+    rises = Total([rise for server in servers for rise in _rises(server)])
+    falls = Total([(s.gone_at, 1, sum(rise[2] for rise in _rises(s))) for s in servers])
     for call in refused:
         if not (possible := limits.between(call.sent, call.answered)):
             continue
@@ -87,7 +87,7 @@ def _rises(server: Server) -> Iterator[tuple[float, int, int]]:
             cores = change.cores
 
 
-class _Total:
+class Total:
     def __init__(self, steps: list[tuple[float, int, int]]) -> None:
         steps.sort()
         self._times = [step[0] for step in steps]

@@ -20,6 +20,7 @@ from skerry.lab.chaos.checks.hosts import Guest, Guests, check_census
 from skerry.lab.chaos.checks.linearize import linearize
 from skerry.lab.chaos.checks.quota import Limits, check_excess, check_refusals
 from skerry.lab.chaos.checks.reads import Reads
+from skerry.lab.chaos.checks.room import Occupancy, check_room
 from skerry.lab.chaos.checks.servers import Server, gather_servers
 from skerry.lab.chaos.checks.service import Service, check_resumption
 from skerry.lab.chaos.history import (
@@ -39,6 +40,7 @@ from skerry.lab.chaos.history import (
 class PartResult:
     findings: Findings = field(default_factory=Findings)
     launched: set[str] = field(default_factory=set)
+    occupancy: Occupancy = field(default_factory=Occupancy)
     highest_limits: dict[int, tuple[int, int]] = field(default_factory=dict)
 
 
@@ -102,6 +104,7 @@ def check_history(path: Path) -> Verdict:
         for result in pool.map(partial(_check_stored_parts, history, run), run.parts_by_tenants()):
             whole.findings.merge(result.findings)
             whole.launched |= result.launched
+            whole.occupancy.merge(result.occupancy)
             whole.highest_limits |= result.highest_limits
     guests, decode = Guests(run, whole.launched, whole.findings), msgspec.json.Decoder(Guest).decode
     for site in run.sites:
@@ -111,6 +114,7 @@ def check_history(path: Path) -> Verdict:
         else:
             whole.findings.counts["sites whose hypervisors' record is missing"] += 1
     guests.check_quotas(whole.highest_limits)
+    check_room(run, whole.occupancy, guests.shared_sites, whole.findings)
     check_resumption(run, whole.findings)
     return Verdict(run, whole.findings, path)
 
@@ -150,6 +154,7 @@ def check_part(run: Run, part: Part) -> PartResult:
         check_excess(holdings, own_limits, findings)
         check_refusals(refused[tenant], own, own_limits, findings)
     result.launched = set(servers)
+    result.occupancy.take(servers.values(), part.events)
     result.highest_limits = {
         tenant: (max(c.instances for c in changes), max(c.cores for c in changes))
         for tenant, changes in limits.items()

@@ -1,0 +1,103 @@
+"""A launch's 409 is true: no site that it could go to had room throughout the call.
+
+The calls of every tenant give the most that a site can have held. Those cores are then laid over
+its hosts in the way that spoils the most slots, so whatever room is left was certainly there.
+"""
+
+from collections import defaultdict
+from collections.abc import Container, Iterable, Iterator
+from dataclasses import dataclass, field
+
+from skerry.lab.bench.accounts import DISK_GB_PER_CORE
+from skerry.lab.bench.workload import RAM_MB_PER_CORE
+from skerry.lab.chaos.checks.findings import Findings
+from skerry.lab.chaos.checks.quota import Total
+from skerry.lab.chaos.checks.servers import Server, describe
+from skerry.lab.chaos.checks.service import HEAL_S, Spans
+from skerry.lab.chaos.history import NO_SITE, Event, Launch, Run, Site
+
+# The site, the cores, and the times between which they may have been claimed.
+Stay = tuple[int, int, float, float]
+
+
+@dataclass
+class Occupancy:
+    stays: list[Stay] = field(default_factory=list)
+    refused: list[Launch] = field(default_factory=list)
+
+    def take(self, servers: Iterable[Server], events: list[Event]) -> None:
+        self.stays += [stay for server in servers for stay in _stays(server)]
+        self.refused += [
+            event
+            for event in events
+            if isinstance(event, Launch)
+            and event.status == 409
+            and "idempotency key" not in event.message
+        ]
+
+    def merge(self, other: "Occupancy") -> None:
+        self.stays += other.stays
+        self.refused += other.refused
+
+
+def check_room(run: Run, held: Occupancy, shared: Container[str], findings: Findings) -> None:
+    """`shared` sites have had guests from outside the run, so their room is not known."""
+    if not run.knows_faults or run.admin_moves:
+        return  # Nor is it known which hosts were in service.
+    by_site: defaultdict[int, list[Stay]] = defaultdict(list)
+    for stay in held.stays:
+        by_site[stay[0]].append(stay)
+    rooms = {
+        number: _Room(run, site, by_site[number] + by_site[NO_SITE])
+        for number, site in enumerate(run.sites)
+        if site.name not in shared
+    }
+    for launch in held.refused:
+        findings.checked["no room"] += 1
+        for number in rooms if launch.home == NO_SITE else rooms.keys() & {launch.home}:
+            if (slots := rooms[number].slots_during(launch)) >= launch.min_count:
+                findings.violation(
+                    "no room",
+                    f"{run.sites[number].name} had room for at least {slots} of "
+                    f"{launch.min_count}, yet {describe(launch)}",
+                )
+                break
+
+
+class _Room:
+    def __init__(self, run: Run, site: Site, stays: list[Stay]) -> None:
+        self._came = Total([(came, 1, cores) for _, cores, came, _ in stays])
+        self._went = Total([(went, 1, cores) for _, cores, _, went in stays])
+        self._sizes = [
+            min(host.vcpus, host.ram_mb // RAM_MB_PER_CORE, host.disk_gb // DISK_GB_PER_CORE)
+            for host in site.hosts
+        ]
+        # Hosts go out of service while their agent is not heard. A cut does not do that.
+        self._unheard = Spans(
+            (outage.began, outage.ended + HEAL_S)
+            for outage in run.outages
+            if outage.name.startswith(f"{site.name}/")
+        )
+
+    def slots_during(self, launch: Launch) -> int:
+        if self._unheard.touch(launch):
+            return 0
+        cores = launch.cores
+        claimed = self._came.until(launch.answered)[1] - self._went.before(launch.sent)[1]
+        slots = sum(size // cores for size in self._sizes)
+        # A host's first slot is spoiled by one core more than is spare there, and others by a slot.
+        for cost in sorted(size % cores + 1 for size in self._sizes if size >= cores):
+            if cost > claimed:
+                break
+            slots, claimed = slots - 1, claimed - cost
+        return slots - claimed // cores
+
+
+def _stays(server: Server) -> Iterator[Stay]:
+    """From its first resize on, a VM may hold its two largest sizes at once."""
+    cores = server.launch.cores
+    yield server.site, cores, server.asked_at, server.gone_at
+    if resizes := [change for change in server.changes if change.may_act and change.cores]:
+        sizes = sorted([cores, *(change.cores for change in resizes)])
+        began = min(change.sent for change in resizes)
+        yield server.site, sum(sizes[-2:]) - cores, min(began, server.gone_at), server.gone_at
