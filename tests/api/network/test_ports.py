@@ -158,3 +158,12 @@ def test_an_answer_of_many_reads_is_as_old_as_its_first_or_is_refused(
     monkeypatch.setattr(server_groups, "MAX_LOOKUPS_AT_ONCE", 1)
     reply = fleet.tenant.get(GROUPS).expect(status)
     assert status == 503 or 2000 < int(reply.headers["skerry-age-ms"]) <= 5000
+
+
+def test_a_cut_site_never_says_that_a_group_with_members_elsewhere_is_empty(fleet):
+    group, _ = group_with_members(fleet.tenant, "site-002")
+    fleet.world.run_for(5)
+    fleet.cut("site-004")
+    fleet.world.run_for(20)
+    for path in (GROUPS, f"{GROUPS}/{group}"):
+        assert "Nothing recent" in fleet.tenant.at("site-004").get(path).expect(503).body.decode()
