@@ -217,6 +217,13 @@ def test_retired_site_is_neither_listed_nor_missed(fleet):
     assert listed(fleet, "site-006") == ({s: "ACTIVE" for s in fleet.sites if s != "site-003"}, [])
 
 
+def test_retired_site_is_not_listed_from_an_index_that_has_yet_to_hear_of_that(fleet):
+    retired = replace(fleet.groups["site-003"], retired=True)
+    for node in fleet.nodes("site-006"):
+        node.call(node.program.homes.topology.put, retired)
+    assert listed(fleet, "site-006") == ({s: "ACTIVE" for s in fleet.sites if s != "site-003"}, [])
+
+
 def test_site_can_feed_only_its_own_rows(fleet, make_server):
     node, project_id = fleet["site-003/node-1"], fleet.tenant.project_id
     feed = node.program.listing._publisher

@@ -83,6 +83,7 @@ RIGHTS = {
     "compute.show": NODES | USER,
     "compute.user_data": NODES | USER,
     "compute.history": NODES | USER,
+    "compute.proven_pins": REGIONS,
     "compute.pin_group": NODES | USER,
     "compute.move_pin": NODES | USER,
     "compute.leave_site": NODES | USER,

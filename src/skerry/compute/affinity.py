@@ -15,6 +15,7 @@ import msgspec
 
 from skerry.compute import groups
 from skerry.compute.orders import Launched
+from skerry.compute.pin_recovery import PinRecovery, require_pins, serve_proven_pins
 from skerry.compute.search import Search
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction
@@ -61,6 +62,7 @@ def serve_pins(homes: Homes, tokens: Tokens) -> None:
         group = tx.get(ServerGroup, ask.group_id)
         if group is None or not tokens.check(ask.token).has("member", group.project_id):
             raise Invalid(f"Server group {ask.group_id} could not be found.")
+        require_pins(tx)
         held = tx.get(AffinityPin, ask.group_id)
         site = homes.topology.find(held.site) if held else None
         if held is not None and held.turn != ask.ended_turn and not (site and site.retired):
@@ -74,6 +76,7 @@ def serve_pins(homes: Homes, tokens: Tokens) -> None:
 
     homes.serve_write(PIN, lambda tx, ask: move(tx, ask)[0], any_node)
     homes.serve_write(MOVE, move, any_node)
+    PinRecovery(homes)
 
 
 def check_turn(reader: Reader, group_id: str, turn: int) -> None:
@@ -97,6 +100,7 @@ class Affinity:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._tokens = homes, tokens
         homes.serve_write(LEAVE, self._leave, any_node)
+        serve_proven_pins(homes)
 
     async def launch(
         self,

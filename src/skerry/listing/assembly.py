@@ -206,10 +206,17 @@ class Assembly:
     ) -> MixedPage:
         servers, next_marker = merge.cut_page(servers, sources, wanted.query)
         dating = fetched.dating
+        if dating.held & ~dated_sites & ~(1 << self._number):
+            # The index may not know yet of a retirement, and the page states no age for that site.
+            servers = [server for server in servers if not self._is_at_retired_site(server.id)]
         dating.move_to(self._clock.monotonic())
         freshness = dating.freshness(dated_sites, self._homes.topology)
         age_of = partial(dating.age_of, fetched.notes, exact_site)
         return Page(servers, freshness, next_marker, age_of, fetched.is_blind)
+
+    def _is_at_retired_site(self, server_id: str) -> bool:
+        site = self._homes.topology.site_by_number(merge.site_in(server_id))
+        return site is not None and site.retired
 
     def _has_aged(self, fetched: _Fetched, sites: int) -> bool:
         then, now = fetched.answered_at, self._clock.monotonic()

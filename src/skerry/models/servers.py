@@ -304,6 +304,13 @@ class AffinityPin(Record, kw_only=True, frozen=True):
     turn: int = 0
 
 
+@model("recovered_pins", home="region", key=("restored_at",))
+class RecoveredPins(Record, kw_only=True, frozen=True):
+    """Since that restore, every site has told the region which groups it has members of."""
+
+    restored_at: int
+
+
 @model("affinity_exit", home="site", key=("group_id",))
 class AffinityExit(Record, kw_only=True, frozen=True):
     """The last turn of an affinity group's pin that has ended at this site."""
