@@ -64,11 +64,16 @@ class Habits:
             await self.rest(LOOK_AGAIN_S)
         elif not ids or order.max_count == 1:
             return [self.adopt(account, id, order.site) for id in ids[:1]]
+        home = order.site
+        if ids and home == NO_SITE:
+            # Only its home is sure to list a whole batch at once.
+            await self._recorder.show(first := self.adopt(account, ids[0], home), entry)
+            home = first.site
         read = await self._recorder.page(
-            account, self.entry(order.site), LARGEST_PAGE, home=order.site, label=order.label
+            account, self.entry(home), LARGEST_PAGE, home=home, label=order.label
         )
         ids += [self._recorder.rows[number].id for number in read.rows]
-        return [self.adopt(account, id, order.site) for id in dict.fromkeys(ids)]
+        return [self.adopt(account, id, home) for id in dict.fromkeys(ids)]
 
     def adopt(self, account: Account, id: str, site: int) -> Vm:
         return account.vms.setdefault(id, Vm(account, id, site))
