@@ -10,6 +10,7 @@ import asyncio
 import msgspec
 
 from simulation.checks import Violation
+from simulation.checks.order import Order
 from simulation.checks.replication import KeyChange
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict
@@ -58,7 +59,8 @@ def _bump(tx: Writes, _: Identity, argument: bytes) -> bytes:
 
 
 class CounterCheck:
-    def __init__(self) -> None:
+    def __init__(self, order: Order) -> None:
+        self._order = order
         self.told = [0] * COUNTERS
         self._committed = [0] * COUNTERS
         self._landed: dict[int, int] = {}
@@ -90,6 +92,7 @@ class CounterCheck:
                 evidence = f"counter {counter} went from {self._committed[counter]} to {count}"
                 raise Violation("transactions are serial", evidence)
             self._landed[number] = self._committed[counter] = count
+            self._order.landed(number)
 
     def acknowledged(self, bump: Bump, count: int, floor: int) -> None:
         if self._landed.get(bump.number) != count:

@@ -17,11 +17,15 @@ class Order:
         self._newest: dict[str, float] = defaultdict(lambda: -math.inf)
 
     def abandoned(self, token: object, home: str) -> None:
-        """Its client has just been told that the outcome is unknown, and it has not landed."""
+        """Its client has just been told that the outcome is unknown."""
         self._abandoned[token] = home, self._world.now
 
     def acknowledged(self, home: str, sent_at: float) -> None:
         self._newest[home] = max(self._newest[home], sent_at)
+
+    def go_back(self, home: str) -> None:
+        """An operator has accepted the loss of that home's latest changes."""
+        self._newest.pop(home, None)
 
     def landed(self, token: object) -> None:
         if token in self._abandoned:

@@ -9,7 +9,10 @@ import click
 from simulation.campaign import Seed, Verdict, run_seeds
 from simulation.planted import Bug, in_deadlines, in_fleet, in_store
 
-BUGS = {bug.name: bug for bug in (*in_store.BUGS, *in_fleet.BUGS, *in_deadlines.BUGS)}
+BUGS = {
+    bug.name: bug
+    for bug in (*in_store.BUGS, *in_fleet.BUGS, *in_deadlines.IN_FLEET, *in_deadlines.IN_STORE)
+}
 MOST_SEEDS = {"store": 3000, "fleet": 200}
 
 

@@ -8,7 +8,8 @@ import msgspec
 
 from simulation.checks import Violation
 from simulation.checks.counters import COUNTERS, Bump, CounterCheck, serve_counters
-from simulation.checks.replication import TrueLog
+from simulation.checks.order import Order
+from simulation.checks.replication import KeyChange, TrueLog
 from simulation.world import Process, World
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Group, Identity, Member, Topology
@@ -37,7 +38,8 @@ class CounterGroup:
         self.world, self._chance = world, world.random_for("counters")
         self.note = log.info
         self.tally: Counter[str] = Counter()
-        self._check = CounterCheck()
+        self._order = Order(world)
+        self._check = CounterCheck(self._order)
         self._bumps = 0
         members = tuple(
             Member(f"{GROUP}/{n}", GROUP if kind == "site" else f"s{n}", f"{n}:1", f"{n}:1")
@@ -46,7 +48,7 @@ class CounterGroup:
         self._group = Group(GROUP, kind, 1, GROUP, members)
         self._founders = [member.name for member in members[:founders]]
         self.nodes = [world.add(Identity(kind, m.site, m.name), self._run_node) for m in members]
-        self.true_log = TrueLog(self.nodes, is_recovered, self._check.commit, self._check.go_back)
+        self.true_log = TrueLog(self.nodes, is_recovered, self._check.commit, self._go_back)
         self.client = world.add(Identity("operator", "", "client"), self._run_client)
         self.note("a %s of %d, on %d machines", kind, founders, machines)
 
@@ -91,7 +93,7 @@ class CounterGroup:
         self._bumps += 1
         bump = Bump(self._bumps, self._chance.randrange(COUNTERS), only_if_even, park_s)
         floor, argument = check.told[bump.counter], msgspec.msgpack.encode(bump)
-        history = check.history
+        history, sent_at = check.history, self.world.now
         log.debug("%s", bump)
         try:
             count = await process.program.store.write(GROUP, "bump", argument, timeout_s)
@@ -103,6 +105,9 @@ class CounterGroup:
                 return error
             if isinstance(error, Refused):
                 check.refused(bump, error)
+            # Only this promise rests on clocks, which must run at nearly one rate.
+            elif all(node.clock_rate == 1 for node in self.nodes):
+                self._order.abandoned(bump.number, GROUP)
             if isinstance(error, Conflict):
                 check.saw(bump.counter, error.details["count"], floor)
             return error
@@ -111,6 +116,7 @@ class CounterGroup:
         self.tally["writes acknowledged"] += 1
         if check.history == history:
             check.acknowledged(bump, int(count), floor)
+            self._order.acknowledged(GROUP, sent_at)
         return None
 
     async def read(self, process: Process, timeout_s: float) -> Exception | None:
@@ -140,6 +146,10 @@ class CounterGroup:
     async def _run_client(self, process: Process) -> Program:
         rpc = Rpc(process.runtime, process.network, Topology([self._group]))
         return Program(rpc, client_store(process.runtime, rpc), None)
+
+    def _go_back(self, undone: list[KeyChange]) -> None:
+        self._check.go_back(undone)
+        self._order.go_back(GROUP)
 
     def _observe(self, process: Process) -> None:
         if process.program is not None and process is not self.client:

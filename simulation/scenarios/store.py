@@ -65,8 +65,9 @@ class StoreScenario:
 
     def run(self) -> Counter[str]:
         group = self.group
+        rates = self.chance.choice(((1.0,), (1.0, 0.8, 1.25), (1.0, 0.8, 1.25)))
         for node in group.nodes:
-            node.clock_rate = self.chance.choice((1.0, 1.0, 0.8, 1.25))
+            node.clock_rate = self.chance.choice(rates)
         group.start()
         self._request()
         if self._changes_members:

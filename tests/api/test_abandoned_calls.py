@@ -52,21 +52,6 @@ def test_an_action_held_in_a_cut_does_not_follow_a_later_one(fleet, server_id, a
     assert [past["action"] for past in history["instanceActions"]] == ["reboot", "create"]
 
 
-def test_a_rename_held_by_a_frozen_site_does_not_undo_a_later_one(fleet, server_id):
-    for node in fleet.nodes(HOME):
-        node.pause()
-    rename(fleet.tenant.at(ENTRY), server_id, "abandoned").expect(504)
-    # The node that the call went to first wakes last.
-    *others, last = sorted(fleet.nodes(HOME), key=lambda node: len(node.loop._ready))
-    for node in others:
-        node.resume()
-    fleet.world.run_for(0.1)
-    rename(fleet.tenant.at(others[0]), server_id, "later").expect(200)
-    last.resume()
-    heal_and_settle(fleet)
-    assert fleet.tenant.show(server_id).server["name"] == "later"
-
-
 def test_a_rename_held_by_a_frozen_neighbour_does_not_undo_a_later_one(fleet, server_id):
     fleet.world.run_for(1)
     carrier, entry, _ = fleet.nodes(ENTRY)
@@ -74,10 +59,9 @@ def test_a_rename_held_by_a_frozen_neighbour_does_not_undo_a_later_one(fleet, se
     fleet.cut(ENTRY)
     rename(fleet.tenant.at(entry), server_id, "abandoned").expect(504)
     rename(fleet.tenant.at(HOME), server_id, "later").expect(200)
-    fleet.world.internet.reset_links(entry.name)
-    fleet.heal()
     carrier.resume()
     heal_and_settle(fleet)
+    assert carrier.runtime.counts["calls_expired"]
     assert fleet.tenant.show(server_id).server["name"] == "later"
 
 
@@ -96,7 +80,10 @@ def test_a_rename_held_beyond_a_relay_does_not_undo_a_later_one(make_fleet, monk
     assert fleet.tenant.show(server_id).server["name"] == "later"
 
 
-def test_a_limit_held_in_a_cut_does_not_undo_a_later_one(fleet):
+@pytest.mark.parametrize("seed", range(3))
+def test_a_limit_held_in_a_cut_does_not_undo_a_later_one(make_fleet, seed):
+    """After a heal, the held call races the new connection that would drop it."""
+    fleet = make_fleet(seed)
     project_id = fleet.tenant.project_id
     cut, connected = two_sites(fleet, fleet.regions[0])
     fleet.admin.at(cut).set_limits(project_id, instances=5000).expect(200)

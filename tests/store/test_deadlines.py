@@ -27,13 +27,14 @@ def test_a_write_held_in_a_cut_does_not_undo_a_later_one(group):
     assert settled_value(group) == b"new"
 
 
-def test_a_write_held_by_a_frozen_follower_does_not_undo_a_later_one(group):
-    leader, _, frozen = group.roles()
+@pytest.mark.parametrize("role", [0, 2], ids=["leader", "follower"])
+def test_a_write_held_by_a_frozen_replica_does_not_undo_a_later_one(group, role):
+    frozen = group.roles()[role]
     group.world.internet.block(["operator"], set(group.voters) - {frozen.name})
     group.do("add")
     frozen.pause()
-    abandon(group, group.operator, timeout_s=0.5)
-    group.do("put", b"n=new", via=leader)
+    abandon(group, group.operator, timeout_s=4.0)
+    group.do("put", b"n=new", via=group.leader())
     frozen.resume()
     assert settled_value(group) == b"new"
 

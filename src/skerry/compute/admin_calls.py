@@ -10,6 +10,7 @@ from skerry.directory import Caller, Tokens
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.net.rpc import nodes_and_operators, operators
+from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import Forbidden, Invalid, SkerryError, Unavailable
 
 Body = TypeVar("Body")
@@ -17,7 +18,6 @@ Result = TypeVar("Result")
 
 MAX_SITES_AT_ONCE = 128
 SITE_TIMEOUT_S = 3.0
-FLEET_TIMEOUT_S = 8.0
 
 
 class Signed(msgspec.Struct, Generic[Body], frozen=True, array_like=True):
@@ -96,7 +96,7 @@ class AdminCalls:
     ) -> tuple[list[Result], list[str]]:
         """Every site's rows, and the sites that gave none. It costs one call for each site."""
         homes, ask = self._homes, _signed(caller, None)
-        deadline = homes.runtime.clock.monotonic() + FLEET_TIMEOUT_S
+        deadline = deadline_within(homes.runtime.clock)
         turns = asyncio.Semaphore(MAX_SITES_AT_ONCE)
 
         async def read_one(site: str) -> list[Result] | SkerryError:

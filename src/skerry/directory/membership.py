@@ -5,9 +5,9 @@ from collections.abc import Callable
 from skerry.directory.editor import Editor
 from skerry.directory.procedures import may_read
 from skerry.mapper import Homes, Procedure, RecordChange
-from skerry.mapper.homes import TIMEOUT_S
 from skerry.models.directory import Membership
 from skerry.net.topology import Group
+from skerry.runtime.errands import TIMEOUT_S
 
 _GROUPS = Procedure[None, list[Group]]("directory.groups", None, list[Group])
 

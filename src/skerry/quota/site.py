@@ -26,9 +26,9 @@ from skerry.quota.usage import (
     site_statement,
     survey_fleet,
 )
+from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import OutcomeUnknown, SkerryError
 
-ENFORCE_WITHIN_S = 8.0
 ENFORCE_CHECK_S = 0.1
 # Leaves time for a survey of the holders, within the API's ten seconds.
 LEDGER_TIMEOUT_S = 3.0
@@ -98,7 +98,7 @@ class SiteQuota:
         change = LimitChange(caller.token, project_id, instances, cores, ram_mb)
         change.applied_to(DEFAULT_LIMIT)
         homes, region = self._homes, self._tree.ledger_of(project_id)
-        deadline = homes.runtime.clock.monotonic() + ENFORCE_WITHIN_S
+        deadline = deadline_within(homes.runtime.clock)
         limits = await homes.write(region, SET_LIMITS, change)
         while limits.is_pending and not limits.blocked_by:
             await asyncio.sleep(ENFORCE_CHECK_S)

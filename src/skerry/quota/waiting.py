@@ -26,8 +26,6 @@ POOL_PATIENCE_S = 0.1
 RESEND_S = 0.5
 # Launches of one project that reach a site this close together are taken for a burst.
 BURST_GAP_MS = 8
-# A slow poll, an election at the ledger and a second poll fit in this.
-GIVE_UP_S = 7.5
 LAST_WORD_S = 0.1
 
 
@@ -43,7 +41,7 @@ class Waiter:
     @property
     def gives_up_at(self) -> float:
         """Before the store ends it, whose refusal could not name the cause."""
-        return self.since + min(GIVE_UP_S, self.parked.patience_s - LAST_WORD_S)
+        return self.since + self.parked.patience_s - LAST_WORD_S
 
     def can_run(self, idle: Size) -> bool:
         return self.refusal is not None or idle.covers(self.want.size)

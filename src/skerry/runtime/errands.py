@@ -28,7 +28,7 @@ NO_ERRAND = Errand()
 errand: ContextVar[Errand] = ContextVar("errand", default=NO_ERRAND)
 
 
-def deadline_within(clock: Clock, timeout_s: float) -> float:
+def deadline_within(clock: Clock, timeout_s: float = TIMEOUT_S) -> float:
     """The errand's deadline, or an earlier one for a step that should not take all of its time."""
     return min(errand.get().deadline, clock.monotonic() + timeout_s)
 
