@@ -43,3 +43,5 @@ We first wrote that a late change could no longer undo a later one. [A review](f
 node reads the request, so a frozen node still runs what waited in its socket, and a change that is under 15 s late still lands. No server can date
 a request that its client did not date. Closing that needs a conditional write, which Nova's quota API lacks. The rule also turned more writes into
 504s when clocks jumped: 1,274 against 770, in 60 simulated runs.
+
+The 15 s rule has since been replaced by [a deadline](deadlines.md).

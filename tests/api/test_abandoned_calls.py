@@ -53,15 +53,19 @@ def test_an_action_held_in_a_cut_does_not_follow_a_later_one(fleet, server_id, a
 
 
 def test_a_rename_held_by_a_frozen_neighbour_does_not_undo_a_later_one(fleet, server_id):
-    fleet.world.run_for(1)
-    carrier, entry, _ = fleet.nodes(ENTRY)
-    carrier.pause()
-    fleet.cut(ENTRY)
+    *carriers, entry = fleet.nodes(ENTRY)
+    far = [name for name in fleet.world.processes if not name.startswith(ENTRY)]
+    fleet.world.internet.partition([entry.name], far)
+    fleet.world.internet.reset_links(entry.name)
+    fleet.world.run_for(3)
+    for carrier in carriers:
+        carrier.pause()
     rename(fleet.tenant.at(entry), server_id, "abandoned").expect(504)
     rename(fleet.tenant.at(HOME), server_id, "later").expect(200)
-    carrier.resume()
+    for carrier in carriers:
+        carrier.resume()
     heal_and_settle(fleet)
-    assert carrier.runtime.counts["calls_expired"]
+    assert any(carrier.runtime.counts["calls_expired"] for carrier in carriers)
     assert fleet.tenant.show(server_id).server["name"] == "later"
 
 

@@ -25,10 +25,10 @@ from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import any_node
 from skerry.net.topology import Group, Identity
+from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Elsewhere, Invalid, Unavailable
 
 SITE_TIMEOUT_S = 3.0
-MAX_PAGE_S = 9.0
 MAX_SITES_IN_AN_ERROR = 10
 
 
@@ -117,7 +117,7 @@ class SiteListing:
         self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
     ) -> MixedPage:
         try:
-            async with asyncio.timeout(MAX_PAGE_S):
+            async with asyncio.timeout(time_left(self._clock)):
                 return await self._page(caller, query, filters, showing)
         except TimeoutError:
             raise Unavailable("No listing index answered in time. Try again.") from None
