@@ -30,7 +30,10 @@ POLL = Method[list[Cursor], list[Batch]]("directory.poll", list[Cursor], list[Ba
 
 
 class FeedSource:
-    """A region's end. Only its leader answers, as only a leader knows that it is not cut off."""
+    """A region's end. Only its leader says that nothing is new, as it knows that it is not cut off.
+
+    Any replica passes on what it has, since the news may be who the leader is.
+    """
 
     def __init__(self, homes: Homes) -> None:
         self._homes = homes
@@ -51,9 +54,10 @@ class FeedSource:
 
     def _read(self, cursors: list[Cursor]) -> list[Batch]:
         homes = self._homes
-        if not homes.is_leader:
+        batches = log.read(homes.local, cursors)
+        if not (batches or homes.is_leader):
             raise Elsewhere(f"{homes.rpc.name} does not lead its region.", hint=homes.leader)
-        return log.read(homes.local, cursors)
+        return batches
 
     def _wake(self) -> None:
         if self._waiting:

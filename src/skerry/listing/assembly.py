@@ -21,6 +21,7 @@ from skerry.listing.query import Listed, ListQuery, Page, Rendered, Showing
 from skerry.listing.search import NO_SITE
 from skerry.mapper import Homes
 from skerry.models.servers import Server
+from skerry.net.topology import Group
 from skerry.runtime.errors import Unavailable
 
 # A page is fetched again if waiting this long for its own site has put others past the bound.
@@ -64,6 +65,8 @@ class Assembly:
         self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
         self._kept = KeptRows(homes.rpc, indexes, codec)
+        self._retired = {group.number for group in homes.topology.groups() if group.retired}
+        homes.topology.watch(self._note_retired)
 
     async def with_own_rows(self, wanted: Wanted, sites: int) -> MixedPage | None:
         """A page of the sites whose bits are set, with this one exact. None if it has no quorum."""
@@ -206,17 +209,19 @@ class Assembly:
     ) -> MixedPage:
         servers, next_marker = merge.cut_page(servers, sources, wanted.query)
         dating = fetched.dating
-        if dating.held & ~dated_sites & ~(1 << self._number):
+        if self._retired:
             # The index may not know yet of a retirement, and the page states no age for that site.
-            servers = [server for server in servers if not self._is_at_retired_site(server.id)]
+            servers = [
+                server for server in servers if merge.site_in(server.id) not in self._retired
+            ]
         dating.move_to(self._clock.monotonic())
         freshness = dating.freshness(dated_sites, self._homes.topology)
         age_of = partial(dating.age_of, fetched.notes, exact_site)
         return Page(servers, freshness, next_marker, age_of, fetched.is_blind)
 
-    def _is_at_retired_site(self, server_id: str) -> bool:
-        site = self._homes.topology.site_by_number(merge.site_in(server_id))
-        return site is not None and site.retired
+    def _note_retired(self, group: Group) -> None:
+        if group.retired:
+            self._retired.add(group.number)
 
     def _has_aged(self, fetched: _Fetched, sites: int) -> bool:
         then, now = fetched.answered_at, self._clock.monotonic()
