@@ -105,3 +105,24 @@ def merge_a_snapshot_into_the_old_state(load, machine, snapshot, now):
     for key, value in machine.tables.values.items():
         snapshot.values.setdefault(key, value)
     load(machine, snapshot, now)
+
+
+@plant("store.recovery.Recovery._leap", "one leader a term")
+def vouch_without_leaping_to_a_new_term(_leap, recovery, _now):
+    recovery._stable.learn_incarnations(recovery._word)
+
+
+@plant("store.raft.Raft._diverges_from", "progress once faults stop", "replicas are equal")
+def keep_a_history_that_a_vouch_gave_up(_diverges, _raft, _other):
+    return False
+
+
+@plant("store.recovery.Recovery._best", *LOSS)
+def vouch_for_less_than_the_others_hold(best, recovery):
+    position, holder, config = best(recovery)
+    return (0, 0) if recovery._word else position, holder, config
+
+
+@plant("store.raft.Raft._may_stand", "a live majority has a leader")
+def keep_a_removed_voter_from_standing(_may, raft, _is_pre_vote):
+    return raft.name in raft.log.config.voters

@@ -6,7 +6,7 @@ import pytest
 
 from skerry.store import log as log_module
 from skerry.store.log import Log
-from skerry.store.messages import Ack, Append, Base, Config, Entry, HardState, Vote
+from skerry.store.messages import VOUCHED, Ack, Append, Base, Config, Entry, HardState, Vote
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
 from skerry.store.timing import REGION
@@ -218,3 +218,46 @@ def test_a_write_whose_acknowledgements_were_lost_commits_while_reads_go_on():
         script.step("a")
         script.talk("abc")
     assert leader.log.commit == index
+
+
+def test_a_late_snapshot_of_a_history_that_was_given_up_undoes_nothing():
+    """Found by the model."""
+    script = Script("abc")
+    script.elect("a", "ab")
+    script.propose("a")
+    script.talk("ab")
+    late, its_term = script["a"].log.base_at(script["a"].log.commit), script["a"].state.term
+    script.boot("b")
+    script["b"].recovery.vouch(100, accepts_loss=True)
+    for _ in range(2):
+        script.talk("bc")
+        script.time_out("b")
+    script.talk("bc")
+    script.elect("b", "bc")
+    assert script["c"].state.incarnations[VOUCHED] == 100
+    acknowledged = script["c"].log.position
+    assert not script["c"].install(late, "a", its_term, script.now)
+    assert script["c"].log.position == acknowledged == (101, 2)
+
+
+def test_a_learner_stands_when_only_its_log_can_win():
+    """Found by the model: "b" holds a promotion that "a" has replaced only at the learner."""
+    script = Script("abc")
+    script.boot("d", epoch=1)
+    voters = ("a", "b", "c")
+    script.elect("b", "abc")
+    script["b"].leadership.reconfigure(Config(voters, ("d",)))
+    script.step("b")
+    script.talk("abcd")
+    script["b"].leadership.reconfigure(Config((*voters, "d")))
+    script.step("b")
+    script.talk("")
+    script["c"].suspect_leader(script.now)
+    script.time_out("a")
+    script.talk("acd", delay=lambda _, to, message: to == "c" and isinstance(message, Append))
+    assert script["a"].leadership
+    assert script["d"].log.position > script["b"].log.position > script["c"].log.position
+    for name in "bbbcdb":
+        script.time_out(name)
+        script.talk("bcd")
+    assert any(script[name].leadership for name in "bcd")

@@ -1,6 +1,8 @@
 /* Raft with the recovery rules of src/skerry/store/{raft,recovery}.py, on disks that forget.
  *
- * Checked: a term has one leader, and every leader holds all that earlier terms committed.
+ * Checked: a term has one leader, and every leader holds all that earlier terms committed, unless a
+ * forgetful replica was vouched for between those terms. While members change, the others can elect
+ * a leader whichever one machine is down.
  *
  * A request and its reply are one step, and the reply may be lost. That covers a late reply too:
  * it is either counted as it would have been on time, or voided by what arrived before it. With
@@ -8,10 +10,12 @@
  * Every change is durable before it is told, and mark.pml shows that a restart which the mark
  * vouches for has forgotten nothing. Pre-votes and timers only rule steps out, so they are absent.
  *
- * Sizes:  MACHINES (at most 5), FOUNDERS, ELECTIONS, ENTRIES, CRASHES.
+ * Sizes:  MACHINES (at most 5), FOUNDERS, ELECTIONS, ENTRIES, CRASHES, VOUCHES.
+ * A vouch leaps to a term of its own, so it uses up one of the ELECTIONS.
  * A crash may always empty the disk. Each of these, as 0 or 1, allows more: RESTARTS (and reboots),
  * OLD_DISKS, POWER_CUTS, LOSSES (of replies), STRAYS, SNAPSHOTS, CHANGES (of members).
- * CALM_UNTIL only narrows a hunt: nothing goes wrong until that entry is committed.
+ * CALM_UNTIL only narrows a hunt: nothing goes wrong until that entry is committed, only voters
+ * stand, and only safety is checked.
  * Each WITHOUT_* takes one rule away, and must lead to a violation.
  */
 
@@ -20,6 +24,12 @@
 #define RECOVERING(i)   (replica[i].role >= LEARN)
 #define HAS_ROOM(i)     (INDEX_OF(replica[i].position) <= ENTRIES)
 #define SAME_TERM(i, j) (replica[i].term == replica[j].term)
+
+#ifdef WITHOUT_THE_LEAP
+#define MAY_BE_LOST(committed_in, led_in) losses
+#else
+#define MAY_BE_LOST(committed_in, led_in) ((losses % BIT(led_in)) >> (committed_in))
+#endif
 
 hidden int is_dropped, risen, best, heard, ready, spoiled, counted;
 
@@ -83,7 +93,8 @@ inline lead(i) {
     x = replica[i].term;
     assert(logs[x].last == 0);                                          /* one leader a term */
     for (m : 2 .. x - 1) {                                              /* nothing is lost */
-        assert(!logs[m].commit || HAS(replica[i].position, POSITION(m, logs[m].commit)))
+        assert(!logs[m].commit || MAY_BE_LOST(m, x)
+            || HAS(replica[i].position, POSITION(m, logs[m].commit)))
     }
     logs[x].last = INDEX_OF(replica[i].position);
     for (m : 1 .. logs[x].last) {
@@ -101,7 +112,7 @@ inline commit_if_acknowledged(i, index) {
     :: counted && logs[x].term[index] == x && index > logs[x].commit ->
         logs[x].commit = index;
         for (m : x + 1 .. ELECTIONS + 1) {                              /* nothing is lost */
-            assert(!logs[m].last || logs[m].term[index] == x)
+            assert(!logs[m].last || MAY_BE_LOST(x, m) || logs[m].term[index] == x)
         }
     :: else
     fi
@@ -158,8 +169,18 @@ inline conclude(i) {
 #ifdef WITHOUT_WAITING_WHEN_MOST_ARE_EMPTY
     spoiled = 0;
 #endif
+    counted = x && (COUNT(ready & x) >= QUORUM(x) || (heard & x) == x && COUNT(spoiled & x) < QUORUM(x));
     if
-    :: x && (COUNT(ready & x) >= QUORUM(x) || (heard & x) == x && COUNT(spoiled & x) < QUORUM(x)) ->
+    :: !counted && replica[i].word && COUNT(heard & x) >= QUORUM(x) ->
+        counted = true;
+        losses = losses | (replica[i].forgetful << replica[i].word);
+#ifndef WITHOUT_THE_LEAP
+        enter_term(i, replica[i].word)
+#endif
+    :: else
+    fi;
+    if
+    :: counted ->
         if
         :: replica[i].role == LEARN -> announce(i)
         :: else -> become(i, COPY); replica[i].target = best
@@ -186,6 +207,7 @@ inline crash(i, is_vouched_for) {
         stray_incarnations = replica[i].incarnations
     :: else
     fi;
+    replica[i].word = 0;
 #ifdef WITHOUT_RECOVERY
     become(i, FOLLOWER)
 #else
@@ -204,7 +226,34 @@ inline may_forget(i, is_noticed) {
     counted = !spoiled || COUNT(heard) <= (CHANGES -> 1 : FOUNDERS / 2)
 }
 
-#define MAY_STAND(i) (!RECOVERING(i) && VOTERS(replica[i].position) & BIT(i) && HAS_ROOM(i))
+#define IS_VOTER(i) (VOTERS(replica[i].position) >> (i) & 1)
+
+/* Raft._may_stand: a voter stands, and so does whoever it asks in vain for having a better log. */
+inline check_that_any_machine_may_fail() {
+    ready = true;
+    for (m : 0 .. MACHINES - 1) { ready = ready && !RECOVERING(m) }
+    spoiled = 0;                        /* the machines that some winner of an election can spare */
+    for (n : 0 .. MACHINES - 1) {
+        x = replica[n].position;
+        heard = 0;                      /* those who would vote for n */
+        risen = 0;                      /* those who ask n in vain */
+        for (m : 0 .. MACHINES - 1) {
+            heard = heard | (replica[m].position <= x) << m;
+#ifndef WITHOUT_STANDING_WHEN_ASKED
+            risen = risen | (replica[m].position < x && IS_VOTER(m) && VOTERS(replica[m].position) & BIT(n)) << m
+#endif
+        }
+        for (m : 0 .. MACHINES - 1) {
+            counted = heard & VOTERS(x) & ~BIT(m);
+            counted = m != n && COUNT(counted) >= QUORUM(VOTERS(x));
+            spoiled = spoiled | (counted && (IS_VOTER(n) || risen & ~BIT(m))) << m
+        }
+    }
+    assert(!ready || spoiled == BIT(MACHINES) - 1)
+}
+
+/* Safety may not depend on who stands, so here anybody may. */
+#define MAY_STAND(i) (!RECOVERING(i) && HAS_ROOM(i) && (IS_VOTER(i) || !CALM_UNTIL))
 #define IS_CALM (logs[2].commit < CALM_UNTIL)
 #define CHOOSE(v, low, high) v = low; do :: v < high -> v++ :: break od; skip
 #define MINE replica[i].position
@@ -267,7 +316,7 @@ end:
         :: replica[i].role == LEADER && OF_MY_TERM.commit && HAS_ROOM(i) ->
             if
             :: d_step { append(i, VOTERS(MINE)) }                       /* write */
-            :: CHANGES && VOTERS(MINE) == OF_MY_TERM.voters[OF_MY_TERM.commit] ->
+            :: CHANGES && VOTERS(MINE) & BIT(i) && VOTERS(MINE) == OF_MY_TERM.voters[OF_MY_TERM.commit] ->
                 CHOOSE(j, 0, MACHINES - 1); d_step {                    /* add or remove a voter */
                 t = VOTERS(MINE) ^ BIT(j);
                 if
@@ -320,14 +369,25 @@ end:
 #ifndef WITHOUT_MARKING_THE_TERM_AS_VOTED
             replica[i].voted = BIT(i);
 #endif
+            replica[i].word = 0;
             replica[i].damaged = false;
             replica[i].forgetful = false;
             become(i, FOLLOWER)
         }
+        :: vouches < VOUCHES && elections < ELECTIONS && RECOVERING(i) -> d_step {
+            vouches++;                      /* no term is yet past the count of elections plus one */
+            elections++;
+            for (n : 0 .. MACHINES - 1) { replica[n].word = (RECOVERING(n) -> elections + 1 : 0) }
+            skip
+        }
         :: SNAPSHOTS ->                     /* install what term t committed, whenever it arrives */
             CHOOSE(t, 2, ELECTIONS + 1); CHOOSE(k, 2, logs[t].commit); d_step {
             if
+#ifdef WITHOUT_REFUSING_SNAPSHOTS_FROM_BEFORE_A_VOUCH
             :: k <= logs[t].commit ->
+#else
+            :: k <= logs[t].commit && (t >= replica[i].term || !MAY_BE_LOST(logs[t].term[k], replica[i].term + 1)) ->
+#endif
                 enter_term(i, t);
                 if
 #ifdef WITHOUT_KEEPING_THE_LOG_AFTER_A_SNAPSHOT
@@ -397,7 +457,13 @@ end:
         :: else
         fi;
         skip;
-        d_step { print_state(); renumber(); i = 0; j = 0; k = 0; t = 0; is_lost = 0 }
+        d_step {
+            print_state();
+#if CHANGES && !CALM_UNTIL
+            check_that_any_machine_may_fail();
+#endif
+            renumber(); i = 0; j = 0; k = 0; t = 0; is_lost = 0
+        }
     }
     od
 }

@@ -21,6 +21,9 @@
 #ifndef CHANGES
 #define CHANGES 0
 #endif
+#ifndef VOUCHES
+#define VOUCHES 0
+#endif
 #ifndef CALM_UNTIL
 #define CALM_UNTIL 0
 #endif
@@ -54,6 +57,7 @@ typedef Replica {
     byte role, term, position;
     byte voted;         /* a set of at most one */
     byte target;        /* in COPY, the best position that it heard */
+    byte word;          /* the term that an operator's word lets it leap to; 0 with none */
     bool damaged;       /* it knows that its disk has lost something */
     bool forgetful;     /* its disk has lost something, known or not; only the fault budget reads it */
     short incarnations;
@@ -69,7 +73,8 @@ typedef Log {
 
 Replica replica[MACHINES];
 Log logs[ELECTIONS + 2];
-byte crashes, elections;
+byte crashes, elections, vouches;
+byte losses;            /* the terms of the words that a forgetful replica has used, one bit each */
 
 /* A request for votes that is still on its way, from a candidate that has crashed since. */
 byte stray_from, stray_term, stray_position;
@@ -87,6 +92,7 @@ inline exchange_with_next(a) {
     EXCHANGE(replica[a].position, replica[a + 1].position);
     EXCHANGE(replica[a].voted, replica[a + 1].voted);
     EXCHANGE(replica[a].target, replica[a + 1].target);
+    EXCHANGE(replica[a].word, replica[a + 1].word);
     EXCHANGE(replica[a].damaged, replica[a + 1].damaged);
     EXCHANGE(replica[a].forgetful, replica[a + 1].forgetful);
     EXCHANGE(replica[a].incarnations, replica[a + 1].incarnations);

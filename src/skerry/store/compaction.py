@@ -122,7 +122,7 @@ class Compaction:
         await self._files.prepare(pieces)
         head, now = snapshot.head, self._runtime.clock.monotonic()
         self._wake()
-        if self._raft.install(head.base, head.term, now):
+        if self._raft.install(head.base, source, head.term, now):
             self._machine.load(snapshot, now)
             self._runtime.counts["store_snapshots_installed"] += 1
             logger.info("installed a snapshot from %s at index %d", source, head.base.index)

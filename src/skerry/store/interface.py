@@ -23,11 +23,11 @@ class View(Protocol):
 
     @property
     def revision(self) -> int:
-        """The log index of this state; in a transaction, the index that it will commit at."""
+        """Rises with each entry, and is never used twice. In a transaction, that of its commit."""
 
     @property
     def restored_at(self) -> int:
-        """The revision that the latest restore from a backup jumped to; 0 if there was none."""
+        """The revision that the latest restore or accepted loss jumped to; 0 if there was none."""
 
     def get(self, key: bytes) -> bytes | None: ...
 
@@ -131,6 +131,10 @@ class LocalReplica(Protocol):
 
     @property
     def is_recovering(self) -> bool: ...
+
+    @property
+    def is_stuck(self) -> bool:
+        """Whether its disk keeps it from taking what is committed, so that `sync` refuses."""
 
     def status(self) -> Status: ...
 

@@ -156,7 +156,7 @@ class Leadership:
                 self.needs_flush = True
 
     def tick(self, now: float) -> bool:
-        """Returns whether a quorum still follows, and its own removal has not committed."""
+        """Returns whether to go on leading. One that is no voter stops at its first commit."""
         has_slow_read = self._reads and now - self._reads[0][1] > self._timing.hedge_s
         if has_slow_read or now >= self.hedge_at:
             self._ask_everybody()
@@ -174,7 +174,8 @@ class Leadership:
             heard += follower.is_voter and follower.silent_beats <= self._timing.silent_beats
             if now - follower.sent_at > self._timing.heartbeat_s / 4:
                 follower.is_due = True
-        return heard >= self._others_needed and self._log.may_be_needed_to_lead(self._stable.name)
+        is_voter = self._stable.name in self._log.config.voters
+        return heard >= self._others_needed and (is_voter or self._log.commit < self.first_index)
 
     def reassure(self, member: str) -> None:
         """A follower whose connection closed will campaign before the next heartbeat."""

@@ -45,10 +45,6 @@ class Log:
     def committed_position(self) -> Position:
         return self.term_at(self.commit), self.commit
 
-    def may_be_needed_to_lead(self, name: str) -> bool:
-        """Until its removal commits, a voter may hold the only log that the others can elect."""
-        return name in self.config.voters or name in self.base_at(self.commit).config.voters
-
     def entry(self, index: int) -> Entry:
         return self._entries[index - self.base.index - 1]
 

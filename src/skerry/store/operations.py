@@ -106,7 +106,7 @@ class Operations:
         if not log.config_is_committed:
             raise Elsewhere("An earlier change of members has not committed yet.")
         if self._rpc.name not in log.config.voters:
-            raise Elsewhere(f"{self._rpc.name} has been removed, and is stepping down.")
+            raise Elsewhere(f"{self._rpc.name} is no voter, and is stepping down.")
         if change.action == "remove" and change.member == self._rpc.name:
             await self._hand_over(_, None)
             raise Elsewhere("It has handed over, so that it can be removed.")

@@ -87,7 +87,7 @@ class Raft:
         self._read_sent_at = now
         self._timer = ElectionTimer(timing, random, now)
         self._agreed = 0
-        self._owes_ack = False
+        self._owes_ack = self._has_refused_a_worse_log = False
         if not self.state.epoch:
             self._recover(now)
 
@@ -155,12 +155,17 @@ class Raft:
         if is_sealed and write and write.state.epoch == self.state.epoch:
             self.recovery, self._owes_ack, self.has_news = None, True, True
 
-    def install(self, base: Base, source_term: int, now: float) -> bool:
+    def install(self, base: Base, source: str, source_term: int, now: float) -> bool:
         """Adopt a snapshot that is already on disk, unless the log has caught up meanwhile."""
         log = self.log
         if source_term > self.state.term:
             self._enter_term(source_term, now)
-        is_replacement = self.has_diverged and source_term == self.state.term
+        is_copying = self.recovery is not None and self.recovery.phase is not Phase.SEAL
+        is_current = source_term == self.state.term and (source == self.state.leader or is_copying)
+        # What was committed before a vouch may have been given up since.
+        if self._predates_a_vouch(base.term) and not is_current:
+            return False
+        is_replacement = self.has_diverged and is_current
         is_needless = base.index <= log.commit or log.has(base.index, base.term)
         if self.leadership or (is_needless and not is_replacement):
             return False
@@ -235,7 +240,9 @@ class Raft:
                 answer_fetch(self.stable, sender, message)
             case Copy() if self.recovery and self.leader is None:
                 self._agreed = self.stable.sync_through = 0
-                is_awaited = self.recovery.awaits(message) and self._predates_a_vouch()
+                is_awaited = self.recovery.awaits(message) and self._predates_a_vouch(
+                    self.log.committed_position[0]
+                )
                 if (is_awaited and self._diverges_from(message)) or self.recovery.copy(
                     message, now
                 ):
@@ -281,7 +288,7 @@ class Raft:
         self._timer.hear_leader(now, self.state.leader == leader)
         if self.leader != leader or self.campaign:
             self._note_leader(leader)
-            self.campaign = None
+            self.campaign, self._has_refused_a_worse_log = None, False
             self._set_leader(leader)
         if append.read_ticket:
             self._answer_reads(append.read_ticket, append.commit)
@@ -316,12 +323,12 @@ class Raft:
             )
         state.leader = leader
 
-    def _predates_a_vouch(self) -> bool:
-        return self.log.committed_position[0] < self.state.incarnations.get(VOUCHED, 0)
+    def _predates_a_vouch(self, term: int) -> bool:
+        return term < self.state.incarnations.get(VOUCHED, 0)
 
     def _diverges_from(self, other: Append | Copy) -> bool:
         if self.log.is_contradicted(other.after, other.after_term, other.entries):
-            if not self._predates_a_vouch():
+            if not self._predates_a_vouch(self.log.committed_position[0]):
                 raise BrokenInvariant(f"The group lacks entries committed here. {WENT_BACK}")
             self.has_diverged = True
         return self.has_diverged
@@ -359,10 +366,16 @@ class Raft:
             self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
             leadership.hand_over(prompt[0], "short_of_cpu", now)
 
+    def _may_stand(self, is_pre_vote: bool) -> bool:
+        """A change of members that some hold and some lack can leave the best log with no voter."""
+        has_refused, self._has_refused_a_worse_log = self._has_refused_a_worse_log, False
+        has_won_pre_vote = self.campaign is not None and not is_pre_vote
+        return self.name in self.log.config.voters or has_refused or has_won_pre_vote
+
     def _campaign(self, now: float, is_pre_vote: bool) -> None:
         state, voters = self.state, self.log.config.voters
         is_stalled = self.stable.stalled_s(now) > self.timing.slow_disk_s
-        if self.recovery or is_stalled or not self.log.may_be_needed_to_lead(self.name):
+        if self.recovery or is_stalled or not self._may_stand(is_pre_vote):
             self.campaign = None
             self._timer.restart(now)
             return
@@ -384,9 +397,11 @@ class Raft:
 
     def _vote(self, candidate: str, request: VoteRequest, now: float) -> None:
         state = self.state
-        if self.recovery or self.leadership or request.last < self.log.position:
+        if self.recovery or self.leadership:
             return
-        if request.is_pre_vote:
+        if request.last < self.log.position:
+            self._has_refused_a_worse_log = True
+        elif request.is_pre_vote:
             if not (self.leader and self._timer.heard_leader_lately(now)):
                 self.stable.send(candidate, Vote(state.term, state.incarnations, True))
         elif state.voted_for in (None, candidate):

@@ -141,7 +141,7 @@ class Transactions:
     def start(self, request: Request, within_s: float = 0.0) -> asyncio.Future[Any]:
         """With `within_s` it may wait that long for another, to share its messages and syncs."""
         log = self._raft.log
-        backlog = log.last - min(log.durable, self._machine.tables.revision) + len(self._riders)
+        backlog = log.last - min(log.durable, self._machine.applied) + len(self._riders)
         if backlog >= MAX_IN_FLIGHT or self._in_flight_bytes > MAX_IN_FLIGHT_BYTES:
             self._runtime.counts["store_overloaded"] += 1
             raise Overloaded("Too many writes are waiting for the disks. Try again shortly.")
