@@ -43,7 +43,7 @@ is the variant `WITHOUT_FRESH_COUNTS`.
 | without | replicas | crashes | states until the violation |
 |---|---|---|---|
 | any recovery | 3 | 1 | 16 |
-| copying the log | 3 | 1 | 1,453 |
+| copying the log | 3 | 1 | 1,463 |
 | marking the term as voted | 3 | 1 | 275 |
 | leaving itself out of its quorum | 3 | 1 | 1,326 |
 | waiting when most disks are empty | 3 | 2 | 20,209 |
@@ -52,6 +52,9 @@ is the variant `WITHOUT_FRESH_COUNTS`.
 | learning the incarnation from a quorum | 5 | 2 | 5,190,566 |
 | leaving recovering replicas out of the quorum | 5 | 2 | 1,198,813 |
 | taking the members from the best log heard | 3 growing to 5 | 1 | 500,754 |
+| the leap to a new term at a vouch | 3 | 1 | 9,093 |
+| refusing a late snapshot from before a vouch | 3 | 1 | 636,869 |
+| standing for election after refusing a worse log | 4 shrinking to 3 | 0 | 15 |
 | the mark's epoch | 1 | | 6,680 |
 | the mark's count | 1 | | 439 |
 | fresh counts | 1 | | 8,189 |

@@ -113,8 +113,11 @@ class Compute:
             raise no_such_server(server_id)
         return True
 
+    def may_read_here(self, server_id: str) -> bool:
+        return self.may_be_here(server_id) and not self._homes.replica.is_stuck
+
     async def show(self, caller: Caller, server_id: str) -> Server:
-        if self.may_be_here(server_id):
+        if self.may_read_here(server_id):
             return actions.visible_server(await self._homes.sync(), caller, server_id)
         home = await self._home_of(server_id)
         about = About(caller.token, server_id)

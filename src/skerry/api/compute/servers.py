@@ -78,7 +78,7 @@ def glance(call: Call) -> Callable[[], Response] | None:
     """The usual status call: a tenant asks a server's own site, and for nothing more."""
     request, compute = call.request, call.services.compute
     caller, server_id = request.caller, request.params["id"]
-    if request.query or caller.is_admin or not compute.may_be_here(server_id):
+    if request.query or caller.is_admin or not compute.may_read_here(server_id):
         return None
 
     def answer() -> Response:
