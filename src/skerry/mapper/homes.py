@@ -13,8 +13,7 @@ from skerry.mapper.transaction import Reader, Transaction
 from skerry.net.channel import MALFORMED, Method, encode
 from skerry.net.rpc import Allow, Rpc
 from skerry.net.topology import Identity
-from skerry.runtime.errands import TIMEOUT_S as TIMEOUT_S
-from skerry.runtime.errands import time_left
+from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import Invalid
 from skerry.store.interface import Change, LocalReplica, Store, View, Writes
 
