@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.listing import changes, deletions
+from skerry.mapper import replace
 from tests.compute.test_restore import back_up, restore
 
 BOUND_S = 5
@@ -129,6 +130,20 @@ def test_a_poller_is_refused_once_a_restore_has_undone_what_it_saw(fleet):
     assert b"site-002 was restored" in poller.poll().expect(400).body
     fleet.world.run_for(BOUND_S + 1)
     Poller(fleet, fleet.tenant.at("site-001")).poll().expect(200)
+
+
+def test_a_poller_is_refused_once_a_site_has_been_retired_with_its_servers(fleet):
+    tenant = fleet.tenant.at("site-001")
+    poller, of_zone = Poller(fleet, tenant), Poller(fleet, tenant, "availability_zone=site-002")
+    tenant.boot(site="site-004")
+    poller.poll().expect(200)
+    retired = replace(fleet.groups["site-004"], retired=True)
+    for node in fleet.nodes("site-001"):
+        node.call(node.program.homes.topology.put, retired)
+    assert b"retired" in poller.poll().expect(400).body
+    of_zone.poll().expect(200)
+    fleet.world.run_for(BOUND_S + 1)
+    Poller(fleet, tenant).poll().expect(200)
 
 
 @pytest.mark.parametrize("query", ["limit=2", "limit=3&sort_key=updated_at&sort_dir=asc", ""])

@@ -162,6 +162,8 @@ class Assembly:
         )
         found = await self._kept.search(kept, wanted.query, wanted.filters, wanted.after)
         notes = [note for note in nothing.notes if not dating.is_newer_than(note)]
+        # Kept rows have no revision to rank a note by, so they are dated as the oldest note may be.
+        dating = Dating(kept.ages, kept.asked_at - merge.LONGEST_CALL_S, nothing.answered_at)
         return _Fetched(Batch(found, True), dating, notes, nothing.answered_at, False, is_blind)
 
     def _read(self, asked: Asked | None, notes: list[Note]) -> _Fetched:

@@ -24,7 +24,7 @@ from skerry.listing.protocol import Codec, SitePage
 from skerry.listing.query import Freshness, ListQuery, Page
 from skerry.listing.search import MAX_PAGE_BYTES, Found, within
 from skerry.mapper import Homes, Procedure, Transaction
-from skerry.models.deletions import NoticedRestore
+from skerry.models.deletions import NoticedLoss
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Elsewhere, Invalid
@@ -43,34 +43,38 @@ class Poll(msgspec.Struct, array_like=True):
     room_bytes: int
     # By the endpoint's wall clock.
     sent_at_ms: int
+    retired_sites: int
 
 
 class Settled(msgspec.Struct, array_like=True):
     """By the wall clock that stamps the site's changes."""
 
     now_ms: int
-    restored_at_ms: int | None
+    retired_sites: int = 0
+    restored_at_ms: int | None = None
+    retired_at_ms: int | None = None
 
 
 POLL: Method[Poll, SitePage] = Method("listing.poll", Poll, SitePage, may_shed=True)
-SETTLE: Procedure[None, Settled] = Procedure("listing.settle", None, Settled)
+SETTLE: Procedure[int, Settled] = Procedure("listing.settle", int, Settled)
 
 
-def _settle(tx: Transaction, _nothing: None) -> Settled:
+def _settle(tx: Transaction, retired_sites: int) -> Settled:
     """A change is stamped before it commits. This commits after all that are stamped so far."""
-    if not tx.restored_at:
-        return Settled(tx.now_ms, None)
-    restore = tx.get(NoticedRestore, tx.restored_at) or tx.put(
-        NoticedRestore(restored_at=tx.restored_at, at_ms=tx.now_ms)
-    )
-    return Settled(tx.now_ms, restore.at_ms)
+
+    def noticed_ms(cause: str, number: int) -> int | None:
+        loss = NoticedLoss(cause=cause, number=number, at_ms=tx.now_ms)
+        return (tx.get(NoticedLoss, cause, number) or tx.put(loss)).at_ms if number else None
+
+    restored_at_ms = noticed_ms("restore", tx.restored_at)
+    return Settled(tx.now_ms, retired_sites, restored_at_ms, noticed_ms("retire", retired_sites))
 
 
 class Changes:
     def __init__(self, homes: Homes, tokens: Tokens, mirror: Mirror, codec: Codec) -> None:
         self._homes, self._clock = homes, homes.runtime.clock
         self._tokens, self._mirror, self._codec = tokens, mirror, codec
-        self._settled_at, self._settled = -math.inf, Settled(0, None)
+        self._settled_at, self._settled = -math.inf, Settled(0)
         homes.serve_write(SETTLE, _settle, homes.rpc.own_group)
         homes.rpc.serve(POLL, self._serve_poll, any_node)
 
@@ -79,7 +83,8 @@ class Changes:
         query = wanted.query
         sites = [s for s in self._homes.topology.sites() if query.site in (None, s.name)]
         room_bytes, now_ms = MAX_PAGE_BYTES // max(len(sites), 1), int(self._clock.wall() * 1000)
-        poll = Poll(wanted.caller.token, query, wanted.after, room_bytes, now_ms)
+        retired = sum(g.kind == "site" and g.retired for g in self._homes.topology.groups())
+        poll = Poll(wanted.caller.token, query, wanted.after, room_bytes, now_ms, retired)
         call = self._homes.rpc.call_group
         replies = await asyncio.gather(
             *(call(site.name, POLL, poll, SITE_TIMEOUT_S, HEDGE_AFTER_S) for site in sites),
@@ -101,13 +106,13 @@ class Changes:
     async def _serve_poll(self, _peer: Identity, poll: Poll) -> SitePage:
         query, homes = poll.query, self._homes
         require_reader(await self._tokens.authenticate(poll.token), query.project_id)
-        arrived_at = self._clock.monotonic()
-        if arrived_at - self._settled_at > SETTLE_EVERY_S:
-            self._settled = await homes.write(homes.site, SETTLE, None, SITE_TIMEOUT_S)
-            self._settled_at = arrived_at
+        arrived_at, settled, retired = self._clock.monotonic(), self._settled, poll.retired_sites
+        if arrived_at - self._settled_at > SETTLE_EVERY_S or settled.retired_sites != retired:
+            settled = await homes.write(homes.site, SETTLE, retired, SITE_TIMEOUT_S)
+            self._settled_at, self._settled = arrived_at, settled
         if query.changes_since_ms is not None:
             # A slow clock has stamped recent changes with times that the poller is already past.
-            now_ms = self._settled.now_ms + math.ceil((arrived_at - self._settled_at) * 1000)
+            now_ms = settled.now_ms + math.ceil((arrived_at - self._settled_at) * 1000)
             slow_by_ms = max(poll.sent_at_ms - now_ms, 0)
             query = replace(query, changes_since_ms=query.changes_since_ms - slow_by_ms)
         filters = check_query(query)
@@ -117,7 +122,7 @@ class Changes:
         if query.with_deleted:
             found = await self._with_deleted(found, query, filters, poll.after)
         # Last, as deletions may have been forgotten during the search.
-        self._require_remembered(query)
+        self._require_remembered(query, settled)
         found = within(found, poll.room_bytes)
         return SitePage(self._codec.pack_servers(found.rows), found.is_all)
 
@@ -138,8 +143,10 @@ class Changes:
         found = order.arranged(by_id.values(), query)
         return Found(found[: query.limit], living.is_all and len(found) <= query.limit)
 
-    def _require_remembered(self, query: ListQuery) -> None:
-        losses = {"was restored from a backup": self._settled.restored_at_ms}
+    def _require_remembered(self, query: ListQuery, settled: Settled) -> None:
+        losses = {"was restored from a backup": settled.restored_at_ms}
+        if query.site is None:
+            losses["knows nothing of a retired site's servers"] = settled.retired_at_ms
         if query.with_deleted:
             reason = f"keeps only its latest {deletions.MAX_KEPT:,} deletions"
             losses[reason] = deletions.forgotten_until_ms(self._homes.local)

@@ -5,11 +5,13 @@ projects do not change is sent nothing.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from hashlib import blake2b
 
 from skerry.listing import rounds, rows
-from skerry.listing.index import Index, SiteCopy
+from skerry.listing.index import Index
 from skerry.listing.protocol import Ages, Codec, Provide, Provided, Provision
 from skerry.listing.shelf import Tally
 from skerry.runtime import Clock
@@ -28,28 +30,38 @@ def key_of(project: bytes) -> int:
     return int.from_bytes(blake2b(project, digest_size=8).digest())
 
 
+@dataclass(slots=True)
+class _Users:
+    """By key, every project that had a row at a site as of a revision, and some that have left."""
+
+    revision: int = -1
+    projects: dict[int, bytes] = field(default_factory=dict)
+
+
 class Provisions:
     def __init__(self, clock: Clock, index: Index, codec: Codec) -> None:
         self._clock, self._index, self._codec = clock, index, codec
-        # For each site: its copy's digest, and each project's key and tally of rows in that copy.
-        self._users: dict[int, tuple[int, dict[bytes, tuple[int, Tally]]]] = {}
+        self._users: defaultdict[int, _Users] = defaultdict(_Users)
 
     async def provide(self, site: int, request: Provide, date: Callable[[], Ages]) -> Provided:
         """`date` raises once this node's silence would no longer show that nothing changed."""
         began_at, held, seen = self._clock.monotonic(), request.held, None
+        current = [key for key, digest in held.items() if digest is not None]
         while True:
             ages, waited_s = date(), self._clock.monotonic() - began_at
             may_send, is_overdue = waited_s >= request.rows_in_s, waited_s >= HOLD_S
             if seen != (seen := (self._index.changes, may_send, is_overdue)):
-                due = self._due(site)
+                users = self._users_of(site)
+                # The busy projects are the costly ones to look at, and are known to be outdated.
+                due = self._due(site, users, list(users) if may_send else current)
                 # First what the site lacks, and then what it has held longest.
                 in_turn = [k for k in due if k not in held] + [k for k in held if k in due]
-                wanted = [key for key in in_turn if held.get(key) != due[key][1]]
-                provisions = self._pack(site, [due[key] for key in wanted]) if may_send else []
-                outdated = [key for key in wanted[len(provisions) :] if held.get(key) is not None]
-                dropped = [key for key in held if key not in due]
-                if provisions or outdated or dropped or is_overdue:
-                    return Provided(ages, provisions, outdated, dropped)
+                wanted = [key for key in in_turn if held.get(key) != due[key]]
+                sent = self._pack(site, [(users[k], due[k]) for k in wanted if may_send])
+                outdated = [key for key in wanted[len(sent) :] if held.get(key) is not None]
+                dropped = [key for key in (held if may_send else current) if key not in due]
+                if sent or outdated or dropped or is_overdue:
+                    return Provided(ages, sent, outdated, dropped)
             await asyncio.sleep(rounds.ROUND_S)
 
     def _pack(self, site: int, wanted: list[tuple[bytes, int]]) -> list[Provision]:
@@ -61,26 +73,33 @@ class Provisions:
                 break
         return provisions
 
-    def _due(self, site: int) -> dict[int, tuple[bytes, int]]:
-        """By key, each project and the digest of its rows elsewhere. The smallest come first."""
-        copy, sized = self._index.copies.get(site), []
-        for project, (key, here) in self._users_of(copy).items() if copy else ():
-            whole = self._index.shelves[project].tally(here.size_bytes + MAX_PROJECT_BYTES)
-            if whole is not None:
-                size = whole.size_bytes - here.size_bytes
-                sized.append((size, key, project, whole.digest ^ here.digest))
+    def _due(self, site: int, users: dict[int, bytes], keys: list[int]) -> dict[int, int]:
+        """The digest of the rows elsewhere of each of these that is to be kept, smallest first."""
+        sized = []
+        for key in keys:
+            shelf = self._index.shelves.get(users.get(key, b""))
+            tally = (
+                Tally(0, 0, False)
+                if shelf is None
+                else shelf.tally_without(site, MAX_PROJECT_BYTES)
+            )
+            if tally and tally.has_rows_at_site:
+                sized.append((tally.size_bytes, key, tally.digest))
+            elif tally:
+                users.pop(key, None)
         due, room = {}, MAX_SITE_BYTES
-        for size, key, project, digest in sorted(sized)[:MAX_PROJECTS]:
+        for size, key, digest in sorted(sized)[:MAX_PROJECTS]:
             if (room := room - size) >= 0:
-                due[key] = project, digest
+                due[key] = digest
         return due
 
-    def _users_of(self, copy: SiteCopy) -> dict[bytes, tuple[int, Tally]]:
-        digest, users = self._users.get(copy.number, (0, {}))
-        if digest != copy.digest:
-            by_project: dict[bytes, list[rows.Row]] = {}
-            for row in copy.rows.values():
-                by_project.setdefault(rows.project_of(row), []).append(row)
-            users = {name: (key_of(name), Tally.of(own)) for name, own in by_project.items()}
-            self._users[copy.number] = copy.digest, users
-        return users
+    def _users_of(self, site: int) -> dict[int, bytes]:
+        users, copy = self._users[site], self._index.copies.get(site)
+        if copy and copy.revision != users.revision:
+            # A restore leaps to a far later revision, and brings back rows of earlier ones.
+            is_later = 0 <= users.revision < copy.revision < users.revision + len(copy.rows)
+            new = copy.since(users.revision).rows if is_later else copy.rows.values()
+            projects = dict.fromkeys(map(rows.project_of, new))
+            users.projects |= {key_of(project): project for project in projects}
+            users.revision = copy.revision
+        return users.projects

@@ -6,35 +6,30 @@ of bytes are not tracked by the garbage collector, as the lists of a sorted cont
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from skerry.listing.rows import TAG, Row, label_of
+from skerry.listing.rows import TAG, Row, label_of, site_of
 
 MAX_BLOCK_ROWS = 256
 
 
 class Tally(NamedTuple):
+    """Of the rows at every site but one."""
+
     size_bytes: int
     digest: int
-
-    @staticmethod
-    def of(rows: Iterable[Row]) -> "Tally":
-        size = digest = 0
-        for row in rows:
-            size += len(row)
-            digest ^= int.from_bytes(row[TAG])
-        return Tally(size, digest)
+    has_rows_at_site: bool
 
 
 class Block:
-    __slots__ = ("labels", "positions", "rows", "tally")
+    __slots__ = ("labels", "positions", "rows", "tallies")
 
     def __init__(self, rows: dict[bytes, Row]) -> None:
         self.rows = rows
         self.positions: tuple[bytes, ...] | None = None
         self.labels: bytes | None = None
-        self.tally: Tally | None = None
+        self.tallies: dict[int, Tally] | None = None
 
     def sorted_positions(self) -> tuple[bytes, ...]:
         if self.positions is None:
@@ -45,6 +40,15 @@ class Block:
         if self.labels is None:
             self.labels = b"".join(map(label_of, self.rows.values()))
         return self.labels
+
+    def tally_without(self, site: int) -> Tally:
+        self.tallies = self.tallies or {}
+        if site not in self.tallies:
+            others, digest = [row for row in self.rows.values() if site_of(row) != site], 0
+            for row in others:
+                digest ^= int.from_bytes(row[TAG])
+            self.tallies[site] = Tally(sum(map(len, others)), digest, len(others) < len(self.rows))
+        return self.tallies[site]
 
     def rows_past(self, after: bytes | None, descending: bool) -> Iterator[Row]:
         positions = self.sorted_positions()
@@ -70,21 +74,22 @@ class Shelf:
     def rows(self) -> list[Row]:
         return [row for block in self._blocks for row in block.rows.values()]
 
-    def tally(self, most_bytes: int) -> Tally | None:
-        """None if the rows take more than that."""
-        size = digest = 0
+    def tally_without(self, site: int, most_bytes: int) -> Tally | None:
+        """None if those rows take more than that."""
+        size, digest, is_used = 0, 0, False
         for block in self._blocks:
-            block.tally = block.tally or Tally.of(block.rows.values())
-            size, digest = size + block.tally.size_bytes, digest ^ block.tally.digest
+            part = block.tally_without(site)
+            size, digest = size + part.size_bytes, digest ^ part.digest
+            is_used |= part.has_rows_at_site
             if size > most_bytes:
                 return None
-        return Tally(size, digest)
+        return Tally(size, digest, is_used)
 
     def put(self, position: bytes, row: Row) -> None:
         at = bisect_right(self._floors, position) - 1
         block = self._blocks[at]
         block.rows[position] = row
-        block.positions = block.labels = block.tally = None
+        block.positions = block.labels = block.tallies = None
         if len(block.rows) > MAX_BLOCK_ROWS:
             self._split(at)
 
@@ -93,7 +98,7 @@ class Shelf:
         at = bisect_right(self._floors, position) - 1
         block = self._blocks[at]
         block.rows.pop(position, None)
-        block.positions = block.labels = block.tally = None
+        block.positions = block.labels = block.tallies = None
         if len(self._blocks) == 1:
             return not block.rows
         lower = max(at - 1, 0)

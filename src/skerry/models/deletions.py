@@ -14,9 +14,11 @@ class Deletion(Record, kw_only=True, frozen=True):
     server: bytes
 
 
-@model("noticed_restore", home="site", key=("restored_at",))
-class NoticedRestore(Record, kw_only=True, frozen=True):
-    """A time that is no earlier than a restore, which undid changes without a trace."""
+@model("noticed_loss", home="site", key=("cause", "number"))
+class NoticedLoss(Record, kw_only=True, frozen=True):
+    """A time no earlier than a restore or a site's retirement, which leave no record of changes."""
 
-    restored_at: int
+    cause: str
+    # The restore's revision, or how many sites had been retired.
+    number: int
     at_ms: int
