@@ -28,6 +28,7 @@ from simulation.scenarios.admins import Admins
 from simulation.scenarios.audit import Audit
 from simulation.scenarios.load import Load
 from simulation.scenarios.repairs import Repairs
+from simulation.scenarios.seekers import Seekers
 from simulation.scenarios.tenants import Tenants
 from simulation.world import Process, World
 from skerry.agent.fake import Faults
@@ -103,8 +104,10 @@ class FleetScenario:
         self.tenants = tenants = Tenants(load, records, effects, reads, clients, is_bulky)
         self.admins = admins = Admins(load, records, [c.project_id for c in clients], self.scale)
         admins.set_first_limits()
+        seekers = Seekers(load, records, clients)
 
-        load.start(tenants.habits | admins.habits, MEAN_REQUEST_GAP_S * self.pace)
+        habits = tenants.habits | admins.habits | seekers.habits
+        load.start(habits, MEAN_REQUEST_GAP_S * self.pace)
         world.run_for(DIRECTORY_SPREAD_S if self.style == "wan" else self.chance.uniform(0, 2))
         targets = {
             group: Target(
@@ -113,7 +116,8 @@ class FleetScenario:
             for group in fleet.groups
             if (nodes := fleet.nodes(group))
         }
-        repairs = Repairs(fleet, desk, targets, records, [fleet.admin, *clients], self._watch)
+        logged_in = [fleet.admin, seekers.owner, *clients]
+        repairs = Repairs(fleet, desk, targets, records, logged_in, self._watch)
         storm = self._storm(list(targets.values()), repairs)
         storm.rage()
         world.run_for(STORM_S * self.pace)

@@ -53,6 +53,10 @@ class Load:
     def site_of(self, client: Client) -> str:
         return self.fleet[client.endpoint].identity.site
 
+    def require_served(self, what: str, reply: Reply) -> None:
+        if self._sites_stay_up and reply.status in NOT_SERVED:
+            raise Violation("a cut site keeps serving", f"{what} got {reply}")
+
     def follow(
         self,
         what: str,
@@ -64,7 +68,6 @@ class Load:
     ) -> None:
         """`judge` is given the time at which the request was sent, and its answer."""
         endpoint = self.fleet[client.endpoint]
-        must_be_served = self._sites_stay_up and is_local
         log.debug("%s -> %s", endpoint.name, what)
 
         def answered(_: Pending[Reply]) -> None:
@@ -76,8 +79,8 @@ class Load:
             self.tally[f"answers {reply.status}"] += 1
             if reply.status not in statuses + NOT_SERVED:
                 raise Violation("only documented answers", f"{what} got {reply}")
-            if must_be_served and reply.status in NOT_SERVED:
-                raise Violation("a cut site keeps serving", f"{endpoint.name}: {what} got {reply}")
+            if is_local:
+                self.require_served(f"{endpoint.name}: {what}", reply)
             waited_s = self.world.now - max(pending.began_at, endpoint.resumed_at)
             if waited_s > LONGEST_ANSWER_S:
                 raise Violation("every request is answered in time", f"{what}: {waited_s:.1f} s")

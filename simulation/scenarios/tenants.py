@@ -202,14 +202,23 @@ class Tenants:
         endpoint = self._fleet[client.endpoint]
         own_launches = list(self._launched_through[endpoint.name, endpoint.lives])
 
+        entry_site, living = load.site_of(client), self._records.living
+        here = [
+            s.id
+            for s in living.values()
+            if (s.project_id, s.site) == (client.project_id, entry_site)
+        ]
+
         def judge(began: float, reply: Reply) -> None:
+            # A cut site may refuse a listing of the fleet only if it finds nothing.
+            if site is None and any(server_id in living for server_id in here):
+                load.require_served(f"{endpoint.name}: list {query}", reply)
             if reply.status == 200 and not reply.json.get("servers_links"):
                 load.tally["partial lists"] += bool(reply.json["freshness"]["unavailable_sites"])
                 self._reads.listing(client.project_id, site, began, reply, own_launches)
 
         pending = client.begin("GET", f"{COMPUTE}/servers/detail?{query}")
-        is_local = site in (None, load.site_of(client))
-        load.follow(f"list {query}", client, pending, (200,), judge, is_local)
+        load.follow(f"list {query}", client, pending, (200,), judge, site == entry_site)
 
     def _list_in_pages(self) -> None:
         """Each page comes from another endpoint."""
@@ -240,7 +249,8 @@ class Tenants:
         ids = list(records.living if self._chance.random() < 0.9 else records.servers)
         if not ids:
             return None
-        return next(filter(None, reversed(records.servers[self._chance.choice(ids)].since(0))))
+        server = next(filter(None, reversed(records.servers[self._chance.choice(ids)].since(0))))
+        return server if server.project_id in self._clients else None
 
     def _owner(self, server: Server) -> tuple[Client, bool]:
         """Its owner at some endpoint, and whether that is at the server's own site."""
