@@ -69,7 +69,7 @@ been one.
 The simulator's tenants follow each 504 with a rename at the server's home. `simulation/checks/order.py`
 judges those, and the store's writes in the seeds whose clocks run at one rate.
 
-| planted bug | scenario | first seed that caught it |
+| planted bug | scenario | first seed that caught it, when it was added |
 |---|---|---|
 | `count_a_timeout_from_the_arrival`, which is the old behaviour | `fleet` | 22 |
 | `drop_the_deadline_at_the_second_hop` | `store` | 78 |
