@@ -74,7 +74,13 @@ class Drive:
     def holds_durably(self, data: bytes) -> bool:
         """Whether these bytes are in some file, and would still be after a power cut."""
         for name, content in self.files.items():
-            ends = (write.offset for write in self._unsynced if write.name == name)
+            ends = (
+                write.offset
+                for write in self._unsynced
+                # Writing the same bytes again puts none of them at risk.
+                if write.name == name
+                and write.before != content[write.offset : write.offset + write.length]
+            )
             if content.rfind(data, 0, min(ends, default=len(content))) >= 0:
                 return True
         return False

@@ -1,0 +1,44 @@
+import shutil
+
+import pytest
+
+from tests.lab.waiting import eventually
+from tests.operations.desk import free_address
+
+pytestmark = pytest.mark.slow
+
+SITE = "site-001"
+
+
+def test_a_replica_left_out_of_an_accepted_loss_agrees_with_the_others(desk):
+    fleet, nodes = desk.fleet, [f"{SITE}/node-{number}" for number in (1, 2, 3)]
+    tenant = fleet.new_tenant("shop")
+    behind = fleet.leader(SITE)
+    kept = tenant.boot(behind)
+    desk.lab.kill(behind)
+    absent, emptied = (name for name in nodes if name != behind)
+    lost = tenant.boot(absent)
+    desk.lab.kill(absent, emptied)
+    shutil.rmtree(desk.folder.data_dir(emptied))
+    desk.lab.start(behind, emptied, rebooted=True)
+    assert "--accept-loss" in desk.refusal("group", "vouch", SITE, "--yes")
+    desk.run("group", "vouch", SITE, "--accept-loss", "--yes")
+    # As after a restore, it first waits to hear which guests its hosts run.
+    later = eventually(lambda: tenant.boot(behind))
+
+    desk.lab.start(absent)
+    desk.until_well(SITE)
+    for name in nodes:
+        assert [tenant.show(name, id_).status for id_ in (kept, lost, later)] == [200, 404, 200]
+
+
+def test_no_loss_is_accepted_while_most_members_are_silent(desk):
+    for number in (4, 5):
+        addresses = "--address", free_address(), "--api", f"http://{free_address()}"
+        desk.run("group", "add", f"{SITE}/node-{number}", *addresses)
+    nodes = [f"{SITE}/node-{number}" for number in (1, 2, 3)]
+    desk.lab.kill(*nodes)
+    shutil.rmtree(desk.folder.data_dir(nodes[0]))
+    desk.lab.start(*nodes[:2], rebooted=True)
+    refusal = desk.refusal("group", "vouch", SITE, "--accept-loss", "--yes")
+    assert "a majority by themselves" in refusal
