@@ -4,6 +4,7 @@ The calls of every tenant give the most that a site can have held. Those cores a
 its hosts in the way that spoils the most slots, so whatever room is left was certainly there.
 """
 
+import sys
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -25,7 +26,9 @@ class Occupancy:
     stays: list[Stay] = field(default_factory=list)
     refused: list[Launch] = field(default_factory=list)
 
-    def take(self, servers: Iterable[Server], events: list[Event]) -> None:
+    def take(self, run: Run, servers: Iterable[Server], events: list[Event]) -> None:
+        if not run.knows_faults or run.admin_moves:
+            return  # It is not known which hosts were in service.
         self.stays += [stay for server in servers for stay in _stays(server)]
         self.refused += [
             event
@@ -42,8 +45,6 @@ class Occupancy:
 
 def check_room(run: Run, held: Occupancy, shared: Container[str], findings: Findings) -> None:
     """`shared` sites have had guests from outside the run, so their room is not known."""
-    if not run.knows_faults or run.admin_moves:
-        return  # Nor is it known which hosts were in service.
     by_site: defaultdict[int, list[Stay]] = defaultdict(list)
     for stay in held.stays:
         by_site[stay[0]].append(stay)
@@ -95,9 +96,10 @@ class _Room:
 
 def _stays(server: Server) -> Iterator[Stay]:
     """From its first resize on, a VM may hold its two largest sizes at once."""
-    cores = server.launch.cores
-    yield server.site, cores, server.asked_at, server.gone_at
+    # Results travel as JSON, which has no infinity.
+    cores, went = server.launch.cores, min(server.gone_at, sys.float_info.max)
+    yield server.site, cores, server.asked_at, went
     if resizes := [change for change in server.changes if change.may_act and change.cores]:
         sizes = sorted([cores, *(change.cores for change in resizes)])
         began = min(change.sent for change in resizes)
-        yield server.site, sum(sizes[-2:]) - cores, min(began, server.gone_at), server.gone_at
+        yield server.site, sum(sizes[-2:]) - cores, min(began, went), went

@@ -154,7 +154,7 @@ def check_part(run: Run, part: Part) -> PartResult:
         check_excess(holdings, own_limits, findings)
         check_refusals(refused[tenant], own, own_limits, findings)
     result.launched = set(servers)
-    result.occupancy.take(servers.values(), part.events)
+    result.occupancy.take(run, servers.values(), part.events)
     result.highest_limits = {
         tenant: (max(c.instances for c in changes), max(c.cores for c in changes))
         for tenant, changes in limits.items()
