@@ -7,13 +7,14 @@ from contextlib import closing
 import click
 
 from simulation.campaign import Seed, Verdict, run_seeds
-from simulation.planted import Bug, in_deadlines, in_fleet, in_repairs, in_store
+from simulation.planted import Bug, in_deadlines, in_fleet, in_listings, in_repairs, in_store
 
 BUGS = {
     bug.name: bug
     for bug in (
         *in_store.BUGS,
         *in_fleet.BUGS,
+        *in_listings.BUGS,
         *in_repairs.BUGS,
         *in_deadlines.IN_FLEET,
         *in_deadlines.IN_STORE,

@@ -161,6 +161,21 @@ def test_a_cross_check_waits_until_the_comparison_of_guests_is_committed(site):
     assert kinds(site) == {server_id: "missing_guest"}
 
 
+def test_a_server_that_a_restore_brings_back_cannot_boot_into_room_that_was_sold_since(site):
+    former, _ = site.tenant.boot(16), site.tenant.boot(16)
+    backup = back_up(site)
+    site.tenant.destroy(former)
+    site.tenant.wait_for(former, "DELETED")
+    site.tenant.boot(16)
+
+    restore(site, backup)
+    site.tenant.wait_for(former, "ERROR")
+    site.tenant.act(former, "reboot", {"type": "HARD"}).expect(409)
+    site.world.run_for(5)
+    assert site.hypervisor.overcommit_attempts == []
+    site.tenant.destroy(former).expect(204)
+
+
 def backed_up_in_mid_move(site, action, argument):
     server_id = site.tenant.boot()
     site.admin.act(server_id, action, argument).expect(202)

@@ -6,7 +6,7 @@ guests are the newer truth: nothing is destroyed or booted to make them match, a
 occupy is claimed so that it is not sold again.
 """
 
-from skerry.compute import claims, hosts
+from skerry.compute import addresses, claims, hosts
 from skerry.compute.lifecycle import DELETING, STATUS_AT_REST
 from skerry.compute.progress import Progress, in_error, is_awaited
 from skerry.compute.settings import settings_of
@@ -20,10 +20,10 @@ Pair = tuple[str, Guest | None]
 
 
 def to_compare(reader: Reader, host: str, guests: list[Guest]) -> list[Pair]:
-    """Every claim on the host, and then the guests that have none."""
+    """The host's guests, and then its claims that have none, when the true use is known."""
     found = {guest.server_id: guest for guest in guests}
     claimed = [claim.server_id for claim in reader.query(Claim).where(host=host)]
-    return [(server_id, found.pop(server_id, None)) for server_id in claimed] + list(found.items())
+    return [*found.items(), *((server_id, None) for server_id in claimed if server_id not in found)]
 
 
 def put_off(reader: Reader, host: str, guests: list[Guest]) -> list[str]:
@@ -91,6 +91,9 @@ class Reconciler:
                 server = self._progress.save(
                     tx, self._progress.keep_only(tx, server, claim, flavor)
                 )
+        if guest is None and not (server.move or claim.is_removal) and _was_sold_again(tx, claim):
+            self._give_up_room(tx, server, claim)
+            return False
         is_due = is_awaited(server, claim)
         if guest and is_newer:
             self._catch_up(tx, server, claim, guest)
@@ -100,6 +103,17 @@ class Reconciler:
         elif guest is not None:
             claims.cover(tx, claim, guest)
         return is_due
+
+    def _give_up_room(self, tx: Transaction, server: Server, claim: Claim) -> None:
+        """Or its next instruction would put a guest where another now is."""
+        claims.release(tx, claim)
+        addresses.release(tx, server.address, server.id)
+        message = (
+            "It was deleted or moved after the backup that this site was restored from, and other "
+            "guests have its room. Delete it."
+        )
+        homeless = replace(server, host=None, address=None, power="absent")
+        self._progress.save(tx, in_error(tx, homeless, message))
 
     def _catch_up(self, tx: Transaction, server: Server, claim: Claim, guest: Guest) -> None:
         """The guest has obeyed instructions that this store has forgotten."""
@@ -145,6 +159,11 @@ class Reconciler:
         self._quota.charge(tx, guest.project_id, guest.size)
         if guest.address is not None:
             _take_address(tx, record.site, guest)
+
+
+def _was_sold_again(tx: Transaction, claim: Claim) -> bool:
+    host = claims.host_named(tx, claim.host)
+    return host.reconciled_restore < tx.restored_at and not host.capacity.covers(host.used)
 
 
 def _outranking(tx: Transaction, server: Server, generation: int) -> Server:

@@ -188,6 +188,7 @@ class Replica:
         return (
             machine.feeds.was_deleted(prefix, key, machine.tables.revision)
             and self._leaderless_since == math.inf
+            and not self._withdrawn
             # What it applied under an earlier leader may be a loss that was accepted since.
             and raft.log.term_at(raft.log.commit) == raft.state.term
         )
