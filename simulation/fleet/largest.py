@@ -15,9 +15,10 @@ def largest_labels(prefix: str, character: str = WIDEST) -> dict[str, str]:
     return dict.fromkeys(keys, character * MAX_TEXT_CHARS)
 
 
-def add_largest_flavor(admin: Client) -> None:
+def add_largest_flavor(admin: Client, has_specs: bool) -> None:
     """It has one core, and its extra specs are copied into each server and each instruction."""
     flavor = {"id": LARGEST_FLAVOR_ID, "name": "largest", "vcpus": 1, "ram": 1024, "disk": 10}
     admin.post(f"{COMPUTE}/flavors", {"flavor": flavor}).expect(200)
-    specs = {"extra_specs": largest_labels("spec")}
-    admin.post(f"{COMPUTE}/flavors/{LARGEST_FLAVOR_ID}/os-extra_specs", specs).expect(200)
+    if has_specs:
+        specs = {"extra_specs": largest_labels("spec")}
+        admin.post(f"{COMPUTE}/flavors/{LARGEST_FLAVOR_ID}/os-extra_specs", specs).expect(200)

@@ -49,11 +49,13 @@ DIRECTORY_SPREAD_S = 5.0
 LONGEST_CUT_S = 12.0
 # The most that NTP slews a clock.
 CLOCK_DRIFT = 0.0005
-# The load goes on for this long after the last repair.
+# After the storm, the load goes on during the last repair, and for a while after it. It must stop
+# in the end, as a replica whose window is shrunk to a kilobyte may never catch up with it.
+LOADED_REPAIR_S = 20.0
 AFTERMATH_S = 3.0
 # With the largest records, hosts and limits are this many times as large, to make room for floods.
 BULKY_SCALE = 8
-FLOOD_SERVERS = 35
+FLOOD_SERVERS = 70
 
 Values = dict[bytes, bytes | None]
 
@@ -98,7 +100,8 @@ class FleetScenario:
         world, fleet, records = self.world, self.fleet.start(), self.records
         clients, is_bulky = [fleet.tenant, fleet.new_tenant("other")], self.style == "bulky"
         if is_bulky:
-            add_largest_flavor(fleet.admin)
+            # Small instructions reach an agent all at once, so its reports then pile up too.
+            add_largest_flavor(fleet.admin, has_specs=self.chance.random() < 0.4)
         load = Load(fleet, sites_stay_up=self.style == "wan")
         effects, reads = Effects(world, records), Reads(world, records)
         self.tenants = tenants = Tenants(load, records, effects, reads, clients, is_bulky)
@@ -124,11 +127,12 @@ class FleetScenario:
         storm.calm()
         audit = Audit(fleet, records)
         if repairs.under_way:
-            audit.eventually("every repair ends", lambda: repairs.under_way)
+            world.try_until(lambda: not repairs.under_way, LOADED_REPAIR_S)
             world.run_for(AFTERMATH_S)
         load.is_running = False
         world.run_for(STRAGGLERS_S)
 
+        audit.eventually("every repair ends", lambda: repairs.under_way)
         audit.eventually("every request is answered", lambda: load.waiting)
         audit.check_settling(effects)
         audit.eventually("directories catch up", admins.stale_directories)
