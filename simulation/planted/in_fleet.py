@@ -8,7 +8,7 @@ from simulation.planted import Bugs
 from skerry.compute import claims
 from skerry.compute.placement import Scheduler
 from skerry.quota import edges
-from skerry.runtime.errors import NotFound, OverQuota, Unavailable
+from skerry.runtime.errors import NoCapacity, NotFound, OverQuota, Unavailable
 
 BUGS = Bugs("fleet")
 plant = BUGS.plant
@@ -66,6 +66,17 @@ def place_a_server_as_if_it_had_one_core(launch, *arguments):
     choose = Scheduler.choose
     with patch.object(Scheduler, "choose", choose_carelessly), patch.object(claims, "_assert_room"):
         return launch(*arguments)
+
+
+@plant("compute.search.Search.refusal", "409 means that no site has room")
+def answer_409_when_a_site_is_silent(refusal, search):
+    return NoCapacity(refusal(search).message)
+
+
+@plant("compute.search.Search.site_with_room", "409 means that no site has room")
+def give_up_after_the_nearest_site(site_with_room, search, deadline):
+    search._ranked = search._ranked[:2]
+    return site_with_room(search, deadline)
 
 
 @plant("compute.launch.Launches._launch_once", "one key has one effect")

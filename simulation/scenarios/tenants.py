@@ -5,11 +5,12 @@ from collections import defaultdict
 from simulation.checks import Violation
 from simulation.checks.answers import UNKNOWN_OUTCOME, Effects, Reads
 from simulation.checks.records import Records
+from simulation.checks.room import Room
 from simulation.fleet import COMPUTE, IMAGE_ID, Client, Reply, flavor_id
 from simulation.fleet.fleet import RAM_MB_PER_CORE
 from simulation.fleet.largest import LARGEST_FLAVOR_ID, largest_labels
 from simulation.scenarios.load import Load
-from skerry.models.servers import Server
+from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
 
 MAX_KEYED_ATTEMPTS = 3
@@ -67,7 +68,7 @@ class Tenants:
         chance, tenant = self._chance, self._any_tenant()
         site = chance.choice((None, self._load.site_of(tenant), chance.choice(self._fleet.sites)))
         cores, is_large = chance.choice((1, 1, 2, 4)), chance.random() < self._large_share
-        least, most = chance.choice(((1, 1),) * 5 + ((2, 2), (1, 4)))
+        least, most = chance.choice(((1, 1),) * 5 + ((2, 2), (1, 4), (3, 3)))
         group = chance.choice(self._groups[tenant.project_id]) if chance.random() < 0.2 else None
         self._send_launch(tenant, site, cores, least, most, group, is_large)
 
@@ -97,6 +98,7 @@ class Tenants:
                 return
             endpoint = self._fleet[client.endpoint]
             life = endpoint.name, endpoint.lives
+            room = Room(self._records)
 
             def judge(began: float, reply: Reply) -> None:
                 if reply.status == 400 and site in (None, *sites):
@@ -107,6 +109,8 @@ class Tenants:
                 elif reply.status == 403:
                     wanted = Size(least, least * cores, least * cores * RAM_MB_PER_CORE)
                     self._reads.over_quota(client.project_id, wanted, began, reply)
+                elif reply.status == 409 and group is None:
+                    room.refused(site, Shape(cores, cores * RAM_MB_PER_CORE), least, reply)
 
             pending = client.begin_launch(cores, site, key, group, **fields)
             what = f"{launch}: {least}-{most} of c{cores} at {site}, key {key}, group {group}"
