@@ -42,8 +42,8 @@ Three more rules follow from it.
 - A read waits for an entry of its leader's term, not only for an index. A replica that was left out can
   be past that index in a history of its own.
 - A contradiction is mended only if a vouch explains it. Otherwise the replica stops, as it may hold the only
-  copy of acknowledged writes. It also stores who led its term, and stops at a second leader. Either
-  check fires in the case above.
+  copy of acknowledged writes. It also stores who led its term, and stops at a second leader. The first
+  check would have ended the endless rejections above, and the second the silent divergence.
 - Lost writes are also lost quota transfers, claims and feed positions, which is the state after a restore. So
   the first leader after an accepted loss commits an entry that moves `restored_at` and the revision,
   and the services settle as they already know how. A revision is therefore no longer always the log's index.
