@@ -134,7 +134,7 @@ def plan_workload(
     life_s = min(MEAN_LIFE_S, *(v / 2 / (rate * h) for v, h in zip(site_vms, heat, strict=True)))
     base_vms = [vms - rate * share * life_s for vms, share in zip(site_vms, heat, strict=True)]
 
-    shares = _zipf(max(TIGHT_EVERY, round(count * TENANTS_PER_SITE)), 1.0)
+    shares = zipf(max(TIGHT_EVERY, round(count * TENANTS_PER_SITE)), 1.0)
     used = [_choose_sites(heat, share * sum(site_vms), random) for share in shares]
     launch_weights = _balance(used, shares, heat)
     base_weights = _balance(used, shares, [vms / sum(base_vms) for vms in base_vms])
@@ -164,7 +164,7 @@ def plan_workload(
     return Workload(count, rate, life_s, tenants)
 
 
-def _zipf(count: int, exponent: float) -> list[float]:
+def zipf(count: int, exponent: float) -> list[float]:
     weights = [rank**-exponent for rank in range(1, count + 1)]
     total = sum(weights)
     return [weight / total for weight in weights]
@@ -176,8 +176,8 @@ def _site_heat(count: int, random: Random) -> list[float]:
     low, high = 0.0, 4.0
     for _ in range(30):
         middle = (low + high) / 2
-        low, high = (middle, high) if _zipf(count, middle)[0] < hottest else (low, middle)
-    return random.sample(_zipf(count, low), count)
+        low, high = (middle, high) if zipf(count, middle)[0] < hottest else (low, middle)
+    return random.sample(zipf(count, low), count)
 
 
 def _choose_sites(heat: list[float], vms: float, random: Random) -> list[int]:

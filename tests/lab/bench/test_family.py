@@ -1,0 +1,58 @@
+from collections import Counter
+
+import pytest
+
+from skerry.lab.bench.family import FULL, KINDS, SECONDS, FamilyLoad, StatedLoad, draw_geography
+from skerry.lab.bench.traces import peak
+
+POSITIONS = draw_geography(20, 1).positions
+
+
+def tenants(kind, seed=1):
+    load = FamilyLoad(kind, seed, POSITIONS)
+    return [load.tenant(number) for number in range(load.tenant_count)]
+
+
+def headroom(trace):
+    most = peak(trace.prefill, trace.changes(SECONDS))
+    return min(limit / max(used, 1) for limit, used in zip(trace.limits, most, strict=True))
+
+
+def test_a_tenant_is_the_same_whichever_others_were_drawn():
+    assert FamilyLoad("mixed", 1, POSITIONS).tenant(7) == tenants("mixed")[7]
+    assert FamilyLoad("mixed", 2, POSITIONS).tenant(7) != tenants("mixed")[7]
+
+
+def test_a_short_run_is_the_start_of_the_same_load():
+    assert FamilyLoad("tight", 1, POSITIONS, seconds=30).tenant(0) == tenants("tight")[0]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_no_launch_of_the_eight_kinds_passes_a_limit(kind):
+    assert min(map(headroom, tenants(kind))) >= 1
+
+
+def test_some_tenants_of_the_full_kind_pass_their_limits():
+    assert 0.1 < sum(headroom(trace) < 1 for trace in tenants(FULL)) / 200 < 0.4
+
+
+def test_each_kind_pushes_its_own_axis():
+    def tight_share(kind):
+        return sum(headroom(trace) < 1.35 for trace in tenants(kind))
+
+    def sites_used(kind):
+        return sum(len({vm.site for vm in trace.launches}) for trace in tenants(kind))
+
+    def large_share(kind):
+        sizes = Counter(vm.cores >= 16 for trace in tenants(kind) for vm in trace.launches)
+        return sizes[True] / sizes.total()
+
+    assert tight_share("tight") > 4 * tight_share("roomy")
+    assert sites_used("wide") > 1.5 * sites_used("roomy")
+    assert large_share("large") > 1.5 * large_share("roomy")
+
+
+def test_the_stated_load_keeps_its_rate_a_site():
+    load = StatedLoad(1, 6, seconds=100)
+    launches = sum(len(load.tenant(number).launches) for number in range(load.tenant_count))
+    assert launches == pytest.approx(6 * 100 * 2000 / 300, rel=0.15)
