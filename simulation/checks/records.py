@@ -18,7 +18,7 @@ from simulation.checks.replication import KeyChange
 from simulation.world import World
 from skerry.agent.fake import FakeHypervisor
 from skerry.models.hosts import Claim, Host
-from skerry.models.servers import History, LaunchKey, LaunchRoute, Server, Shape
+from skerry.models.servers import ConfirmedPins, History, LaunchKey, LaunchRoute, Server, Shape
 from skerry.models.size import Size
 
 T = TypeVar("T")
@@ -71,6 +71,7 @@ class Records:
                 (Server, self._server),
                 (Host, self._host),
                 (Claim, self._claim),
+                (ConfirmedPins, self._confirmed),
                 (LaunchKey, self._key),
                 (LaunchRoute, self._key),
                 (History, lambda _, after: after and self.on_history(after)),
@@ -81,7 +82,8 @@ class Records:
         self._written: list[str] = []
         self._ever_fenced: set[str] = set()
         self._is_rewinding = False
-        self._rewound_groups: set[str] = set()
+        # Affinity members that a restore brought back, until their site has asked the regions.
+        self.revived_members: dict[str, str] = {}
         # For each host of a restored site, a revision that its next comparison will reach.
         self._restored_at: dict[str, int] = {}
         self._just_compared: set[str] = set()
@@ -170,6 +172,7 @@ class Records:
             self.living[server.id] = after
         else:
             del self.living[server.id]
+            self.revived_members.pop(server.id, None)
         self._touched_site = server.site
         self._count(server.project_id, server.site, _charge(after) - _charge(before))
         if not self._is_rewinding:
@@ -177,14 +180,22 @@ class Records:
             self._written.append(server.id)
         else:
             self.rewound_at[server.id] = self._world.now
-            if server.group_id and before is None:
-                self._rewound_groups.add(server.group_id)
+            was_member = before is not None and before.group is not None
+            if after and after.group and after.group.policy == "affinity" and not was_member:
+                self.revived_members[server.id] = server.site
             if after is None:
                 self.forgotten_keys.add(server.metadata["launch"])
 
     def _count(self, project_id: str, site: str, change: Size) -> None:
         use = self.use[project_id][site]
         use.add(self._world.now, use.latest + change)
+
+    def _confirmed(self, _: ConfirmedPins | None, after: ConfirmedPins | None) -> None:
+        if after and not self._is_rewinding:
+            for server_id in [i for i, site in self.revived_members.items() if site == after.site]:
+                del self.revived_members[server_id]
+                self._written.append(server_id)
+            self._touched_site = after.site
 
     def _key(self, before: LaunchKey | LaunchRoute | None, _: object) -> None:
         if before and self._is_rewinding:
@@ -249,9 +260,10 @@ class Records:
                 is_excused = not is_together and any(
                     self.hosts[s.host].fenced for s in (server, other) if s.host
                 )
-                # A restored site may bring back a member after the group has moved on.
+                # A backup's records are not judged before their site can know what has moved.
                 is_excused = is_excused or (
-                    server.site != other.site and server.group.id in self._rewound_groups
+                    server.site != other.site
+                    and any(s.id in self.revived_members for s in (server, other))
                 )
                 if is_together != (server.group.policy == "affinity") and not is_excused:
                     raise Violation("server groups hold", f"{server} and {other}")

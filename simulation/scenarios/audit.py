@@ -39,6 +39,7 @@ class Audit:
             self._unfence(host, effects)
         self.eventually("every task ends", lambda: [s for s in records.living.values() if s.task])
         self.eventually("guests that a restore forgot are removed", self._remove_unknown_guests)
+        self.eventually("a restored site confirms its groups", lambda: records.revived_members)
         self.eventually("guests match their servers", self._stray_guests)
         self.eventually("listings catch up", self._stale_listings)
 

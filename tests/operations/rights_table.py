@@ -84,6 +84,7 @@ RIGHTS = {
     "compute.user_data": NODES | USER,
     "compute.history": NODES | USER,
     "compute.proven_pins": REGIONS,
+    "compute.confirm_pin": SITES,
     "compute.pin_group": NODES | USER,
     "compute.move_pin": NODES | USER,
     "compute.leave_site": NODES | USER,

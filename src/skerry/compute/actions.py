@@ -22,6 +22,7 @@ from skerry.compute.orders import (
     Unlock,
 )
 from skerry.compute.progress import Progress
+from skerry.compute.restored_members import require_confirmed
 from skerry.compute.settings import reconciled_settings
 from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
@@ -129,6 +130,8 @@ class Actions:
         _check_fence(tx, server, host, must_be_fenced=isinstance(action, Evacuate))
         if isinstance(action, Resize | Migrate | Evacuate):
             reconciled_settings(tx, server.site)
+        if server.power == "absent" and server.group and server.group.policy == "affinity":
+            require_confirmed(tx, server.site)
         if isinstance(action, Resize | Migrate):
             _check_host_is_up(tx, server)
         match action:

@@ -15,7 +15,8 @@ import msgspec
 
 from skerry.compute import groups
 from skerry.compute.orders import Launched
-from skerry.compute.pin_recovery import PinRecovery, require_pins, serve_proven_pins
+from skerry.compute.pin_recovery import PinRecovery, require_pins
+from skerry.compute.restored_members import RestoredMembers, require_confirmed
 from skerry.compute.search import Search
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction
@@ -79,8 +80,9 @@ def serve_pins(homes: Homes, tokens: Tokens) -> None:
     PinRecovery(homes)
 
 
-def check_turn(reader: Reader, group_id: str, turn: int) -> None:
+def check_turn(reader: Reader, site: str, group_id: str, turn: int) -> None:
     """In a launch's transaction. A member here proves the pin, whatever turn was named."""
+    require_confirmed(reader, site)
     if _has_ended(reader, group_id, turn) and not _has_members(reader, group_id):
         raise NoCapacity(f"The affinity group {group_id} has left this site. Nothing was done.")
 
@@ -100,7 +102,7 @@ class Affinity:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._tokens = homes, tokens
         homes.serve_write(LEAVE, self._leave, any_node)
-        serve_proven_pins(homes)
+        RestoredMembers(homes)
 
     async def launch(
         self,

@@ -125,8 +125,8 @@ class Launches:
         order, size = launch.order, launch.flavor.size
         network = reconciled_settings(tx, self._site).network
         network = network or addresses.default_network(self._site_number)
-        if launch.group is not None:
-            affinity.check_turn(tx, launch.group.id, launch.turn)
+        if launch.group is not None and launch.group.policy == "affinity":
+            affinity.check_turn(tx, self._site, launch.group.id, launch.turn)
         need = Need(launch.flavor, launch.group, order.host)
         if order.max_count == 1:
             host = self._scheduler.choose(tx, need)

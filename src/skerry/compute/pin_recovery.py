@@ -8,18 +8,18 @@ import asyncio
 from contextlib import suppress
 
 from skerry.mapper import Homes, Procedure, Reader, Transaction
-from skerry.models.hosts import Claim
-from skerry.models.servers import AffinityExit, AffinityPin, RecoveredPins, Server
+from skerry.models.servers import AffinityPin, RecoveredPins
 from skerry.runtime import errands
 from skerry.runtime.errors import SkerryError, Unavailable
 
 RETRY_S = 1.0
 SITES_AT_ONCE = 32
 
-# The pins that a site's members prove.
-PROVEN: Procedure[None, list[AffinityPin]] = Procedure(
-    "compute.proven_pins", None, list[AffinityPin]
-)
+# The pins that a site's members stand for, and whether those are proof: not just after a restore.
+Proof = tuple[list[AffinityPin], bool]
+PROVEN: Procedure[None, Proof] = Procedure("compute.proven_pins", None, Proof)
+# A restored site asks whether such a pin still holds. A group that has no other site gets this one.
+CONFIRM: Procedure[AffinityPin, bool] = Procedure("compute.confirm_pin", AffinityPin, bool)
 
 
 def require_pins(reader: Reader) -> None:
@@ -30,22 +30,6 @@ def require_pins(reader: Reader) -> None:
         )
 
 
-def serve_proven_pins(homes: Homes) -> None:
-    """For site nodes."""
-
-    def proven(reader: Reader, _: None) -> list[AffinityPin]:
-        members = {c.group_id: c for c in reader.query(Claim).where(group_id__gt="") if c.group_id}
-        pins = []
-        for group_id, claim in members.items():
-            server, ended = reader.get(Server, claim.server_id), reader.get(AffinityExit, group_id)
-            if server and server.group and server.group.policy == "affinity":
-                turn = ended.turn + 1 if ended else 0
-                pins.append(AffinityPin(group_id=group_id, site=homes.site, turn=turn))
-        return pins
-
-    homes.serve_read(PROVEN, proven, lambda peer: peer.role == "region")
-
-
 class PinRecovery:
     """For region nodes."""
 
@@ -53,6 +37,19 @@ class PinRecovery:
         self._homes = homes
         self._turns = asyncio.Semaphore(SITES_AT_ONCE)
         homes.while_leading(self._run)
+        homes.serve_write(CONFIRM, self._confirm, lambda peer: peer.role == "site")
+
+    def _confirm(self, tx: Transaction, pin: AffinityPin) -> bool:
+        require_pins(tx)
+        turn, held = pin.turn, tx.get(AffinityPin, pin.group_id)
+        if held is not None and held.site == tx.peer.site:
+            turn = max(turn, held.turn)
+        elif held is not None:
+            if not ((other := self._homes.topology.find(held.site)) and other.retired):
+                return False
+            turn = max(turn, held.turn + 1)
+        tx.put(AffinityPin(group_id=pin.group_id, site=tx.peer.site, turn=turn))
+        return True
 
     async def _run(self) -> None:
         homes, heard = self._homes, set[str]()
@@ -74,7 +71,7 @@ class PinRecovery:
 
     async def _learn_from(self, site: str) -> None:
         homes = self._homes
-        proven = await homes.read(site, PROVEN, None)
+        proven, is_sure = await homes.read(site, PROVEN, None)
         pins = [
             pin
             for pin in proven
@@ -84,7 +81,9 @@ class PinRecovery:
         def store(tx: Transaction) -> list[AffinityPin]:
             rest = iter(pins)
             for pin in tx.while_room(rest):
-                tx.put(pin)
+                held = tx.get(AffinityPin, pin.group_id)
+                if is_sure or held is None or held.revision <= tx.restored_at:
+                    tx.put(pin)
             return list(rest)
 
         while pins:

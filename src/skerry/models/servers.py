@@ -311,6 +311,14 @@ class RecoveredPins(Record, kw_only=True, frozen=True):
     restored_at: int
 
 
+@model("confirmed_pins", home="site", key=("site",))
+class ConfirmedPins(Record, kw_only=True, frozen=True):
+    """Since that restore, the regions have said which affinity groups are still at this site."""
+
+    site: str
+    restored_at: int
+
+
 @model("affinity_exit", home="site", key=("group_id",))
 class AffinityExit(Record, kw_only=True, frozen=True):
     """The last turn of an affinity group's pin that has ended at this site."""
