@@ -26,6 +26,22 @@ empty, since nobody else can know that it is.
 A first draft also kept the group at a site while an idempotency key there had made a member. That was
 not needed: the entry site records where it sent such a key, and asks there first.
 
+## A restored site
+
+"A member here proves the pin" is false after a restore. The backup may hold a member that was deleted
+before the group moved on, and the site then launched more beside it. At first this was only written
+in the manual and excused in the simulator.
+
+| option | why not, or why |
+|---|---|
+| Count only members whose guest is found | A member that was deleted on a fenced host still has its guest, and one that the backup caught booting is booted again. |
+| Ask the region, and delete the members of a group that has left | After two restores from different backups, such a member may be a real guest with data. A restore destroys nothing. |
+| Ask the region, and take those members out of the group | Chosen. Until it has the answers the site starts no affinity member, and its members are no proof to a region that was restored too. |
+
+What is left is the time before the answers come. A site that is restored while it is cut off cannot
+know that the group has moved, so it shows its old members as members until then. The simulator allows
+only that, and requires that it ends.
+
 ## The fence
 
 Placement left out members on fenced hosts, so that a group could follow its first evacuated member.
