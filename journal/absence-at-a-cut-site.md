@@ -1,0 +1,53 @@
+# Absence at a cut site
+
+## The problem
+
+Ansible creates a server when its search by name finds none, and a cut site with no index node listed only its own servers. The remedy in 0.3.0
+remembered the search and refused the create that followed. Checks from outside got past it with `?name=^web$`, and with a create at the next node.
+It also refused a healthy create two minutes after the heal, and it let a GET change the answer to a POST.
+
+Our own tests missed this because they replayed the one sequence that the guard was written for. The simulator excused any server at a site that
+the page named, so an empty page that named every site was always right.
+
+## Options
+
+| option | verdict |
+|---|---|
+| 503 for every search that finds nothing at a cut site | It never guesses, but no script could create a server there. It remains the fallback. |
+| Keep the pages that a node has served | It is free, but nothing says whether a server was launched between the page and the cut. A search that finds nothing would still be a guess. |
+| Poll an index every few seconds | About 2 kbit/s for an idle site (estimated, not built), and a window of seconds. |
+| Wait on an index, which answers when the rows change | Chosen. |
+
+The rule that makes it safe is to separate two things. Hearing that a project's rows are outdated is cheap and immediate. Getting the new rows is
+dear, so it is rationed. Outdated rows are still listed, but only current ones can show that a name is free.
+
+## What it costs
+
+`python -m experiments.listing.kept_cost --sites 40 --seed 32`, with and without `--off`. It is simulated, with three nodes a site and the stated
+load's rates for each site, and one run of each. WAN bytes count both ways, with headers.
+
+| | no rows kept | rows kept |
+|---|---|---|
+| An idle site's listing traffic | 5.4 kbit/s | 6.3 kbit/s |
+| The same under the peak's changes, without pages | 18.6 kbit/s | 45.0 kbit/s |
+| Cores at the four index nodes under those changes | 0.019 | 0.046 |
+| Projects that a node keeps, and their compressed size | 0 | 95, in 535 kB |
+| Of those, current when idle / at the peak | | 95 / 1 |
+
+An idle site is sent no rows. What remains is a request every 4 minutes from each node, and the probes of a link that has a call waiting.
+
+At the peak nearly every project changes more often than its turn comes, so a site that is cut then refuses searches that find nothing. Keeping
+them all current would mean following each change, as an index does.
+
+## What went wrong on the way
+
+- **The first version stopped asking while it had no allowance**, and then had to doubt every project. One busy tenant cost all the others their
+  searches. Now the node goes on asking, and says when it can afford rows again.
+- **The index looked at every project of every waiting node in each round**, which took 0.254 cores in the run above. It now looks only at the
+  current ones until rows may be sent, and finds a site's projects from its latest changes.
+- **A forwarded write was dated by kept rows that were newer than itself.** The simulator found it in the first 120 seeds. Kept rows have no revision
+  to compare, so they are dated 10 s early, the longest that a call takes.
+- **Refusing whenever an index lacks any site** looked like the honest rule. But a site that is in the map and not yet started would then fail every
+  empty search in the fleet. The refusal applies only when all other sites are out of reach too.
+
+The simulator now has a client that seeks a server which every index had before the storm, and fails a seed if any endpoint says that there is none.
