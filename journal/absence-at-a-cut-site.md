@@ -47,7 +47,8 @@ them all current would mean following each change, as an index does.
   current ones until rows may be sent, and finds a site's projects from its latest changes.
 - **A forwarded write was dated by kept rows that were newer than itself.** The simulator found it in the first 120 seeds. Kept rows have no revision
   to compare, so they are dated 10 s early, the longest that a call takes.
-- **Refusing whenever an index lacks any site** looked like the honest rule. But a site that is in the map and not yet started would then fail every
-  empty search in the fleet. The refusal applies only when all other sites are out of reach too.
+- **I first trusted an index that lacked only some sites**, so that a site which is in the map and not yet installed would not fail every empty search
+  in the fleet. The simulator then restarted the index nodes while a site had no leader, and a search denied a server there. Now a missing site refuses,
+  as do rows that came back from an index's disk. Only a site that has never enrolled a node is excused.
 
 The simulator now has a client that seeks a server which every index had before the storm, and fails a seed if any endpoint says that there is none.

@@ -97,6 +97,8 @@ a group with no keys asks nothing. One dead site stops all forgetting until it i
 
 ## The twin at a cut site
 
+The remedy below was later [replaced](absence-at-a-cut-site.md).
+
 Ansible searches for a server by name, and creates it if it finds none. A cut site with no index node lists only its own servers, and the header that
 says so is not shown. With no zone in the play, the create then ran at the cut site, and the server existed twice. For two releases the remedy was a warning
 in the README. A play with the real client reproduced it.

@@ -3,6 +3,8 @@
 import pytest
 
 from skerry.listing import kept, provisions
+from skerry.net.topology import Group, Member
+from tests.listing.test_faults import reboot_every_index_node
 
 CUT = "site-003"
 NODES = [f"{CUT}/node-{number}" for number in (1, 2, 3)]
@@ -80,6 +82,28 @@ def test_a_search_that_finds_nothing_is_refused_where_nothing_is_kept(fleet):
     assert found(tenant.list(f"name=shop&availability_zone={CUT}")) == {}
     tenant.show("shop").expect(404)
     tenant.get("/compute/v2.1/os-availability-zone").expect(200)
+
+
+@pytest.mark.parametrize("lost_file", ["listing-3", "none"])
+def test_a_search_is_refused_while_every_index_has_forgotten_a_cut_sites_rows(fleet, lost_file):
+    open_shop(fleet)
+    fleet.world.run_for(10)
+    open_till(fleet)
+    fleet.world.run_for(2)
+    fleet.cut(CUT)
+    reboot_every_index_node(fleet, lambda node: node.drive.files.pop(lost_file, None))
+    tenant = fleet.tenant.at("site-002")
+    assert found(tenant.list("name=shop")) == {"shop": "ACTIVE"}
+    assert CUT.encode() in tenant.list("name=till").expect(503).body
+
+
+def test_a_site_that_has_yet_to_enrol_holds_up_no_search_and_no_poll(fleet):
+    member = Member("site-005/node-1", "site-005", "site-005:1", "site-005:1")
+    planned = Group("site-005", "site", 5, "region-01", (member,), position=(0.0, 0.0))
+    for node in fleet.nodes("site-001"):
+        node.call(node.program.homes.topology.put, planned)
+    tenant = fleet.tenant.at("site-001")
+    assert found(tenant.list("name=shop")) == found(tenant.list("changes-since=2000-01-01")) == {}
 
 
 def restart_a_node(fleet, _monkeypatch):

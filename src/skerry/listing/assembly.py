@@ -9,6 +9,7 @@ from typing import NamedTuple, cast
 
 from skerry.directory import Caller
 from skerry.listing import merge, order, rows
+from skerry.listing.archive import UNKNOWN_AGE_S
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, Asked, Indexes
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
@@ -18,6 +19,7 @@ from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges, sync
 from skerry.listing.protocol import LOOK_UP, NO_AGES, PAGE, Codec, LookUp, PageRequest
 from skerry.listing.query import Listed, ListQuery, Page, Rendered, Showing
+from skerry.listing.routes import may_have_servers
 from skerry.listing.search import NO_SITE
 from skerry.mapper import Homes
 from skerry.models.servers import Server
@@ -48,7 +50,7 @@ class _Fetched(NamedTuple):
     notes: list[Note]
     answered_at: float
     is_answered: bool
-    is_blind: bool = False
+    is_outdated: bool = False
 
     def servers(self, wanted: Wanted, own: list[Note]) -> list[Server | Rendered]:
         notes, revisions = self.notes + own, self.dating.revisions
@@ -142,29 +144,22 @@ class Assembly:
                 "indexes, and would leave some out. Try again shortly, or at another site."
             )
         fetched, others = self._read(asked, notes), sites & ~(1 << self._number)
-        unknown = others & ~fetched.dating.held
-        if not unknown:
-            return fetched
-        if unknown == others:
+        if others and not others & fetched.dating.held:
             return await self._recall(wanted, fetched)
-        # To an index that hears other sites, one that no peer knows either is yet to be started.
-        is_cut = self._named(fetched, others, fetched.answered_at) == others.bit_count()
-        return fetched._replace(is_blind=is_cut)
+        return fetched
 
     async def _recall(self, wanted: Wanted, nothing: _Fetched) -> _Fetched:
         """What this node has kept, in place of an index that knows any of the other sites."""
         kept = self._kept.of_project(wanted.query.project_id)
         if kept is None:
-            return nothing._replace(is_blind=True)
-        dating, is_blind = (
-            Dating(kept.ages, kept.asked_at, nothing.answered_at),
-            not kept.is_current,
-        )
+            return nothing
+        is_outdated, ages, asked_at = not kept.is_current, kept.ages, kept.asked_at
+        dating = Dating(ages, asked_at, nothing.answered_at)
         found = await self._kept.search(kept, wanted.query, wanted.filters, wanted.after)
         notes = [note for note in nothing.notes if not dating.is_newer_than(note)]
         # Kept rows have no revision to rank a note by, so they are dated as the oldest note may be.
-        dating = Dating(kept.ages, kept.asked_at - merge.LONGEST_CALL_S, nothing.answered_at)
-        return _Fetched(Batch(found, True), dating, notes, nothing.answered_at, False, is_blind)
+        dating = Dating(ages, asked_at - merge.LONGEST_CALL_S, nothing.answered_at)
+        return _Fetched(Batch(found, True), dating, notes, nothing.answered_at, False, is_outdated)
 
     def _read(self, asked: Asked | None, notes: list[Note]) -> _Fetched:
         now = self._clock.monotonic()
@@ -219,7 +214,13 @@ class Assembly:
         dating.move_to(self._clock.monotonic())
         freshness = dating.freshness(dated_sites, self._homes.topology)
         age_of = partial(dating.age_of, fetched.notes, exact_site)
-        return Page(servers, freshness, next_marker, age_of, fetched.is_blind)
+        named = map(self._homes.topology.group, freshness.unavailable_sites)
+        # Rows from an index's disk may lack the last minutes before it stopped.
+        is_blind = fetched.is_outdated or any(
+            dating.site_age_ms(site.number) >= UNKNOWN_AGE_S * 1000 and may_have_servers(site)
+            for site in named
+        )
+        return Page(servers, freshness, next_marker, age_of, is_blind)
 
     def _note_retired(self, group: Group) -> None:
         if group.retired:

@@ -22,6 +22,7 @@ from skerry.listing.merge import Batch
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import Codec, SitePage
 from skerry.listing.query import Freshness, ListQuery, Page
+from skerry.listing.routes import may_have_servers
 from skerry.listing.search import MAX_PAGE_BYTES, Found, within
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.models.deletions import NoticedLoss
@@ -81,7 +82,8 @@ class Changes:
     async def page(self, wanted: Wanted) -> MixedPage:
         """It names the sites that did not answer, and must then be refused."""
         query = wanted.query
-        sites = [s for s in self._homes.topology.sites() if query.site in (None, s.name)]
+        started = filter(may_have_servers, self._homes.topology.sites())
+        sites = [site for site in started if query.site in (None, site.name)]
         room_bytes, now_ms = MAX_PAGE_BYTES // max(len(sites), 1), int(self._clock.wall() * 1000)
         retired = sum(g.kind == "site" and g.retired for g in self._homes.topology.groups())
         poll = Poll(wanted.caller.token, query, wanted.after, room_bytes, now_ms, retired)

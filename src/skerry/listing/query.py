@@ -99,7 +99,7 @@ class Page(msgspec.Struct, Generic[Item], frozen=True):
     next_marker: str | None
     # From the id of a server on the page to its age, and whether its site is unavailable.
     age_of: Callable[[str], tuple[int, bool]] = exact_age
-    # Nothing current was known of the other sites when they were lost, so any server may be there.
+    # Some site's rows were not current even when contact ended, so any server may be there.
     is_blind: bool = False
 
 

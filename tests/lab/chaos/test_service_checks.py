@@ -18,6 +18,15 @@ def test_a_cut_site_may_lack_rights_but_has_to_serve_its_own_vms(story):
     assert story.broken == {"service"}
 
 
+def test_a_cut_site_may_refuse_a_listing_only_if_it_has_nothing_to_list(story):
+    story.out("site-0", "cut", 2, 50)
+    story.listing(3, site=0, status=503)
+    assert not story.broken
+    story.launch(4, "a")
+    story.listing(5, site=0, status=503)
+    assert story.broken == {"service"}
+
+
 def test_a_site_that_restarts_has_a_few_seconds_to_serve_again(story):
     story.launch(1, "a")
     story.out("site-0/node-1", "kill", 2, 10)
