@@ -48,6 +48,7 @@ RIGHTS = {
     # Carriers.
     "store.read": EVERYONE,
     "store.write": EVERYONE,
+    "post": NODES,
     "relay": SITES,
     "pass_on": PEER,
     "deliver": OWN_REGION,

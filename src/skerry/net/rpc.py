@@ -28,6 +28,7 @@ from skerry.net.detours import DELIVER, PASS_ON, RELAY, Delivered, Detours, Rela
 from skerry.net.dialer import Dialer
 from skerry.net.group_call import Rations, call_any
 from skerry.net.link import Network
+from skerry.net.posts import POST, RECEIPT_WITHIN_S, Letter, Posts
 from skerry.net.site_links import LINKS, unread
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.runtime import Runtime
@@ -95,6 +96,9 @@ class Rpc:
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
+        self._posts = Posts(runtime, self._members_of, self._start_post)
+        if any_node(self.identity):
+            self.serve(POST, self._take_post, any_node)
         self._detours: Detours | None = None
         if self.identity.role == "site":
             self._detours = Detours(runtime, self.name, topology, self._dialer)
@@ -155,6 +159,22 @@ class Rpc:
     def send(self, member: str, method: Method[Request, None], message: Request) -> None:
         """Send a message that may be lost."""
         self._dialer.message(member, method.name, message)
+
+    def post(
+        self, group: str, method: Method[Request, None], message: Request, *, is_urgent: bool
+    ) -> None:
+        """Send a message to a group. It may be lost, repeated or reordered.
+
+        It goes to the member that last posted this method here, unless that one has fallen silent.
+        An urgent one also goes to a second member, by another way.
+        """
+        if self.topology.find(group):
+            self._posts.send(group, Letter(method.name, Raw(encode(message))), 1 + is_urgent)
+
+    def is_out_of_reach(self, group: str) -> bool:
+        """Whether most of its members are known to be unreachable from here."""
+        members = self.topology.names_in(group)
+        return 2 * sum(member in self._posts.silent for member in members) > len(members)
 
     def start(
         self,
@@ -275,6 +295,18 @@ class Rpc:
         self._dialer.call(call)
         return call
 
+    def _start_post(self, member: str, letter: Letter, avoid: Collection[str]) -> Call[None]:
+        call = self._start(member, POST, letter, RECEIPT_WITHIN_S, math.inf, avoid)
+        if not call.answer.done():
+            call.arm_timeout()
+        return call
+
+    async def _take_post(self, peer: Identity, letter: Letter) -> None:
+        self._posts.silent.discard(peer.name)
+        if letter.method in self._messages:
+            self._posts.last_sender[group_of(peer.name), letter.method] = peer.name
+            self._take_message(peer, letter.method, letter.body)
+
     async def _relay(self, peer: Identity, call: Relayed) -> Raw:
         self.runtime.counts["calls_relayed"] += 1
         delivery = Delivered(peer, call.method, call.body)
@@ -317,14 +349,18 @@ class Rpc:
                 self._serve_promptly(channel, envelope, deadline)
             else:
                 self._workers.run(self._serve(channel, envelope, deadline))
-        elif (handler := self._messages.get(envelope.method)) and handler.allow(channel.peer):
+        else:
+            self._take_message(channel.peer, envelope.method, envelope.body)
+
+    def _take_message(self, peer: Identity, name: str, body: Raw) -> None:
+        if (handler := self._messages.get(name)) and handler.allow(peer):
             try:
-                message = handler.method.decode_request(envelope.body)
+                message = handler.method.decode_request(body)
             except MALFORMED:
                 self.runtime.counts["messages_dropped"] += 1
                 return
             try:
-                handler.run(channel.peer, message)
+                handler.run(peer, message)
             except Exception as error:
                 self.runtime.crash(error)
         else:
