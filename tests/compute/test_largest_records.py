@@ -94,3 +94,12 @@ def test_a_region_with_many_large_images_finishes_its_restore(fleet):
         fleet.tenant.post("/image/v2/images", image).expect(201)
     restore(fleet, "region-01", back_up(fleet, "region-01"))
     fleet.new_tenant("after-the-restore")
+
+
+def test_a_repeat_gets_its_first_answer_however_large_its_servers_have_grown(fleet):
+    first = fleet.admin.launch(site=SITE, key="k", min_count=60).expect(202).id
+    settle(fleet)
+    for server in stored(fleet, Server):
+        body = {"metadata": largest_labels("key")}
+        fleet.admin.put(f"{COMPUTE}/servers/{server.id}/metadata", body).expect(200)
+    assert fleet.admin.launch(site=SITE, key="k", min_count=60).expect(202).id == first

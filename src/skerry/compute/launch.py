@@ -13,6 +13,7 @@ from skerry.compute.settings import reconciled_settings
 from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Transaction, replace
+from skerry.mapper.schema import encode_record
 from skerry.models.hosts import Address, Host
 from skerry.models.servers import (
     GroupRule,
@@ -25,6 +26,7 @@ from skerry.models.servers import (
 )
 from skerry.net.rpc import any_node
 from skerry.quota import SiteQuota
+from skerry.runtime.batches import until_full
 from skerry.runtime.errors import NoCapacity
 
 
@@ -88,8 +90,9 @@ class Launches:
         if not seen.server_ids:
             return None
         tx.put(seen)  # A key's life runs from its latest repeat.
-        found = (tx.get(Server, server_id) for server_id in seen.server_ids)
-        return Launched(seen.server_ids, seen.reservation_id, tuple(filter(None, found)))
+        found = filter(None, (tx.get(Server, server_id) for server_id in seen.server_ids))
+        servers = until_full(found, lambda server: len(encode_record(server)))
+        return Launched(seen.server_ids, seen.reservation_id, tuple(servers))
 
     def _launch_once(self, tx: Transaction, launch: Launch) -> Launched | str:
         caller = self._tokens.check(launch.token)
