@@ -211,7 +211,6 @@ def test_a_move_that_was_reverted_after_the_backup_cannot_confirm_its_only_guest
     assert cores_used(site.tenant) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="A restored site returns rights before its hosts report.")
 def test_a_restored_site_keeps_the_rights_of_guests_that_its_agent_has_yet_to_report(make_site):
     site = make_site(sites=3)
     tenant = site.fleet.new_tenant("haunted", cores=8)

@@ -17,17 +17,26 @@ def settings_of(reader: Reader, site: str) -> SiteSettings:
     return reader.get(SiteSettings, site) or SiteSettings(site=site)
 
 
+def unheard_host(reader: Reader, site: str) -> str | None:
+    """A host that may run guests that a restored backup does not know, and has not said so yet."""
+    restored_at = reader.restored_at
+    if restored_at and settings_of(reader, site).reconciled_restore < restored_at:
+        for host in reader.query(Host):
+            if host.reconciled_restore < restored_at and not host.fenced:
+                return host.name
+    return None
+
+
 def reconciled_settings(tx: Transaction, site: str) -> SiteSettings:
     """The settings, unless guests that a restored backup does not know may still be unreported."""
     settings = settings_of(tx, site)
     if settings.reconciled_restore >= tx.restored_at:
         return settings
-    for host in tx.query(Host):
-        if host.reconciled_restore < tx.restored_at and not host.fenced:
-            raise Unavailable(
-                f"{site} was restored from a backup and has yet to hear which guests {host.name} "
-                "runs. Nothing was done. Start that host's agent, or fence the host."
-            )
+    if host := unheard_host(tx, site):
+        raise Unavailable(
+            f"{site} was restored from a backup and has yet to hear which guests {host} "
+            "runs. Nothing was done. Start that host's agent, or fence the host."
+        )
     return tx.put(replace(settings, reconciled_restore=tx.restored_at))
 
 

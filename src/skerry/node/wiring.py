@@ -15,6 +15,7 @@ from skerry.compute.affinity import serve_pins
 from skerry.compute.canvass import serve_region_room
 from skerry.compute.key_life import KeyLife
 from skerry.compute.service import Compute
+from skerry.compute.settings import unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.listing import RegionListing, SiteListing
 from skerry.mapper import Homes
@@ -88,7 +89,10 @@ async def start_node(
         KeyLife(homes)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:
-        quota, listing = SiteQuota(homes, tokens), SiteListing(homes, tokens)
+        quota = SiteQuota(
+            homes, tokens, knows_its_use=lambda: not unheard_host(homes.local, homes.site)
+        )
+        listing = SiteListing(homes, tokens)
         compute = Compute(homes, tokens, directory, quota, listing)
         api = _gateway(Services(homes, tokens, directory, quota, listing, compute, monitoring))
         node = SiteNode(*shared, quota, listing, compute, api)

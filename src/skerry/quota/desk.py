@@ -44,7 +44,14 @@ class _TransactionBooks:
 
 
 class Desk:
-    def __init__(self, homes: Homes, tree: Tree, make_parties: Callable[[], list[Party]]) -> None:
+    def __init__(
+        self,
+        homes: Homes,
+        tree: Tree,
+        make_parties: Callable[[], list[Party]],
+        may_hear: Callable[[Note], bool] = lambda _: True,
+    ) -> None:
+        self._may_hear = may_hear
         self._homes, self._tree, self._make_parties = homes, tree, make_parties
         self._parties: dict[str, Party] = {}
         self._timers: dict[tuple[str, str], asyncio.TimerHandle] = {}
@@ -133,7 +140,7 @@ class Desk:
                 self._homes.runtime.counts["quota_notes_dropped"] += 1
 
     def _is_acceptable(self, note: Note) -> bool:
-        return is_well_formed(note) and self._tree.has_edge_for(note)
+        return is_well_formed(note) and self._tree.has_edge_for(note) and self._may_hear(note)
 
     def _start(self, work: Work) -> asyncio.Future[Step]:
         """Run a step, then the launches that it frees, with nothing else in between."""

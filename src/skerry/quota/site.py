@@ -1,6 +1,7 @@
 """The quota service of a site's node: what transactions spend, and what the API asks."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 
 from skerry.directory import Caller, Tokens, project_region
@@ -35,10 +36,22 @@ LEDGER_TIMEOUT_S = 3.0
 
 
 class SiteQuota:
-    def __init__(self, homes: Homes, tokens: Tokens, policy: Policy | None = None) -> None:
+    def __init__(
+        self,
+        homes: Homes,
+        tokens: Tokens,
+        policy: Policy | None = None,
+        knows_its_use: Callable[[], bool] = lambda: True,
+    ) -> None:
         self._homes, self._policy = homes, guarded(policy or Policy(), homes.runtime)
         self._tree = Tree(homes.topology, partial(project_region, homes.topology))
-        self._desk = Desk(homes, self._tree, self._make_parties)
+        # Deaf to its lenders, a restored site stays unsure of its rights, and so returns none.
+        self._desk = Desk(
+            homes,
+            self._tree,
+            self._make_parties,
+            lambda note: note.receiver != homes.group or knows_its_use(),
+        )
         homes.serve_read(READ_SITE, partial(site_statement, tokens, homes.group), any_node)
         homes.while_leading(partial(self._desk.lead, self._neighbours))
 
