@@ -30,3 +30,11 @@ quiet tenants a refusal, for another write in each deletion.
 
 A restore and a retirement change servers and leave no record. A site notes the time at which a poll first meets either, and refuses ranges that begin before it.
 I had planned to leave retirement as a caveat. The simulator's new poller failed on it in 7 of its first 120 seeds, and the fix was the one that restores had.
+
+## A clock that was slow and is mended
+
+Widening the range by how slow a site's clock is now did not cover a clock that was slow when it stamped a
+change and was stepped, or lost the leadership, before the next poll. In the simulator that change was lost for
+good. Stamps that never go back would have let one fast clock spoil an hour of them. So each poll leaves a mark,
+and the next one reaches back to the earliest stamp among the revisions that follow it. A client's first poll
+has no mark to start from unless somebody else has polled, and rests on the clocks alone.

@@ -109,6 +109,44 @@ def test_a_site_whose_clock_is_slow_hides_no_change(fleet):
     assert poller.seen == {living: "ACTIVE", gone: "DELETED"}
 
 
+@pytest.mark.parametrize("is_polled_while_slow", [False, True])
+@pytest.mark.parametrize("change", ["launch", "delete"])
+def test_a_clock_that_was_slow_and_is_mended_hides_no_change(fleet, is_polled_while_slow, change):
+    def set_clocks(skew_s):
+        for node in fleet.nodes("site-002"):
+            node.wall_skew_s = skew_s
+
+    tenant = fleet.tenant.at("site-002")
+    server_id = tenant.boot(site="site-002")
+    fleet.world.run_for(100)
+    poller = Poller(fleet, fleet.tenant.at("site-001"))
+    set_clocks(-60 * is_polled_while_slow)
+    poller.poll().expect(200)
+    set_clocks(-60)
+    if change == "launch":
+        expected = {tenant.boot(site="site-002"): "ACTIVE"}
+    else:
+        tenant.destroy(server_id).expect(204)
+        tenant.wait_for(server_id, "DELETED")
+        expected = {server_id: "DELETED"}
+    set_clocks(0)
+    fleet.world.run_for(2)
+    poller.poll().expect(200)
+    assert poller.seen == expected
+
+
+def test_a_deletion_on_a_slow_clock_hides_no_earlier_one(fleet):
+    poller = Poller(fleet, fleet.tenant.at("site-001"))
+    earlier = come_and_go(fleet.tenant, "site-002")
+    for skew_s in (-60, 0):
+        for node in fleet.nodes("site-002"):
+            node.wall_skew_s = skew_s
+        if skew_s:
+            come_and_go(fleet.tenant, "site-002")
+    poller.poll().expect(200)
+    assert poller.seen[earlier] == "DELETED"
+
+
 def test_a_poller_is_refused_once_a_deletion_in_its_range_is_forgotten(fleet, monkeypatch):
     monkeypatch.setattr(deletions, "MAX_KEPT", 3)
     slow, steady = (Poller(fleet, fleet.tenant.at("site-001")) for _ in range(2))

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from skerry.directory import Tokens
-from skerry.listing import deletions, merge, order, rows
+from skerry.listing import deletions, marks, merge, order, rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import NO_ANSWER
 from skerry.listing.assembly import MixedPage, Wanted
@@ -51,24 +51,30 @@ class Settled(msgspec.Struct, array_like=True):
     """By the wall clock that stamps the site's changes."""
 
     now_ms: int
+    # Of the poll that it marked, by that endpoint's clock.
+    sent_at_ms: int = 0
     retired_sites: int = 0
     restored_at_ms: int | None = None
     retired_at_ms: int | None = None
 
 
 POLL: Method[Poll, SitePage] = Method("listing.poll", Poll, SitePage, may_shed=True)
-SETTLE: Procedure[int, Settled] = Procedure("listing.settle", int, Settled)
+# It takes a poll's `sent_at_ms` and `retired_sites`.
+SETTLE = Procedure[tuple[int, int], Settled]("listing.settle", tuple[int, int], Settled)
 
 
-def _settle(tx: Transaction, retired_sites: int) -> Settled:
+def _settle(tx: Transaction, asked: tuple[int, int]) -> Settled:
     """A change is stamped before it commits. This commits after all that are stamped so far."""
+    sent_at_ms, retired_sites = asked
+    marks.record(tx, sent_at_ms)
 
     def noticed_ms(cause: str, number: int) -> int | None:
         loss = NoticedLoss(cause=cause, number=number, at_ms=tx.now_ms)
         return (tx.get(NoticedLoss, cause, number) or tx.put(loss)).at_ms if number else None
 
     restored_at_ms = noticed_ms("restore", tx.restored_at)
-    return Settled(tx.now_ms, retired_sites, restored_at_ms, noticed_ms("retire", retired_sites))
+    retired_at_ms = noticed_ms("retire", retired_sites)
+    return Settled(tx.now_ms, sent_at_ms, retired_sites, restored_at_ms, retired_at_ms)
 
 
 class Changes:
@@ -109,18 +115,27 @@ class Changes:
         query, homes = poll.query, self._homes
         require_reader(await self._tokens.authenticate(poll.token), query.project_id)
         arrived_at, settled, retired = self._clock.monotonic(), self._settled, poll.retired_sites
-        if arrived_at - self._settled_at > SETTLE_EVERY_S or settled.retired_sites != retired:
-            settled = await homes.write(homes.site, SETTLE, retired, SITE_TIMEOUT_S)
+        apart_s = abs(poll.sent_at_ms - settled.sent_at_ms) / 1000
+        is_recent = max(arrived_at - self._settled_at, apart_s) <= SETTLE_EVERY_S
+        if not is_recent or settled.retired_sites != retired:
+            asked = poll.sent_at_ms, retired
+            settled = await homes.write(homes.site, SETTLE, asked, SITE_TIMEOUT_S)
             self._settled_at, self._settled = arrived_at, settled
+        synced_since = self._clock.monotonic()
+        no_majority = Elsewhere(f"{homes.rpc.name} cannot reach a majority of its site.")
+        if not await self._mirror.refresh():
+            raise no_majority
         if query.changes_since_ms is not None:
             # A slow clock has stamped recent changes with times that the poller is already past.
             now_ms = settled.now_ms + math.ceil((arrived_at - self._settled_at) * 1000)
             slow_by_ms = max(poll.sent_at_ms - now_ms, 0)
-            query = replace(query, changes_since_ms=query.changes_since_ms - slow_by_ms)
+            since_ms, copy = query.changes_since_ms, self._mirror.copy
+            marked_ms = marks.earliest_stamp(homes.local, copy, query.project_id, since_ms)
+            query = replace(query, changes_since_ms=min(since_ms - slow_by_ms, marked_ms))
         filters = check_query(query)
-        found = await self._mirror.search(query, filters, poll.after)
+        found = await self._mirror.search(query, filters, poll.after, synced_since)
         if found is None:
-            raise Elsewhere(f"{homes.rpc.name} cannot reach a majority of its site.")
+            raise no_majority
         if query.with_deleted:
             found = await self._with_deleted(found, query, filters, poll.after)
         # Last, as deletions may have been forgotten during the search.

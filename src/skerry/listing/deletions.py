@@ -18,7 +18,7 @@ def record(tx: Transaction, server: Server) -> None:
     slim = replace(server, address=None, metadata={}, description=None, fault=None, move=None)
     deletion = Deletion(
         number=latest.number + 1 if latest else 0,
-        at_ms=server.updated_at,
+        at_ms=max(server.updated_at, latest.at_ms if latest else 0),
         project_id=server.project_id,
         server=encode_record(replace(slim, power="absent")),
     )
