@@ -139,8 +139,10 @@ class Reads:
                 raise Violation("a listing keeps to its project", str(row))
             row_as_of = self._as_of(row["skerry:age_ms"], began)
             self._check_row(row, row_as_of if is_unavailable else max(row_as_of, as_of))
-        for server in self._records.living.values():
-            if server.id in rows or server.project_id != project_id:
+        # A page that has a next one answers for every id from its last on.
+        oldest = min(rows, default=None) if reply.json.get("servers_links") else ""
+        for server in self._records.living.values() if oldest is not None else ():
+            if server.id in rows or server.project_id != project_id or server.id < oldest:
                 continue
             if site not in (None, server.site) or server.site in freshness["unavailable_sites"]:
                 continue

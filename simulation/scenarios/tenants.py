@@ -217,7 +217,7 @@ class Tenants:
             # A cut site may refuse a listing of the fleet only if it finds nothing.
             if site is None and any(server_id in living for server_id in here):
                 load.require_served(f"{endpoint.name}: list {query}", reply)
-            if reply.status == 200 and not reply.json.get("servers_links"):
+            if reply.status == 200:
                 load.tally["partial lists"] += bool(reply.json["freshness"]["unavailable_sites"])
                 self._reads.listing(client.project_id, site, began, reply, own_launches)
 
