@@ -11,14 +11,23 @@ from click import IntRange
 
 from skerry.cli.lab import dir_option
 from skerry.cli.numbers import Between
+from skerry.lab.bench.family import FULL, KINDS
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.run import Plan, run_bench
-from skerry.lab.bench.workload import FULLNESS
+from skerry.lab.bench.workload import FULLNESS, STATED
 from skerry.node.process import allow_many_files
 
 
 @click.command()
 @dir_option
+@click.option(
+    "--kind",
+    "kinds",
+    type=click.Choice([STATED, *KINDS, FULL]),
+    multiple=True,
+    default=[STATED],
+    help="Which load. Repeat it to run kinds of the family side by side.",
+)
 @click.option("--seconds", type=Between(1, 86400), default=60, help="Length of the timing.")
 @click.option("--warmup", "warmup_s", type=Between(0, 3600), default=20, help="Untimed, first.")
 @click.option("--load", type=Between(0.01, 2000), default=1, help="Times the peak's rates.")
@@ -53,11 +62,14 @@ def bench(
     Examples:
       skerry bench
       skerry bench --seconds 600 --json result.json
+      skerry bench --kind tight --kind bursty --seed 201
       skerry bench --load 300 --no-reads --follow 0.05   # 2,000 launches/s at each site
       skerry bench --seed 7 --parts 24 --part 0 --start-at 1800000000 --json part-0.json
       skerry bench --combine part-*.json
     """
     plan = Plan(random.randrange(1_000_000) if seed is None else seed, **options)
+    if len(set(plan.kinds)) < len(plan.kinds) or (STATED in plan.kinds and len(plan.kinds) > 1):
+        raise click.UsageError("Give each --kind once. The stated load runs alone.")
     if combine != bool(files):
         raise click.UsageError("--combine and files go together.")
     if plan.part >= plan.parts or (plan.parts > 1 and None in (seed, plan.start_at)):

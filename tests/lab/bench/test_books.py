@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from skerry.lab.bench.books import Books, Shown, Vm
+from skerry.lab.bench.traces import Amount
 from skerry.lab.bench.workload import Tenant
 
 
@@ -43,7 +44,12 @@ def test_a_listing_older_than_its_age_is_noticed(books, limit):
 
 
 def test_a_grant_past_the_quota_and_a_refusal_with_room_are_noticed(books):
-    assert books.had_room(books.ask(1, 4))
-    assert books.charge(1, 4) is None
-    assert not books.had_room(books.ask(1, 1))
-    assert books.charge(1, 1)
+    assert books.had_room(books.ask(Amount(1, 4, 1024)))
+    assert books.charge(Amount(1, 4, 1024)) is None
+    assert not books.had_room(books.ask(Amount(1, 1, 1024)))
+    assert books.charge(Amount(1, 1, 1024))
+
+
+def test_ram_alone_can_fill_a_quota(books):
+    assert not books.had_room(books.ask(Amount(1, 1, 20_000)))
+    assert books.charge(Amount(1, 1, 20_000))

@@ -1,9 +1,10 @@
 """The user, flavors and projects that a run makes for itself."""
 
 import secrets
+from collections.abc import Iterable
 from dataclasses import dataclass
 
-from skerry.lab.bench.fleet import Fleet
+from skerry.lab.bench.fleet import Fleet, for_each
 from skerry.lab.bench.workload import FLAVOR_CORES, RAM_MB_PER_CORE
 from skerry.lab.catalog import IMAGES
 
@@ -22,24 +23,31 @@ class Access:
     admin_token: str
 
 
-def flavor_id(cores: int) -> str:
-    return f"bench-{cores}"
+def flavor_id(cores: int, ram_mb: int | None = None) -> str:
+    is_usual = ram_mb in (None, cores * RAM_MB_PER_CORE)
+    return f"bench-{cores}" if is_usual else f"bench-{cores}-{ram_mb}"
 
 
-def quota_order(project_id: str, instances: int, cores: int) -> tuple[str, object]:
+def quota_order(
+    project_id: str, instances: int, cores: int, ram_mb: int | None = None
+) -> tuple[str, object]:
     """The path and body of the call that sets those limits."""
-    ram_mb = min(cores * RAM_MB_PER_CORE, LARGEST_LIMIT)
+    ram_mb = min(ram_mb or cores * RAM_MB_PER_CORE, LARGEST_LIMIT)
     limits = {"instances": instances, "cores": cores, "ram": ram_mb}
     return f"/compute/v2.1/os-quota-sets/{project_id}", {"quota_set": limits}
 
 
-async def prepare(fleet: Fleet) -> Access:
+async def prepare(fleet: Fleet, more_flavors: Iterable[tuple[int, int]] = ()) -> Access:
     admin = fleet.cluster["admin"]
     token = await fleet.log_in(0, admin["username"], admin["password"], admin["project"])
-    for cores in FLAVOR_CORES:
-        size = {"vcpus": cores, "ram": cores * RAM_MB_PER_CORE, "disk": cores * DISK_GB_PER_CORE}
-        flavor = {"flavor": {"id": flavor_id(cores), "name": flavor_id(cores), **size}}
-        await fleet.insist(0, "POST", "/compute/v2.1/flavors", token, flavor, [200, 409])
+
+    async def add_flavor(size: tuple[int, int]) -> None:
+        flavor = {"id": flavor_id(*size), "name": flavor_id(*size), "vcpus": size[0]}
+        body = {"flavor": flavor | {"ram": size[1], "disk": size[0] * DISK_GB_PER_CORE}}
+        await fleet.insist(0, "POST", "/compute/v2.1/flavors", token, body, [200, 409])
+
+    usual = [(cores, cores * RAM_MB_PER_CORE) for cores in FLAVOR_CORES]
+    await for_each(sorted({*usual, *more_flavors}), add_flavor, 8)
     name, password = f"bench-{secrets.token_hex(4)}", secrets.token_urlsafe()
     user = {"user": {"name": name, "password": password}}
     made = await fleet.insist(0, "POST", "/identity/v3/users", token, user, [201])
@@ -59,8 +67,7 @@ async def open_project(
     return project_id, await fleet.log_in(site, access.user, access.password, name)
 
 
-async def set_quota(
-    fleet: Fleet, access: Access, site: int, project_id: str, instances: int, cores: int
-) -> None:
-    path, limits = quota_order(project_id, instances, cores)
-    await fleet.insist(site, "PUT", path, access.admin_token, limits, [200])
+async def set_quota(fleet: Fleet, access: Access, site: int, project_id: str, *limits: int) -> None:
+    """The limits are those of `quota_order`."""
+    path, body = quota_order(project_id, *limits)
+    await fleet.insist(site, "PUT", path, access.admin_token, body, [200])

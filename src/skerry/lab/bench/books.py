@@ -5,12 +5,15 @@ overlapping calls explains it. Times are this process's monotonic seconds.
 """
 
 import math
+import operator
 from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import msgspec
 
-from skerry.lab.bench.workload import Tenant
+from skerry.lab.bench.traces import Amount
+from skerry.lab.bench.workload import RAM_MB_PER_CORE, Tenant
 
 NEVER = math.inf
 REMEMBER_GONE_S = 60.0
@@ -31,6 +34,11 @@ class Vm:
     # None unless a resize may be under way; then the other size.
     other_cores: int | None = None
     resized_at: float = -NEVER
+    ram_mb_a_core: int = RAM_MB_PER_CORE
+
+    def amount(self, instances: int, cores: int) -> Amount:
+        """So many cores, with the RAM that goes with them in this VM."""
+        return Amount(instances, cores, cores * self.ram_mb_a_core)
 
 
 class _Flavor(msgspec.Struct, gc=False):
@@ -53,30 +61,32 @@ class Books:
         self.base: list[Vm] = []
         self.recent: deque[Vm] = deque(maxlen=math.ceil(tenant.mean_vms / 20))
         self.unknown_launches = 0
+        self.sites_used: set[int] = set()
+        self._limits = tenant.limits
         self.listed: set[str] = set()
         self._gone: dict[str, Vm] = {}
         self._gone_order: deque[Vm] = deque()
         # What is certainly charged; and running totals of what may have been, and was freed.
-        self._certain = [0, 0]
-        self._asked = [0, 0]
-        self._freed = [0, 0]
+        self._certain = [0, 0, 0]
+        self._asked = [0, 0, 0]
+        self._freed = [0, 0, 0]
 
-    def ask(self, instances: int, cores: int) -> tuple[int, int]:
+    def ask(self, amount: Amount) -> list[int]:
         """Note a request for quota. The result is for `had_room`."""
-        _add(self._asked, instances, cores)
-        return self._freed[0], self._freed[1]
+        _add(self._asked, amount)
+        return self._freed.copy()
 
-    def free(self, instances: int, cores: int) -> None:
-        _add(self._freed, instances, cores)
+    def free(self, amount: Amount) -> None:
+        _add(self._freed, amount)
 
-    def had_room(self, freed_before: tuple[int, int]) -> bool:
+    def had_room(self, freed_before: list[int]) -> bool:
         """Whether the quota had room for a request all through its wait."""
-        return self._fits(self._asked[0] - freed_before[0], self._asked[1] - freed_before[1])
+        return self._fits(map(operator.sub, self._asked, freed_before))
 
-    def charge(self, instances: int, cores: int) -> str | None:
-        _add(self._certain, instances, cores)
-        if not self._fits(*self._certain):
-            return f"{self.project_id} holds {self._certain} instances and cores, past its quota"
+    def charge(self, amount: Amount) -> str | None:
+        _add(self._certain, amount)
+        if not self._fits(self._certain):
+            return f"{self.project_id} holds {Amount(*self._certain)}, past its quota"
         return None
 
     def note_gone(self, vm: Vm, now: float) -> None:
@@ -85,7 +95,7 @@ class Books:
 
     def note_deleted(self, vm: Vm) -> None:
         """Its quota counts as free from now on, and the closing audit must not find it."""
-        self.free(1, max(vm.cores, vm.other_cores or 0))
+        self.free(vm.amount(1, max(vm.cores, vm.other_cores or 0)))
         self._gone[vm.id] = self.live.pop(vm.id)
         self._gone_order.append(vm)
         while self._gone_order[0].delete_sent_at < vm.delete_sent_at - REMEMBER_GONE_S:
@@ -136,10 +146,9 @@ class Books:
                 return f"{vm.id} is missing, {true_at - vm.acked_at:.3f} s past the stated age"
         return None
 
-    def _fits(self, instances: int, cores: int) -> bool:
-        return instances <= self.tenant.instances_limit and cores <= self.tenant.cores_limit
+    def _fits(self, used: Iterable[int]) -> bool:
+        return all(map(operator.le, used, self._limits))
 
 
-def _add(totals: list[int], instances: int, cores: int) -> None:
-    totals[0] += instances
-    totals[1] += cores
+def _add(totals: list[int], amount: Amount) -> None:
+    totals[:] = map(operator.add, totals, amount)

@@ -11,10 +11,17 @@ from skerry.lab.bench.books import NEVER, Books, Shown, Vm
 from skerry.lab.bench.client import BROKEN, NOT_SENT, Answer
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet
+from skerry.lab.bench.traces import Amount
 from skerry.lab.bench.workload import Workload, draw_cores
 
 OWN_SITE_LAUNCH = "launch at its own site"
 WAITED_FOR_RIGHTS = "  after a wait for rights"
+RIGHTS_IN_HAND = "  with rights in hand"
+# Every earlier launch of the tenant was at the same site.
+ONE_SITE = "  of a tenant with one site"
+ONE_SITE_WAITED = "  of a tenant with one site, after a wait"
+OVER_QUOTA = "  refused at its limit"
+TIMED_OUT = "  refused with room, or not answered"
 TIMEOUT_MS = 10_000.0
 RETRY_AFTER_S = 0.1
 # Each site's launches are also timed apart, in periods this long.
@@ -47,16 +54,18 @@ class Calls:
         self._fleet, self._workload, self._random = fleet, workload, random
 
     async def launch(
-        self, books: Books, site: int, cores: int, entry: int, due: float
+        self, books: Books, site: int, size: Amount, entry: int, due: float
     ) -> Vm | None:
         server = {
             "name": f"{books.tenant.prefix}{self._random.getrandbits(48):012x}",
-            "flavorRef": flavor_id(cores),
+            "flavorRef": flavor_id(size.cores, size.ram_mb),
             "imageRef": IMAGE_ID,
             "availability_zone": self._fleet.sites[site]["name"],
             "networks": "auto",
         }
-        freed_before, sent_at, vm = books.ask(1, cores), now(), None
+        freed_before, sent_at, vm = books.ask(size), now(), None
+        is_only_site = books.sites_used == {site}
+        books.sites_used.add(site)
         while True:
             answer = await self._fleet.call(entry, "POST", SERVERS, books.token, {"server": server})
             if answer.status not in _NOTHING_DONE or now() > due + TIMEOUT_MS / 1000:
@@ -65,22 +74,30 @@ class Calls:
             await asyncio.sleep(float(answer.headers.get(b"retry-after", RETRY_AFTER_S)))
         took_ms = (now() - due) * 1000
         if answer.status == 202:
-            vm = Vm(answer.json()["server"]["id"], site, cores, sent_at, now())
+            vm = Vm(answer.json()["server"]["id"], site, size.cores, sent_at, now())
+            vm.ram_mb_a_core = size.ram_mb // size.cores
             books.live[vm.id] = vm
-            self._check(books.charge(1, cores))
+            self._check(books.charge(size))
             self._count("launched", due)
+            has_waited = b"skerry-waited-for-rights" in answer.headers
+            outcome = WAITED_FOR_RIGHTS if has_waited else RIGHTS_IN_HAND
         elif answer.status == 403 and not books.had_room(freed_before):
-            books.free(1, cores)
+            books.free(size)
             self._count("refused over quota", due)
+            outcome = OVER_QUOTA
         else:
             if answer.status in _UNKNOWN:
                 books.unknown_launches += 1
             else:
-                books.free(1, cores)
+                books.free(size)
                 self._count("refused with room", due)
             self._failed("launch", answer, due)
-            took_ms = max(took_ms, TIMEOUT_MS)
-        self._time_launch(books, site, entry, due, took_ms, answer)
+            took_ms, outcome = max(took_ms, TIMEOUT_MS), TIMED_OUT
+        if entry == site:
+            self._time_launch(books, site, due, took_ms, outcome, is_only_site)
+        else:
+            beyond_ms = took_ms - self._fleet.round_trip_ms(entry, site)
+            self._time("launch through another site, less its round trip", due, beyond_ms)
         return vm
 
     async def see_active(self, books: Books, vm: Vm, due: float) -> None:
@@ -126,7 +143,7 @@ class Calls:
 
     async def delete(self, books: Books, vm: Vm, entry: int, due: float, follow: bool) -> None:
         vm.delete_sent_at = now()
-        books.charge(-1, -min(vm.cores, vm.other_cores or vm.cores))
+        books.charge(vm.amount(-1, -min(vm.cores, vm.other_cores or vm.cores)))
         may_be_done = False
         while now() < due + FOLLOW_FOR_S:
             answer = await self._fleet.call(entry, "DELETE", f"{SERVERS}/{vm.id}", books.token)
@@ -150,8 +167,8 @@ class Calls:
             pass
         vm.other_cores = new
         # A move claims both sizes at once.
-        books.ask(0, new)
-        books.charge(0, min(old, new) - old)
+        books.ask(vm.amount(0, new))
+        books.charge(vm.amount(0, min(old, new) - old))
         order = {"resize": {"flavorRef": flavor_id(new)}}
         answer = await self._fleet.call(entry, "POST", path, books.token, order)
         self._time("resize", due, (now() - due) * 1000)
@@ -165,8 +182,8 @@ class Calls:
             if answer.status in (202, 204):
                 return self.figures.wrong(f"the resize of {vm.id} was accepted, but never ended")
             return self._failed("resize", answer, due)
-        books.free(0, old + new - vm.cores)
-        self._check(books.charge(0, vm.cores - min(old, new)))
+        books.free(vm.amount(0, old + new - vm.cores))
+        self._check(books.charge(vm.amount(0, vm.cores - min(old, new))))
         vm.other_cores, vm.resized_at = None, now()
 
     async def _wait_for(self, books: Books, vm: Vm, wanted: str, pause_s: float) -> bool:
@@ -183,15 +200,15 @@ class Calls:
         return False
 
     def _time_launch(
-        self, books: Books, site: int, entry: int, due: float, took_ms: float, answer: Answer
+        self, books: Books, site: int, due: float, took_ms: float, outcome: str, is_only_site: bool
     ) -> None:
-        if entry != site:
-            beyond_ms = took_ms - self._fleet.round_trip_ms(entry, site)
-            return self._time("launch through another site, less its round trip", due, beyond_ms)
         self._time(OWN_SITE_LAUNCH, due, took_ms)
         self._time(f"  with a {'tight' if books.tenant.is_tight else 'usual'} quota", due, took_ms)
-        waited = answer.status != 202 or b"skerry-waited-for-rights" in answer.headers
-        self._time(WAITED_FOR_RIGHTS if waited else "  with rights in hand", due, took_ms)
+        self._time(outcome, due, took_ms)
+        if is_only_site and outcome != OVER_QUOTA:
+            self._time(ONE_SITE, due, took_ms)
+            if outcome != RIGHTS_IN_HAND:
+                self._time(ONE_SITE_WAITED, due, took_ms)
         if due >= self.timed_from:
             self._time(f"second {self._second(due)}", due, took_ms)
             period = self._second(due) // PERIOD_S

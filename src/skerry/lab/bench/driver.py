@@ -2,7 +2,7 @@
 
 import asyncio
 import gc
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import closing
 from itertools import accumulate, groupby
@@ -15,18 +15,23 @@ from skerry.lab.bench.books import NEVER, Books, Vm
 from skerry.lab.bench.calls import FOLLOW_FOR_S, Calls, now
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
+from skerry.lab.bench.headlines import keep_apart
 from skerry.lab.bench.running import Running
+from skerry.lab.bench.traces import Amount, Life
 from skerry.lab.bench.workload import Launch, Tenant, Workload, pick
 from skerry.runtime.errors import Unavailable
 
 # For each launch. Following a VM to ACTIVE and to its end makes two more status calls.
-STATUS_CALLS, LISTINGS, RESIZES = 7.0, 1.0, 0.025
+STATUS_CALLS, LISTINGS = 7.0, 1.0
 LARGE_PAGE_SHARE = 0.01
 FILL_ATTEMPTS = 5
 # A burst's connections are opened this long before it. One process's handshakes would otherwise
 # queue behind each other for 30 ms, and be timed as the fleet's.
 CONNECT_AHEAD_S = 1.0
+# Launches at one site within a span this long are a burst.
+BURST_S = 0.05
 LATENESS = "lateness of the load itself"
+_NO_LAUNCH = Launch(NEVER, 0, 0, 0, 0, 0)
 
 
 class Driver:
@@ -37,6 +42,8 @@ class Driver:
         self._random = Random(seed)
         self._launches = workload.launches(tenants, Random(f"launches {seed}"))
         self._books: dict[int, Books] = {}
+        # The VMs of the fill that are deleted during the load, and when.
+        self._passing: list[tuple[Books, Vm, float]] = []
         self._running = Running(self._note_error)
         self._share = sum(tenant.share for tenant in tenants)
         self._lanes = max(8, round(self._share * min(2000, 12 * workload.site_count)))
@@ -46,19 +53,23 @@ class Driver:
     async def create_tenants(self) -> None:
         async def create(tenant: Tenant) -> None:
             where = self._fleet, self._access, tenant.sites[0]
-            project_id, token = await open_project(*where, tenant.number)
-            await set_quota(*where, project_id, tenant.instances_limit, tenant.cores_limit)
+            project_id, token = await open_project(*where, f"{self._workload.kind}-{tenant.number}")
+            await set_quota(*where, project_id, *tenant.limits)
             self._books[tenant.number] = Books(tenant, project_id, token)
             self.advance()
 
         await for_each(self._tenants, create, self._lanes)
 
     async def fill(self) -> None:
-        async def launch(wanted: tuple[Books, int, int]) -> None:
-            books, site, cores = wanted
+        async def launch(wanted: tuple[Books, Life]) -> None:
+            books, (_, dies_s, site, cores, ram_mb) = wanted
             for _ in range(FILL_ATTEMPTS):
-                if vm := await self.calls.launch(books, site, cores, site, now()):
+                if vm := await self.calls.launch(
+                    books, site, Amount(1, cores, ram_mb), site, now()
+                ):
                     books.base.append(vm)
+                    if dies_s < NEVER:
+                        self._passing.append((books, vm, dies_s))
                     return self.advance()
             name = self._fleet.sites[site]["name"]
             raise Unavailable(
@@ -66,7 +77,7 @@ class Driver:
                 f"use a new lab. The last failure: {self.calls.last_failure}"
             )
 
-        base = [(books, *vm) for books in self._books.values() for vm in books.tenant.base]
+        base = [(books, vm) for books in self._books.values() for vm in books.tenant.prefill()]
         self._random.shuffle(base)
         await for_each(base, launch, self._lanes)
         gc.collect()
@@ -78,8 +89,10 @@ class Driver:
         """Send each call when it is due, whether or not earlier ones were answered."""
         calls = self.calls
         calls.timed_from, calls.timed_until = start + warmup_s, start + warmup_s + seconds
+        for books, vm, dies_s in self._passing:
+            self._running.start(self._end(books, vm, start + dies_s, followed_share > 0))
         launches = self._connecting_ahead(self._launches)
-        launch = next(launches)
+        launch = next(launches, _NO_LAUNCH)
         others = self._other_calls(start) if reads else iter([(NEVER, self._status)])
         other_due, other = next(others)
         with closing(Alarm()) as alarm:
@@ -95,7 +108,7 @@ class Driver:
                     self._running.start(
                         self._live(launch, due, self._random.random() < followed_share)
                     )
-                    launch = next(launches)
+                    launch = next(launches, _NO_LAUNCH)
         if self._running.tasks:
             await asyncio.wait(self._running.tasks, timeout=3 * FOLLOW_FOR_S)
 
@@ -117,6 +130,7 @@ class Driver:
         await for_each(self._books.values(), compare, self._lanes // 4)
 
     async def figures(self) -> Figures:
+        keep_apart(self.calls.figures, self._workload.kind)
         return self.calls.figures
 
     async def clean_up(self) -> None:
@@ -132,13 +146,15 @@ class Driver:
 
     def _connecting_ahead(self, launches: Iterator[Launch]) -> Iterator[Launch]:
         coming: deque[Launch] = deque()
-        for at_s, together in groupby(launches, lambda launch: launch.at_s):
-            burst = list(together)
-            if len(burst) > 1:
-                self._running.start(self._fleet.open_ahead(burst[0].site, len(burst)))
-            coming += burst
-            while coming[0].at_s < at_s - CONNECT_AHEAD_S:
+        for _, group in groupby(launches, lambda launch: launch.at_s // BURST_S):
+            together = list(group)
+            for site, count in Counter(launch.site for launch in together).items():
+                if count > 1:
+                    self._running.start(self._fleet.open_ahead(site, count))
+            coming += together
+            while coming[0].at_s < together[0].at_s - CONNECT_AHEAD_S:
                 yield coming.popleft()
+        yield from coming
 
     def _other_calls(
         self, due: float
@@ -146,7 +162,7 @@ class Driver:
         self._everyone = list(self._books.values())
         self._steps = list(accumulate(books.tenant.share for books in self._everyone))
         kinds = (self._status, self._listing, self._resize)
-        steps = list(accumulate((STATUS_CALLS, LISTINGS, RESIZES)))
+        steps = list(accumulate((STATUS_CALLS, LISTINGS, self._workload.resizes_a_launch)))
         rate = self._share * self._workload.launches_per_s * steps[-1]
         while True:
             due += self._random.expovariate(rate)
@@ -156,17 +172,18 @@ class Driver:
         self.calls.figures.wrong(f"an answer could not be read: {error!r}")
 
     async def _live(self, launch: Launch, due: float, follow: bool) -> None:
-        books = self._books[launch.tenant]
-        vm = await self.calls.launch(
-            books, launch.site, launch.cores, self._entry(launch.site), due
-        )
+        books, size = self._books[launch.tenant], Amount(1, launch.cores, launch.ram_mb)
+        vm = await self.calls.launch(books, launch.site, size, self._entry(launch.site), due)
         if vm:
             books.recent.append(vm)
             if follow:
                 await self.calls.see_active(books, vm, due)
-            if due + launch.life_s < self.calls.timed_until:
-                await asyncio.sleep(due + launch.life_s - now())
-                await self.calls.delete(books, vm, self._entry(vm.site), now(), follow)
+            await self._end(books, vm, due + launch.life_s, follow)
+
+    async def _end(self, books: Books, vm: Vm, due: float, follow: bool) -> None:
+        if due < self.calls.timed_until:
+            await asyncio.sleep(due - now())
+            await self.calls.delete(books, vm, self._entry(vm.site), now(), follow)
 
     async def _status(self, due: float) -> None:
         books = self._any_tenant()

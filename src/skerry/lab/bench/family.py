@@ -11,7 +11,7 @@ from random import Random
 
 from skerry.lab.bench.habits import Habits, Mix, log_uniform
 from skerry.lab.bench.traces import Amount, Life, Trace, changes, peak
-from skerry.lab.bench.workload import RAM_MB_PER_CORE, plan_workload, zipf
+from skerry.lab.bench.workload import plan_workload, zipf
 from skerry.lab.geography import Position, region_centres, site_position
 from skerry.lab.settings import SITES_A_REGION, Settings
 
@@ -112,15 +112,9 @@ class StatedLoad:
 
     def tenant(self, number: int) -> Trace:
         tenant, random = self._workload.tenants[number], Random(f"{self._seed} tenant {number}")
-        prefill = [
-            Life(-math.inf, math.inf, site, cores, cores * RAM_MB_PER_CORE)
-            for site, cores in tenant.base
-        ]
         launches = []
-        for at_s, _, site, cores, life_s in self._workload.launches([tenant], random):
+        for at_s, _, site, cores, life_s, ram_mb in self._workload.launches([tenant], random):
             if at_s >= self._seconds:
                 break
-            launches.append(Life(at_s, at_s + life_s, site, cores, cores * RAM_MB_PER_CORE))
-        cores = tenant.cores_limit
-        limits = Amount(tenant.instances_limit, cores, cores * RAM_MB_PER_CORE)
-        return Trace(number, limits, prefill, launches)
+            launches.append(Life(at_s, at_s + life_s, site, cores, ram_mb))
+        return Trace(number, tenant.limits, tenant.prefill(), launches)

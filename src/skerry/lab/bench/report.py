@@ -8,13 +8,14 @@ import msgspec
 
 from skerry.lab.bench.calls import OWN_SITE_LAUNCH, WAITED_FOR_RIGHTS
 from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.headlines import KIND, headlines, table
 from skerry.lab.bench.usage import FLEET_ROLES
 from skerry.runtime.errors import Invalid
 
 PERCENTS = (50, 95, 99, 99.9, 100)
 SLOW_LAUNCH_MS = 50
 # Own-site launches, split finely. Only the JSON form has them.
-_FINE = ("second ", "period ")
+_FINE = ("second ", "period ", KIND)
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,10 @@ class Result:
     @property
     def wrong(self) -> int:
         return self.figures.counts["wrong"]
+
+    @property
+    def fleet_cores(self) -> float:
+        return sum(self.cores.get(role, 0) for role in FLEET_ROLES)
 
     @property
     def launch_percents(self) -> dict[str, float]:
@@ -73,7 +78,8 @@ class Result:
             for name in list(figures.durations)
         }
         derived = {"series": series, "launch_percents": self.launch_percents}
-        return vars(self) | {"figures": vars(figures) | derived}
+        kinds = {"kinds": headlines(figures), "fleet_cores": self.fleet_cores}
+        return vars(self) | kinds | {"figures": vars(figures) | derived}
 
     def lines(self) -> list[str]:
         figures = self.figures
@@ -93,10 +99,10 @@ class Result:
         lines.append("seconds: " + _listed(self.step_seconds, ".0f"))
         lines.append("mean resident MB: " + _listed(self.memory_mb, ".0f"))
         lines.append("cores: " + _listed(self.cores, ".2f"))
-        fleet_cores = sum(self.cores.get(role, 0) for role in FLEET_ROLES)
+        lines += ["", *table(headlines(figures)), ""]
         lines.append(
             f"{self.sites} sites, seed {self.seed}, {self.wrong} wrong answers, "
-            f"{fleet_cores:.2f} cores, "
+            f"{self.fleet_cores:.2f} cores, "
             f"launch p99 {figures.percentile_ms(OWN_SITE_LAUNCH, 99):.1f} ms"
         )
         return lines

@@ -17,7 +17,8 @@ from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
 from skerry.lab.bench.full_hosts import choose_hosts, empty_hosts, fill_hosts
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.shares import Shares, divide, spread
-from skerry.lab.bench.workload import FULLNESS, plan_workload
+from skerry.lab.bench.traced import check_room, trace_workload
+from skerry.lab.bench.workload import FULLNESS, STATED, Tenant, Workload, plan_workload
 from skerry.lab.wan.routes import RelayReport, combine
 from skerry.runtime.errors import Invalid
 
@@ -46,18 +47,16 @@ class Plan:
     part: int = 0
     parts: int = 1
     start_at: float | None = None
+    # The stated load alone, or kinds of the family side by side, each with tenants of its own.
+    kinds: tuple[str, ...] = (STATED,)
 
 
 def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
     fleet = Fleet(directory)
-    workload = plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)
-    access = uvloop.run(prepare(fleet))
-    rate = workload.launches_per_s / plan.parts
-    count = plan.processes or math.ceil(rate / LAUNCHES_PER_PROCESS_S)
-    ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
-    if plan.reads:
-        ours = spread(ours, LAUNCHES_PER_TENANT_PROCESS_S / workload.launches_per_s)
-    tenants = [tenant for share in ours for tenant in share]
+    workloads = _workloads(fleet, plan)
+    access = uvloop.run(prepare(fleet, [size for w in workloads for size in w.flavors()]))
+    ours = [(workload, own) for workload in workloads for own in _our_shares(workload, plan)]
+    tenants = [tenant for _, own in ours for tenant in own]
     base_vms = sum(len(tenant.base) for tenant in tenants)
     spared = leaders_of(directory) if plan.spare_leaders else []
     shares = Shares(
@@ -69,7 +68,7 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
                 access,
                 f"{plan.seed} {own[0].number}{own[0].prefix}",
             )
-            for own in ours
+            for workload, own in ours
         ]
     )
     step_seconds = {}
@@ -81,12 +80,14 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
         step_seconds[name] = time.monotonic() - started
 
     try:
-        full = choose_hosts(fleet.sites, plan.fullness)[plan.part :: plan.parts]
+        full = choose_hosts(fleet.sites, plan.fullness) if STATED in plan.kinds else []
+        full = full[plan.part :: plan.parts]
         say(f"Filling a few hosts ({len(full):,})")
         ballast_token = uvloop.run(fill_hosts(directory, access, full))
         step("create_tenants", "Creating tenants", len(tenants))
         step("fill", "Launching the long-lived VMs", base_vms)
-        say(f"Holding {workload.launches_per_s:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
+        rate = sum(workload.launches_per_s for workload in workloads)
+        say(f"Holding {rate:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
         figures = Figures()
         cores, memory_mb = _hold(shares, directory, plan, figures, say)
         time.sleep(SETTLE_S)
@@ -101,6 +102,26 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
         shares.close()
     sites = len(fleet.sites)
     return Result(plan.seed, plan.seconds, sites, figures, cores, memory_mb, step_seconds)
+
+
+def _workloads(fleet: Fleet, plan: Plan) -> list[Workload]:
+    if STATED in plan.kinds:
+        return [plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)]
+    positions, seconds = [site["position"] for site in fleet.sites], plan.warmup_s + plan.seconds
+    traced = [trace_workload(kind, plan.seed, positions, seconds, plan.load) for kind in plan.kinds]
+    check_room(fleet.sites, traced, seconds)
+    return [*traced]
+
+
+def _our_shares(workload: Workload, plan: Plan) -> list[list[Tenant]]:
+    """The tenants of each process on this machine. Only the stated load's can be sliced."""
+    can_slice = workload.kind == STATED
+    most = LAUNCHES_PER_PROCESS_S if can_slice else LAUNCHES_PER_TENANT_PROCESS_S
+    count = plan.processes or math.ceil(workload.launches_per_s / plan.parts / most)
+    ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
+    if can_slice and plan.reads:
+        return spread(ours, LAUNCHES_PER_TENANT_PROCESS_S / workload.launches_per_s)
+    return ours
 
 
 def _hold(

@@ -13,9 +13,13 @@ from itertools import accumulate
 from random import Random
 from typing import NamedTuple, TypeVar
 
+from skerry.lab.bench.traces import Amount, Life
+
 T = TypeVar("T")
 
+STATED = "stated"
 LAUNCHES_PER_SITE_S = 2000 / 300
+RESIZES_A_LAUNCH = 0.025
 TENANTS_PER_SITE = 5000 / 300
 # 400,000 VMs on 12,000 hosts of 144 cores.
 FULLNESS = 0.6875
@@ -41,6 +45,7 @@ class Launch(NamedTuple):
     site: int
     cores: int
     life_s: float
+    ram_mb: int
 
 
 @dataclass
@@ -56,6 +61,16 @@ class Tenant:
     cores_limit: int
     # Starts the names of its VMs. Each slice of a tenant has its own.
     prefix: str = "vm-"
+
+    @property
+    def limits(self) -> Amount:
+        return Amount(self.instances_limit, self.cores_limit, self.cores_limit * RAM_MB_PER_CORE)
+
+    def prefill(self) -> list[Life]:
+        return [
+            Life(-math.inf, math.inf, site, cores, cores * RAM_MB_PER_CORE)
+            for site, cores in self.base
+        ]
 
     def sliced(self, count: int) -> list["Tenant"]:
         """The same project as several senders, each with a part of its rate and of its VMs."""
@@ -79,6 +94,12 @@ class Workload:
     launches_per_s: float
     mean_life_s: float
     tenants: list[Tenant]
+    kind: str = STATED
+    resizes_a_launch: float = RESIZES_A_LAUNCH
+
+    def flavors(self) -> set[tuple[int, int]]:
+        """The cores and RAM of each."""
+        return {(cores, cores * RAM_MB_PER_CORE) for cores in FLAVOR_CORES}
 
     def launches(self, tenants: Sequence[Tenant], random: Random) -> Iterator[Launch]:
         """Those tenants' launches in time order, without end. A burst comes at one instant."""
@@ -97,8 +118,8 @@ class Workload:
             site = self.site_for(tenant, random)
             count = round(tenant.burst_size * random.uniform(0.75, 1.25)) if is_burst else 1
             for _ in range(count):
-                life_s = random.lognormvariate(life_mu, LIFE_SIGMA)
-                yield Launch(at_s, tenant.number, site, draw_cores(random), life_s)
+                life_s, cores = random.lognormvariate(life_mu, LIFE_SIGMA), draw_cores(random)
+                yield Launch(at_s, tenant.number, site, cores, life_s, cores * RAM_MB_PER_CORE)
 
     def site_for(self, tenant: Tenant, random: Random) -> int:
         if random.random() < ANYWHERE_SHARE:

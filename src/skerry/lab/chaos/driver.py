@@ -9,11 +9,11 @@ from itertools import accumulate
 from random import Random
 
 from skerry.lab.bench.accounts import Access
-from skerry.lab.bench.driver import LARGE_PAGE_SHARE, LATENESS, LISTINGS, RESIZES, STATUS_CALLS
+from skerry.lab.bench.driver import LARGE_PAGE_SHARE, LATENESS, LISTINGS, STATUS_CALLS
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import Fleet, for_each
 from skerry.lab.bench.running import Running
-from skerry.lab.bench.workload import Tenant, Workload, draw_cores, pick
+from skerry.lab.bench.workload import RESIZES_A_LAUNCH, Tenant, Workload, draw_cores, pick
 from skerry.lab.chaos.accounts import PLENTY, open_account
 from skerry.lab.chaos.ending import Ending, Subject
 from skerry.lab.chaos.habits import Habits
@@ -130,7 +130,7 @@ class Driver:
         self._running.start(self._crowd_sites(self._crowd))
         self._running.start(self._seek_room())
         kinds = (self._status, self._listing, self._resize)
-        steps = list(accumulate((STATUS_CALLS, LISTINGS, RESIZES)))
+        steps = list(accumulate((STATUS_CALLS, LISTINGS, RESIZES_A_LAUNCH)))
         rate = self._share * self._workload.launches_per_s * steps[-1]
         began = other_due = now()
         launch = next(self._launches)
