@@ -6,7 +6,7 @@ BUGS = Bugs("fleet")
 plant = BUGS.plant
 
 
-@plant("mapper.transaction.Transaction.while_room", "progress: every task ends")
+@plant("mapper.transaction.Transaction.while_room", "progress: every task ends", "crash (TooLarge)")
 def bound_a_batch_only_by_its_count(_while_room, _tx, items):
     return items
 

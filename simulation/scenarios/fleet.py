@@ -56,6 +56,7 @@ AFTERMATH_S = 3.0
 # With the largest records, hosts and limits are this many times as large, to make room for floods.
 BULKY_SCALE = 8
 FLOOD_SERVERS = 70
+FLOOD_S = 2.0
 
 Values = dict[bytes, bytes | None]
 
@@ -104,13 +105,15 @@ class FleetScenario:
             add_largest_flavor(fleet.admin, has_specs=self.chance.random() < 0.4)
         load = Load(fleet, sites_stay_up=self.style == "wan")
         effects, reads = Effects(world, records), Reads(world, records)
-        self.tenants = tenants = Tenants(load, records, effects, reads, clients, is_bulky)
+        tenants = Tenants(load, records, effects, reads, clients, is_bulky)
         self.admins = admins = Admins(load, records, [c.project_id for c in clients], self.scale)
         admins.set_first_limits()
         seekers = Seekers(load, records, clients)
 
         habits = tenants.habits | admins.habits | seekers.habits
         load.start(habits, MEAN_REQUEST_GAP_S * self.pace)
+        if is_bulky:
+            self._flood(tenants)
         world.run_for(DIRECTORY_SPREAD_S if self.style == "wan" else self.chance.uniform(0, 2))
         targets = {
             group: Target(
@@ -183,18 +186,16 @@ class FleetScenario:
             kinds, favoured = own | {"lose_one_node": self._lose_one_node}, tuple(own)
         else:
             kinds, favoured = own | KINDS | {"repair": repairs.strike}, (*own, *["repair"] * 3)
-        storm = Storm(self.world, targets, kinds, MEAN_FAULT_GAP_S, self.pace, favoured)
-        if self.style == "bulky":
-            self.world.after(self.chance.uniform(0, STORM_S / 2), self._flood, storm)
-        return storm
+        return Storm(self.world, targets, kinds, MEAN_FAULT_GAP_S, self.pace, favoured)
 
-    def _flood(self, storm: Storm) -> None:
-        site = storm.chance.choice(self.fleet.sites)
-        storm.note("flood %s", site)
-        agent = self.fleet.agent(site)
-        agent.kill()
-        storm.later(agent.start, shortest_s=2.0)
-        self.tenants.flood(site, FLOOD_SERVERS)
+    def _flood(self, tenants: Tenants) -> None:
+        """Before the storm, which would refuse most of it. The agent returns during the storm."""
+        site = self.chance.choice(self.fleet.sites)
+        log.info("FAULT flood %s", site)
+        self.fleet.agent(site).kill()
+        tenants.flood(site, FLOOD_SERVERS)
+        self.world.run_for(FLOOD_S)
+        self.world.after(self.chance.uniform(2, STORM_S), self.fleet.agent(site).start)
 
     def _cut_site(self, storm: Storm) -> None:
         site, internet = storm.chance.choice(self.fleet.sites), self.world.internet

@@ -36,7 +36,7 @@ from skerry.models.servers import GuestSetup, Server
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.batches import until_full
-from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
+from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, TooLarge
 
 # Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
 ROUND_S = 5.0
@@ -185,7 +185,9 @@ class Sessions:
             try:
                 if rest := taken.result():
                     self._commit_reports(session, rest, 0.0)
-            except SkerryError:
+            except SkerryError as error:
+                if isinstance(error, TooLarge):
+                    self._homes.runtime.report_bug(error, "taking an agent's reports")
                 if session.number in self._sessions:
                     self._end([session])
 
