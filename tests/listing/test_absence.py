@@ -182,3 +182,13 @@ def test_kept_rows_stay_current_when_the_index_that_gave_them_is_lost(fleet):
         fleet.heal()
         index.start()
         fleet.world.run_for(40)
+
+
+def test_one_cut_site_holds_up_no_search_and_no_create_at_the_others(fleet):
+    open_till(fleet)
+    cut(fleet)
+    elsewhere = fleet.tenant.at("site-002")
+    search = elsewhere.list("name=scales")
+    assert found(search) == {}
+    assert search.headers["skerry-unavailable-sites"] == "1"
+    elsewhere.launch(name="scales").expect(202)
