@@ -43,6 +43,8 @@ RIGHTS = {
     "agent.attach": OWN_AGENT,
     "agent.exchange": OWN_AGENT,
     "agent.setup": OWN_AGENT,
+    "agent.blueprint": OWN_AGENT,
+    "agent.console_poll": OWN_AGENT,
     "care.poll": OWN_AGENT,
     "care.answer": OWN_AGENT,
     # Carriers.
@@ -82,6 +84,7 @@ RIGHTS = {
     "compute.recall": NODES | USER,
     "compute.act": NODES | USER,
     "compute.show": NODES | USER,
+    "compute.console": NODES | USER,
     "compute.user_data": NODES | USER,
     "compute.history": NODES | USER,
     "compute.proven_pins": REGIONS,

@@ -7,6 +7,7 @@ guest with its claim, so it needs no memory of its own.
 
 import asyncio
 import logging
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -14,22 +15,27 @@ from skerry.agent.driver import Driver, GuestFailure
 from skerry.compute.lifecycle import STEPS
 from skerry.compute.protocol import (
     ATTACH,
+    BLUEPRINT,
+    CONSOLE_POLL,
     EXCHANGE,
     HELLO,
     HOLD_S,
     MAX_ERROR_LENGTH,
     MAX_REPORTS,
     SETUP,
+    ConsolePoll,
     Exchange,
     Inventory,
     Report,
-    Setup,
     Welcome,
 )
 from skerry.models.hosts import Guest
-from skerry.net.rpc import Rpc
+from skerry.net.rpc import Method, Rpc
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Conflict, SkerryError
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
 
 log = logging.getLogger(__name__)
 
@@ -57,7 +63,10 @@ class Agent:
         self._is_waiting_for_news = False
         self._has_late_reports = asyncio.Event()
         self._fetches = asyncio.Semaphore(MAX_SETUPS_AT_ONCE)
+        self._real_hosts = frozenset(host.name for host in driver.hosts if host.real_guests)
         self._runtime.spawn(self._run(), "agent")
+        if self._real_hosts:
+            self._runtime.spawn(self._serve_consoles(), "serve consoles")
 
     async def _run(self) -> None:
         backoff = Backoff(self._runtime.random, FIRST_BACKOFF_S, MAX_BACKOFF_S)
@@ -88,6 +97,7 @@ class Agent:
         self.attached.set()
         failures: list[SkerryError] = []
         reporter = self._runtime.spawn(self._report_late(welcome, failures), "late reports")
+        watcher = self._runtime.spawn(self._watch(failures), "watch guests")
         try:
             revision = welcome.revision
             while not failures:
@@ -95,6 +105,26 @@ class Agent:
             raise failures[0]
         finally:
             reporter.cancel()
+            watcher.cancel()
+
+    async def _watch(self, failures: list[SkerryError]) -> None:
+        """The next session tells the site, as it compares every guest."""
+        await self._driver.watch()
+        failures.append(Conflict("A guest has changed by itself."))
+
+    async def _serve_consoles(self) -> None:
+        rpc = self._rpc
+        poll = idle = ConsolePoll(self._real_hosts)
+        while True:
+            try:
+                ask = await rpc.call_group(rpc.site, CONSOLE_POLL, poll, HOLD_S + CALL_TIMEOUT_S)
+                poll = idle
+                if ask is not None:
+                    text = await self._driver.console(ask.host, ask.server_id)
+                    poll = replace(idle, ticket=ask.ticket, log=text)
+            except (SkerryError, GuestFailure) as error:
+                log.debug("cannot serve consoles: %s", error)
+                await asyncio.sleep(MAX_BACKOFF_S)
 
     async def _attach(self, welcome: Welcome, host: str) -> list[tuple[str, Guest]]:
         guests = self._driver.guests(host)
@@ -166,6 +196,7 @@ class Agent:
 
     async def _carry_out(self, host: str, wanted: Guest) -> None:
         key, error = (host, wanted.server_id), None
+        await self._driver.settle(*key)
         found = self._driver.guest(*key)
         if found is not None and found.generation > wanted.generation:
             self._runtime.counts["stale_instructions"] += 1
@@ -176,8 +207,10 @@ class Agent:
         elif found != wanted:
             is_fresh = found is None or wanted.task == STEPS["rebuild"].task
             try:
-                setup = await self._fetch_setup(key) if is_fresh and wanted.has_setup else None
-                await self._driver.apply(host, wanted, setup)
+                setup = await self._fetch(SETUP, key) if is_fresh and wanted.has_setup else None
+                is_real = host in self._real_hosts
+                blueprint = await self._fetch(BLUEPRINT, (*key, is_fresh)) if is_real else None
+                await self._driver.apply(host, wanted, setup, blueprint)
             except GuestFailure as failure:
                 error = str(failure)[:MAX_ERROR_LENGTH]
                 log.warning("%s of %s on %s failed: %s", wanted.task, key[1], host, error)
@@ -189,13 +222,13 @@ class Agent:
         if self._is_waiting_for_news:
             self._has_late_reports.set()
 
-    async def _fetch_setup(self, guest: tuple[str, str]) -> Setup | None:
+    async def _fetch(self, method: Method[Request, Reply], request: Request) -> Reply:
         rpc = self._rpc
         while True:
             try:
                 async with self._fetches:
                     return await rpc.call_group(
-                        rpc.site, SETUP, guest, CALL_TIMEOUT_S, HEDGE_AFTER_S
+                        rpc.site, method, request, CALL_TIMEOUT_S, HEDGE_AFTER_S
                     )
             except Conflict as lost:
                 raise GuestFailure(lost.message) from None

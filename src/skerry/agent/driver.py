@@ -3,12 +3,18 @@
 from typing import Protocol
 
 from skerry.compute.orders import HostSpec
-from skerry.compute.protocol import Setup
+from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import Guest, Ratios
+from skerry.models.servers import Shape
 
 
 class GuestFailure(Exception):
     """The hypervisor could not do it, and left the guest as it was, or absent if it was."""
+
+
+def fits(wanted: Shape, held: Shape, free: Shape) -> bool:
+    """A guest may keep what it holds, even on a host that is over its capacity."""
+    return (free.at_least(Shape()) + held).covers(wanted)
 
 
 class Driver(Protocol):
@@ -16,18 +22,35 @@ class Driver(Protocol):
     def hosts(self) -> list[HostSpec]: ...
 
     def guests(self, host: str) -> list[Guest]:
-        """Each guest, as the last instruction that took effect on it."""
+        """Each guest, as the last instruction that took effect on it, with the power last seen."""
 
     def guest(self, host: str, server_id: str) -> Guest | None: ...
 
     def allow_overcommit(self, ratios: Ratios) -> None: ...
 
-    async def apply(self, host: str, wanted: Guest, setup: Setup | None = None) -> None:
+    async def settle(self, host: str, server_id: str) -> None:
+        """Wait until nothing is being done to the guest."""
+
+    async def watch(self) -> None:
+        """Return once a guest has changed unasked. It also starts those that the host's restart
+        stopped, so it runs only while the site knows of them and can have them removed."""
+
+    async def console(self, host: str, server_id: str) -> bytes:
+        """The end of the guest's log."""
+
+    async def apply(
+        self,
+        host: str,
+        wanted: Guest,
+        setup: Setup | None = None,
+        blueprint: Blueprint | None = None,
+    ) -> None:
         """Create, change or remove the guest, or raise GuestFailure.
 
-        `setup` comes with a guest that is to be created or rebuilt, if it has one. A guest that
-        does not fit must be refused, whatever the records say. The call is cancelled when a newer
-        instruction comes, and must by then have taken effect wholly or not at all.
+        `setup` comes with a guest that is to be created or rebuilt, if it has one. A host with
+        real guests gets a `blueprint` with all but a removal. A guest that does not fit must be
+        refused, whatever the records say. The call is cancelled when a newer instruction comes,
+        and must have taken effect wholly or not at all by the time that `settle` returns.
 
         A driver must refuse `wanted.options` that it cannot honour, not ignore them.
         """

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import msgspec
 
-from skerry.agent.driver import GuestFailure
+from skerry.agent.driver import GuestFailure, fits
 from skerry.agent.record import Event, RecordFile, read_events
 from skerry.compute.orders import HostSpec
-from skerry.compute.protocol import Setup
+from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import Guest, Ratios
 from skerry.models.servers import Shape
 
@@ -68,7 +68,22 @@ class FakeHypervisor:
     def allow_overcommit(self, ratios: Ratios) -> None:
         self._ratios = ratios
 
-    async def apply(self, host: str, wanted: Guest, setup: Setup | None = None) -> None:
+    async def settle(self, host: str, server_id: str) -> None:
+        """Each change takes effect in one step."""
+
+    async def watch(self) -> None:
+        await asyncio.Event().wait()
+
+    async def console(self, host: str, server_id: str) -> bytes:
+        return b""
+
+    async def apply(
+        self,
+        host: str,
+        wanted: Guest,
+        setup: Setup | None = None,
+        blueprint: Blueprint | None = None,
+    ) -> None:
         faults = self.faults
         if wanted.power == "absent":
             verb, delay_ms, fails_on = "remove", faults.remove_ms, faults.remove_fails_on
@@ -98,7 +113,7 @@ class FakeHypervisor:
         current = self.guest(host, wanted.server_id)
         held = current.shape if current else Shape()
         free = self._ratios.stretch(self._physical[host]) - self._used[host]
-        if not (free.at_least(Shape()) + held).covers(wanted.shape):
+        if not fits(wanted.shape, held, free):
             if len(self.overcommit_attempts) < MAX_OVERCOMMIT_ATTEMPTS_KEPT:
                 attempt = Event.of("overcommit", _now_ms(), host, wanted)
                 self.overcommit_attempts.append(attempt)

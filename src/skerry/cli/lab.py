@@ -124,6 +124,11 @@ def lab() -> None:
 @dir_option
 @shape_options
 @click.option(
+    "--driver",
+    type=click.Choice(["fake", "libvirt"]),
+    help="libvirt boots real guests; see docs/guests.md.  [default: fake]",
+)
+@click.option(
     "--machine",
     type=click.IntRange(0),
     metavar="K",
@@ -227,7 +232,7 @@ def status(directory: Path, as_json: bool, names: tuple[str, ...]) -> None:
         (*columns, "detail"),
         (
             [*(row[column] for column in columns), row["detail"] or ("cut off" * row["cut"])]
-            for row in report["nodes"] + report["agents"] + report["relays"]
+            for row in report["nodes"] + report["agents"] + report["relays"] + report["services"]
         ),
     )
     if wan := report["wan"]:

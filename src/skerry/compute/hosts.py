@@ -53,6 +53,8 @@ def register(tx: Transaction, site: Group, specs: list[HostSpec]) -> list[Host]:
             host = tx.add(new)
         elif host.physical != spec.shape:
             host = tx.put(replace(host, **sizes))
+        if host.real_guests != spec.real_guests:
+            host = tx.put(replace(host, real_guests=spec.real_guests))
         registered.append(host)
     return registered
 

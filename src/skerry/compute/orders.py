@@ -124,11 +124,13 @@ Action = (
 )
 
 
-class HostSpec(msgspec.Struct, frozen=True):
+class HostSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     vcpus: int
     ram_mb: int
     disk_gb: int
+    # Set by the host's driver.
+    real_guests: bool = False
 
     @property
     def shape(self) -> Shape:

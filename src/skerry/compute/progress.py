@@ -30,7 +30,7 @@ from skerry.models.servers import (
     UnconfirmedResize,
 )
 from skerry.quota import SiteQuota
-from skerry.runtime.errors import NoCapacity
+from skerry.runtime.errors import Conflict, NoCapacity
 
 MAX_HOSTS_TRIED = 3
 
@@ -126,6 +126,7 @@ class Progress:
 
     def evacuate(self, tx: Transaction, server: Server, named_host: str | None) -> Server:
         assert server.host is not None
+        _check_may_leave(claims.host_named(tx, server.host), server, "be evacuated")
         host = self._scheduler.choose(tx, _need(server, server.flavor, named_host))
         claims.release(tx, claims.claim_on(tx, server.host, server.id))
         server = _entering(server, STEPS["evacuate"])
@@ -146,7 +147,10 @@ class Progress:
         new = flavor or server.flavor
         either = claim.reserved.at_least(new.shape)
         stays = flavor and suits(target, new) and (target.free + claim.reserved).covers(either)
+        if target.real_guests and new.disk_gb < server.flavor.disk_gb:
+            raise Conflict(f"The disk of instance {server.id} cannot shrink. Nothing was done.")
         if not stays:
+            _check_may_leave(target, server, "take that flavor there" if flavor else "migrate")
             target = self._scheduler.choose(tx, _need(server, new, named_host))
         move = Move(server.host, target.name, server.flavor, new, confirms_itself)
         moving = replace(server, move=move, host_was_named=named_host is not None)
@@ -293,7 +297,8 @@ class Progress:
             else:
                 claims.reserve(tx, claim, move.old_flavor.shape)
             server = replace(server, failed_hosts=(*server.failed_hosts, claim.host))
-            if host := self._next_host(tx, server, move.new_flavor):
+            may_leave = not claims.host_named(tx, move.source).real_guests
+            if may_leave and (host := self._next_host(tx, server, move.new_flavor)):
                 return _leave_for(tx, replace(server, move=replace(move, target=host.name)), host)
         server = _with_fault(tx, server, error)
         if has_stopped:
@@ -325,6 +330,14 @@ class Progress:
 
 def in_error(tx: Transaction, server: Server, message: str) -> Server:
     return replace(_at_rest(_with_fault(tx, server, message)), status="ERROR")
+
+
+def _check_may_leave(host: Host, server: Server, action: str) -> None:
+    if host.real_guests:
+        raise Conflict(
+            f"Instance {server.id} has its disk on its host and cannot {action}: a move to "
+            "another host would lose the disk. Nothing was done."
+        )
 
 
 def _erase_password(tx: Transaction, server: Server) -> None:

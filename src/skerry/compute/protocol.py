@@ -15,6 +15,7 @@ from skerry.net.rpc import Method
 
 MAX_REPORTS = 256
 MAX_ERROR_LENGTH = 500
+MAX_CONSOLE_BYTES = 100 << 10
 # How long the leader holds an exchange that has no news. It is also the agent's heartbeat.
 HOLD_S = 2.0
 
@@ -67,8 +68,49 @@ class Setup(msgspec.Struct, frozen=True):
     admin_password: str | None
 
 
+class ImageSource(msgspec.Struct, frozen=True):
+    location: str
+    # It names a file on the host.
+    sha256: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
+    disk_format: str
+
+
+class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
+    """What only a real guest needs to be known of its server."""
+
+    name: str
+    site: str
+    network: str
+    # None if it was not asked for, is deleted, or has no location.
+    image: ImageSource | None = None
+    metadata: dict[str, str] = {}
+    key_name: str | None = None
+    launch_index: int = 0
+    has_more_disks: bool = False
+
+
+class ConsoleAsk(msgspec.Struct, frozen=True):
+    ticket: int
+    host: str
+    server_id: str
+
+
+class ConsolePoll(msgspec.Struct, frozen=True):
+    hosts: frozenset[str]
+    # The answer to the last poll's reply.
+    ticket: int = 0
+    log: Annotated[bytes, msgspec.Meta(max_length=MAX_CONSOLE_BYTES)] = b""
+
+
 HELLO = Method[list[HostSpec], Welcome]("agent.hello", list[HostSpec], Welcome)
 ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
 # Takes a host and a server's id, at any replica. User data is too bulky to ride on the feed.
 SETUP = Method[tuple[str, str], Setup | None]("agent.setup", tuple[str, str], Setup | None)
 EXCHANGE = Method[Exchange, News]("agent.exchange", Exchange, News)
+# Takes a host, a server's id and whether the image is wanted, at any replica.
+BLUEPRINT = Method[tuple[str, str, bool], Blueprint](
+    "agent.blueprint", tuple[str, str, bool], Blueprint
+)
+CONSOLE_POLL = Method[ConsolePoll, ConsoleAsk | None](
+    "agent.console_poll", ConsolePoll, ConsoleAsk | None
+)

@@ -1,9 +1,9 @@
 """Comparing a host's claims with the guests that its agent really found.
 
 They differ only by instructions in flight, unless the site was restored from a backup, a fence
-wrote off a task that had been carried out, or someone changed the hypervisor by hand. Then the
-guests are the newer truth: nothing is destroyed or booted to make them match, and whatever they
-occupy is claimed so that it is not sold again.
+wrote off a task that had been carried out, a guest stopped by itself, or someone changed the
+hypervisor by hand. Then the guests are the newer truth: nothing is destroyed or booted to make them
+match, and whatever they occupy is claimed so that it is not sold again.
 """
 
 from skerry.compute import addresses, claims, hosts
@@ -28,12 +28,12 @@ def to_compare(reader: Reader, host: str, guests: list[Guest]) -> list[Pair]:
 
 def put_off(reader: Reader, host: str, guests: list[Guest]) -> list[str]:
     """Servers whose guest is not what its claim says, and which a move keeps from showing that."""
-    found = {guest.server_id: guest.generation for guest in guests}
+    found = {guest.server_id: (guest.generation, guest.power) for guest in guests}
     return [
         claim.server_id
         for claim in reader.query(Claim).where(host=host)
         if claim.guest
-        and claim.guest.generation != found.get(claim.server_id)
+        and (claim.guest.generation, claim.guest.power) != found.get(claim.server_id)
         and (server := reader.get(Server, claim.server_id))
         and server.move
         and not is_awaited(server, claim)

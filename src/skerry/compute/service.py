@@ -10,6 +10,8 @@ from skerry.compute.actions import About, Act, Actions, no_such_server
 from skerry.compute.admin_calls import AdminGate, known_site
 from skerry.compute.affinity import Affinity
 from skerry.compute.aggregates import Aggregates, serve_aggregates
+from skerry.compute.blueprints import serve_blueprints
+from skerry.compute.consoles import CONSOLE, Consoles
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.key_life import KeyLife
 from skerry.compute.launch import RECALL, Launch, Launches, Recall
@@ -35,6 +37,7 @@ from skerry.models.servers import (
     site_number_of,
 )
 from skerry.quota import SiteQuota
+from skerry.runtime.errands import time_left
 from skerry.runtime.errors import (
     Conflict,
     Forbidden,
@@ -74,6 +77,8 @@ class Compute:
         Launches(homes, tokens, quota, scheduler)
         Actions(homes, tokens, progress)
         sessions = Sessions(homes, tokens, progress, Reconciler(quota, progress))
+        serve_blueprints(homes, tokens)
+        Consoles(homes, tokens)
         Upkeep(homes, progress)
         KeyLife(homes)
         serve_host_admin(homes, gate, progress, quota, sessions)
@@ -130,6 +135,15 @@ class Compute:
     async def user_data(self, caller: Caller, server_id: str) -> str | None:
         about = About(caller.token, server_id)
         return await self._homes.read(await self._home_of(server_id), actions.USER_DATA, about)
+
+    async def console(self, caller: Caller, server_id: str) -> bytes | None:
+        """The end of its console's log; None if its driver is the fake one."""
+        home, about = await self._home_of(server_id), About(caller.token, server_id)
+        homes = self._homes
+        try:
+            return await homes.rpc.call_group(home, CONSOLE, about, time_left(homes.runtime.clock))
+        except OutcomeUnknown as error:
+            raise Unavailable(f"Cannot read the console at {home}: {error}") from None
 
     async def history(self, caller: Caller, server_id: str) -> list[PastAction]:
         """Newest first."""

@@ -33,7 +33,7 @@ from skerry.directory import Tokens
 from skerry.mapper import Homes, RecordChange, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
 from skerry.models.servers import GuestSetup, Server
-from skerry.net.rpc import Method, nodes_and_operators
+from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, TooLarge
@@ -82,10 +82,10 @@ class Sessions:
         self._sessions: dict[int, Session] = {}
         self._waiting: list[asyncio.Future[None]] = []
         self._next_recheck = 0.0
-        homes.rpc.serve(HELLO, self._hello, self._is_own_agent)
-        homes.rpc.serve(ATTACH, self._attach, self._is_own_agent)
-        homes.rpc.serve(EXCHANGE, self._exchange, self._is_own_agent)
-        homes.rpc.serve(SETUP, self._setup, self._is_own_agent)
+        homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
+        homes.rpc.serve(ATTACH, self._attach, is_agent_of(homes.site))
+        homes.rpc.serve(EXCHANGE, self._exchange, is_agent_of(homes.site))
+        homes.rpc.serve(SETUP, self._setup, is_agent_of(homes.site))
         homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
         self._is_watching = False
         homes.while_leading(self._watch_liveness)
@@ -94,17 +94,14 @@ class Sessions:
         """Make the host's agent compare its guests with their claims afresh."""
         self._end([session for session in self._sessions.values() if host in session.hosts])
 
-    def _is_own_agent(self, peer: Identity) -> bool:
-        return peer.role == "agent" and peer.site == self._homes.site
-
     async def _hello(self, peer: Identity, specs: list[HostSpec]) -> Welcome:
         homes = self._homes
         names = frozenset(spec.name for spec in specs)
-        _require_hosts(peer, names)
-        self._require_leader()
+        require_hosts(peer, names)
+        require_leader(self._homes)
         site = homes.topology.group(homes.site)
         await homes.write_now(lambda tx: hosts.register(tx, site, specs))
-        self._require_leader()
+        require_leader(self._homes)
         if not self._is_watching:
             # Only now, so that a replica that has never led keeps no feed of claims.
             self._is_watching = True
@@ -150,7 +147,7 @@ class Sessions:
 
     async def _setup(self, peer: Identity, guest: tuple[str, str]) -> Setup | None:
         host, server_id = guest
-        _require_hosts(peer, frozenset([host]))
+        require_hosts(peer, frozenset([host]))
         reader = await self._homes.sync()
         claim = reader.get(Claim, host, server_id)
         is_theirs = claim is not None and not (claim.unknown or claim.tombstone)
@@ -237,10 +234,6 @@ class Sessions:
         if not change.done():
             change.set_result(None)
 
-    def _require_leader(self) -> None:
-        if not self._homes.is_leader:
-            raise Elsewhere(f"{self._homes.rpc.name} does not lead its site.", self._homes.leader)
-
     def _session(self, peer: Identity, number: int) -> Session:
         session = self._sessions.get(number)
         if session is None or session.agent != peer.name:
@@ -254,7 +247,7 @@ class Sessions:
         self._wake()
 
     async def _recheck(self, _peer: Identity, _request: None) -> list[str]:
-        self._require_leader()
+        require_leader(self._homes)
         clock = self._homes.runtime.clock
         # Attaching pauses an agent's work, so no caller may keep it at that.
         if clock.monotonic() >= self._next_recheck:
@@ -295,7 +288,16 @@ class Sessions:
             self._end(list(self._sessions.values()))
 
 
-def _require_hosts(peer: Identity, names: frozenset[str]) -> None:
+def is_agent_of(site: str) -> Allow:
+    return lambda peer: peer.role == "agent" and peer.site == site
+
+
+def require_leader(homes: Homes) -> None:
+    if not homes.is_leader:
+        raise Elsewhere(f"{homes.rpc.name} does not lead its site.", homes.leader)
+
+
+def require_hosts(peer: Identity, names: frozenset[str]) -> None:
     """An agent's certificate names one host, or is "SITE/..." and covers all of a site's."""
     if not names or not (peer.name.startswith(f"{peer.site}/") or names == {peer.name}):
         raise Forbidden(f"The certificate of {peer.name} is not for those hosts.")

@@ -148,10 +148,26 @@ def _image(context: Context, image: Image, is_new: bool) -> None:
     context.require("member", image.owner)
     if image.visibility in ("public", "community"):
         context.require("admin")
+    # Hosts fetch it from inside their site's network, and parse it.
+    if not context.is_admin and _source(image) != _source(context.tx.get(Image, image.id)):
+        raise Forbidden("Only an admin may say where an image's data is, or what it must be.")
+    if _source(image) and not (
+        image.location and image.sha256 and image.disk_format in ("qcow2", "raw")
+    ):
+        raise Invalid(
+            "An image with data needs skerry_location, skerry_sha256, and a disk_format of "
+            "qcow2 or raw."
+        )
     if is_new and not context.is_admin:
         _check_beside(context, image.id, image.owner)
         held = context.tx.query(Image).where(owner=image.owner)
         _check_room(held, MAX_IMAGES_PER_PROJECT, "images in one project")
+
+
+def _source(image: Image | None) -> tuple[str | None, ...]:
+    if image is None or not (image.location or image.sha256):
+        return ()
+    return image.location, image.sha256, image.disk_format
 
 
 def _credential(context: Context, credential: ApplicationCredential, is_new: bool) -> None:

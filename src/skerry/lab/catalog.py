@@ -16,10 +16,11 @@ IMAGES = {
     "cirros": "5e0c1f6a-3b1d-4c55-9a70-000000000001",
     "debian-12": "5e0c1f6a-3b1d-4c55-9a70-000000000002",
 }
+BOOTABLE_IMAGE = "5e0c1f6a-3b1d-4c55-9a70-000000000003"
 
 
-def add_catalog(admin: Client, demo_password: str) -> None:
-    """Safe to repeat after any failure."""
+def add_catalog(admin: Client, demo_password: str, bootable: dict[str, str] | None = None) -> None:
+    """Safe to repeat after any failure. `bootable` says where the image for real guests is."""
     for name, (flavor_id, vcpus, ram, disk) in FLAVORS.items():
         flavor = {"id": flavor_id, "name": name, "vcpus": vcpus, "ram": ram, "disk": disk}
         admin.send("POST", "/compute/v2.1/flavors", {"flavor": flavor}).expect(200, 409)
@@ -27,6 +28,10 @@ def add_catalog(admin: Client, demo_password: str) -> None:
         image = {"id": image_id, "name": name, "visibility": "public"}
         image |= {"disk_format": "qcow2", "container_format": "bare"}
         admin.send("POST", "/image/v2/images", image).expect(201, 409)
+    if bootable:
+        image = {"id": BOOTABLE_IMAGE, "name": "busybox", "visibility": "public"}
+        image |= {"disk_format": "raw", "container_format": "bare"}
+        admin.send("POST", "/image/v2/images", image | bootable).expect(201, 409)
     project = _ensure(admin, "project", {"name": "demo"})
     user = _ensure(admin, "user", {"name": "demo", "password": demo_password})
     admin.send("PUT", f"/identity/v3/projects/{project}/users/{user}/roles/member").expect(204)

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from typing import Any
 
 from skerry.agent.fake import Faults
+from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.lab import real_guests
 from skerry.lab.folder import Folder
 from skerry.lab.plan import Plan, extend, region_sizes
 from skerry.lab.reservations import AddressBlock
@@ -41,6 +43,9 @@ def claim_directory(folder: Folder) -> None:
 def create_lab(
     folder: Folder, settings: Settings, block: AddressBlock, api_ports: list[int], tell: Progress
 ) -> Plan:
+    if settings.driver == "libvirt":
+        real_guests.add_image(folder)
+        tell("built the guests' image")
     plan = Plan(settings, block, secrets.token_hex(16))
     extend(plan, dict(enumerate(region_sizes(settings), 1)), api_ports)
     with Register.create(folder.fleet, plan.inventory) as register:
@@ -62,7 +67,11 @@ def enrol(
             # Relative, so that the lab's directory can be moved or copied.
             fleet_map = directory / os.path.relpath(folder.fleet_map, directory)
             settings: dict[str, Any] = {"fleet_map": fleet_map}
-            if machine.role == "agent":
+            if machine.role == "agent" and plan.settings.driver == "libvirt":
+                socket = real_guests.socket_in(folder.libvirt(machine.site))
+                socket = directory / os.path.relpath(socket, directory)
+                settings |= {"driver": "libvirt", "libvirt": LibvirtSettings(socket=socket)}
+            elif machine.role == "agent":
                 settings["faults"] = Faults(boot_ms=plan.settings.boot_ms)
             elif plan.relays:
                 settings["source_host"] = source_ips[machine.site]

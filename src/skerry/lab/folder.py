@@ -17,6 +17,7 @@ class Folder:
         self.fleet_map = self.path / "fleet-map.json"
         self.seeded = self.path / "seeded"
         self.machines = self.path / "machines"
+        self.images = self.path / "images"
         self.logs = self.path / "logs"
         self.run = self.path / "run"
         self.wan = self.run / "wan.json"
@@ -27,6 +28,9 @@ class Folder:
 
     def data_dir(self, name: str) -> Path:
         return self.machines / name / "data"
+
+    def libvirt(self, site: str) -> Path:
+        return self.machines / site / "libvirt"
 
     def log(self, name: str) -> Path:
         return self.logs / f"{name.replace('/', '.')}.log"

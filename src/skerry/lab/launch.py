@@ -58,6 +58,8 @@ def up(
     plan = Plan.load(folder) if folder.plan.exists() else None
     settings = _changed(plan, options) if plan else _new(folder, options)
     machine = _machine(settings, machine)
+    if settings.driver == "libvirt" and settings.boot_ms:
+        raise Invalid("--boot-ms is for the fake driver. A real guest takes as long as it takes.")
     with _alone(folder):
         if lab.is_running:
             lab.down()
@@ -231,6 +233,8 @@ def _start_new_processes(lab: Lab, tell: Progress, barred: list[str]) -> None:
     new = [p for p in lab.processes() if p.pid is None and p.exit_code is None]
     for role, label in (
         ("relay", "WAN relays"),
+        ("images", "image servers"),
+        ("libvirt", "libvirt daemons"),
         ("region", "region nodes"),
         ("site", "site nodes"),
         ("agent", "agents"),

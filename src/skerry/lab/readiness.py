@@ -15,6 +15,7 @@ from skerry.lab.client import SERVERS, Client
 from skerry.lab.control import START_TIMEOUT_S, Lab
 from skerry.lab.creation import Progress
 from skerry.lab.plan import Plan
+from skerry.lab.real_guests import image_source
 from skerry.monitoring.health import health_of
 from skerry.node.operator import operate
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
@@ -64,7 +65,8 @@ def wait_until_serving(
     if is_new and machine == 0:
         wait.until("the fleet map to be published", lambda: asyncio.run(_publish(lab)))
         admin = wait.until("the admin to log in", lambda: entry.log_in(**cluster["admin"]))
-        wait.until("flavors and images", lambda: add_catalog(admin, plan.demo_password))
+        image = image_source(lab.folder, plan.block) if plan.settings.driver == "libvirt" else None
+        wait.until("flavors and images", lambda: add_catalog(admin, plan.demo_password, image))
         tell("added the accounts, flavors and images")
     wait.until("hosts", lambda: _check_agents(lab, [p.name for p in here if p.role == "agent"]))
     tell("every host is attached")

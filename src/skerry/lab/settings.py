@@ -17,6 +17,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     hosts: int = 40
     host_size: tuple[int, int, int] = (144, 589824, 4000)
     replicas: int = 3
+    driver: Literal["fake", "libvirt"] = "fake"
     boot_ms: int = 0
     loss: float = 0.0
     seed: int = 1

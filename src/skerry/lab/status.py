@@ -14,6 +14,8 @@ from skerry.node.operator import operate
 from skerry.runtime.errors import SkerryError, Unavailable
 from skerry.store.interface import Status
 
+_KINDS = {"site": "nodes", "region": "nodes", "agent": "agents", "relay": "relays"}
+
 
 def lab_status(lab: Lab, *names: str) -> dict[str, Any]:
     """All of this machine's processes, or those named."""
@@ -25,7 +27,7 @@ def lab_status(lab: Lab, *names: str) -> dict[str, Any]:
             return await operator.statuses(awake)
 
     statuses = asyncio.run(ask())
-    report: dict[str, Any] = {"nodes": [], "agents": [], "relays": [], "cut": cuts}
+    report: dict[str, Any] = {"nodes": [], "agents": [], "relays": [], "services": [], "cut": cuts}
     for process in processes:
         health = health_of(statuses[process.name]) if process.name in statuses else _seen(process)
         row = {
@@ -35,8 +37,7 @@ def lab_status(lab: Lab, *names: str) -> dict[str, Any]:
             "pid": process.pid,
             "cut": process.site in cuts,
         }
-        kind = f"{process.role}s" if process.role in ("agent", "relay") else "nodes"
-        report[kind].append(row | msgspec.structs.asdict(health))
+        report[_KINDS.get(process.role, "services")].append(row | msgspec.structs.asdict(health))
     return report | {"wan": _wan(lab)}
 
 

@@ -22,7 +22,7 @@ from typing import NoReturn
 
 import msgspec
 
-from skerry.lab import sockets
+from skerry.lab import real_guests, sockets
 from skerry.lab.cluster_file import write_cluster_file
 from skerry.lab.folder import Folder
 from skerry.lab.orders import Act, Answer, Down, Order, Process, ReadPlan, Reserve
@@ -114,6 +114,9 @@ class Supervisor:
         self._plan = Plan.load(self._folder)
         relays = [Process(relay_name(shard), "relay", "") for shard in range(self._plan.relays)]
         here = [Process(p.name, p.role, p.site) for p in self._plan.on_machine(self._machine)]
+        if self._plan.settings.driver == "libvirt":
+            here.append(Process(real_guests.IMAGE_SERVER, "images", ""))
+            here += [Process(f"{s.name}/libvirt", "libvirt", s.name) for s in self._plan.sites]
         for process in relays + here:
             self._processes.setdefault(process.name, process)
         self._is_changed = True
@@ -197,6 +200,11 @@ class Supervisor:
             relay = open_relay(self._folder, int(process.name.rpartition("-")[2]) - 1)
             node.notify(node.READY)
             relay.run()
+        elif process.role == "images":
+            assert self._plan is not None
+            real_guests.serve_images(self._folder, self._plan.block)
+        elif process.role == "libvirt":
+            real_guests.run_libvirt(self._folder.libvirt(process.site))
         elif process.role == "agent":
             node.run_agent(self._folder.config(process.name))
         else:

@@ -27,6 +27,9 @@ LongText = Annotated[str, Meta(max_length=65535)]
 Count = Annotated[int, Meta(ge=0, le=2**31 - 1)]
 Tags = Annotated[tuple[Name, ...], Meta(max_length=MAX_TAGS)]
 Properties = Annotated[dict[Name, Text], Meta(max_length=MAX_PROPERTIES)]
+# With no user or password, as everyone who sees the image sees this.
+Location = Annotated[str, Meta(max_length=2048, pattern=r"^https?://[\w.:\[\]-]+/[!-~]*\Z")]
+Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Visibility = Literal["public", "community", "shared", "private"]
 
 
@@ -138,7 +141,7 @@ class Flavor(DirectoryRecord, kw_only=True, frozen=True):
 
 @model("image", home="any", key=("id",), indexes=[("owner",)])
 class Image(DirectoryRecord, kw_only=True, frozen=True):
-    """A catalog entry. The bits are the hypervisor driver's business."""
+    """A catalog entry. Hosts with real guests fetch its data from `location`."""
 
     id: Name
     name: Text | None = None
@@ -155,6 +158,8 @@ class Image(DirectoryRecord, kw_only=True, frozen=True):
     properties: Properties = field(default_factory=dict)
     created_at: int = 0
     updated_at: int = 0
+    location: Location | None = None
+    sha256: Sha256 | None = None
 
 
 @model("key_pair", home="any", key=("user_id", "name"))

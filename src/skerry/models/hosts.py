@@ -55,6 +55,8 @@ class Host(Record, kw_only=True, frozen=True):
     fenced: bool = False
     # The metadata of its aggregates, as (key, value) pairs.
     traits: tuple[tuple[str, str], ...] = ()
+    # Its guests have consoles, and disks that cannot leave it.
+    real_guests: bool = False
 
     @property
     def id(self) -> str:

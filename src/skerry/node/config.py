@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from skerry.agent.fake import Faults
+from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.compute.orders import HostSpec
 from skerry.net.topology import Group
 from skerry.node.private_files import write_private
@@ -73,11 +74,18 @@ class NodeConfig(ProcessConfig, frozen=True, kw_only=True):
 
 
 class AgentConfig(ProcessConfig, frozen=True, kw_only=True):
-    driver: Literal["fake"]
+    driver: Literal["fake", "libvirt"]
     hosts: Annotated[tuple[HostSpec, ...], Meta(min_length=1)]
     faults: Faults = Faults()
+    libvirt: LibvirtSettings | None = None
 
     def __post_init__(self) -> None:
+        if (self.driver == "libvirt") != (self.libvirt is not None):
+            raise ValueError('Give a `libvirt` table with `driver = "libvirt"`, and only with it')
+        if self.driver != "fake" and self.faults != Faults():
+            raise ValueError("Only the fake driver takes `faults`")
+        if any(host.real_guests for host in self.hosts):
+            raise ValueError("`driver` says whether guests are real, so remove `real_guests`")
         delays = (self.faults.boot_ms, self.faults.change_ms, self.faults.remove_ms)
         if not all(0 <= delay <= MAX_DELAY_MS for delay in delays):
             raise ValueError(f"A delay in `faults` must be from 0 to {MAX_DELAY_MS} ms")

@@ -14,12 +14,14 @@ import ssl
 import tempfile
 from collections.abc import AsyncIterator, Callable
 from functools import partial
+from importlib.util import find_spec
 from pathlib import Path
 
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.agent.agent import Agent
+from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
 from skerry.api.server import serve_http
 from skerry.net.certificates import key_from_pem
@@ -95,6 +97,10 @@ def _open_node(config_path: Path) -> tuple[NodeConfig, TlsNetwork]:
 
 def _open_agent(config_path: Path) -> tuple[AgentConfig, TlsNetwork]:
     config = load_config(config_path, AgentConfig)
+    if config.libvirt and not (find_spec("libvirt") and find_spec("pycdlib")):
+        raise Invalid("The libvirt driver needs Skerry's `libvirt` extra. See docs/guests.md.")
+    if config.driver == "fake" and any(config.data_dir.glob("guests/*/*")):
+        raise Invalid(f"{config.data_dir} holds real guests, which the fake driver would abandon.")
     network = open_network(config.tls)
     if network.identity.role != "agent":
         raise Invalid(f"{config.tls.certificate} is not an agent's certificate.")
@@ -190,7 +196,7 @@ async def _node(
 async def _agent(
     path: Path, config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
 ) -> AsyncIterator[Caretaker]:
-    hypervisor = FakeHypervisor(list(config.hosts), config.data_dir, config.faults)
+    hypervisor = await _open_driver(config, runtime)
     rpc = Rpc(runtime, network, topology)
     agent = Agent(rpc, hypervisor)
     caretaker = Caretaker(rpc, network, config, path)
@@ -202,6 +208,17 @@ async def _agent(
 
     runtime.spawn(tell_when_attached(), "tell when attached")
     yield caretaker
+
+
+async def _open_driver(config: AgentConfig, runtime: Runtime) -> Driver:
+    hosts = list(config.hosts)
+    if config.libvirt is None:
+        return FakeHypervisor(hosts, config.data_dir, config.faults)
+    from skerry.agent.libvirt.hypervisor import LibvirtHypervisor
+
+    hypervisor = LibvirtHypervisor(runtime, hosts, config.data_dir, config.libvirt)
+    await hypervisor.open()
+    return hypervisor
 
 
 def _run(

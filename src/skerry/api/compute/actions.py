@@ -1,5 +1,6 @@
 """POST /servers/{id}/action: one table from Nova's actions to the compute service's."""
 
+import re
 from collections.abc import Callable
 from typing import Any, Literal, TypeVar
 
@@ -17,6 +18,7 @@ from skerry.api.compute.fields import (
     Text,
     flag,
     given,
+    number,
     reference,
     unsupported,
 )
@@ -29,6 +31,9 @@ from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict, Invalid
 
 T = TypeVar("T")
+
+# A guest must not be able to steer the terminal of whoever reads its console.
+_UNPRINTABLE = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 
 class _Reboot(Fields):
@@ -66,6 +71,10 @@ class _Evacuate(Fields):
 
 class _ResetState(Fields):
     state: Literal["active", "error"]
+
+
+class _ConsoleOutput(Fields):
+    length: Numeral | None = None
 
 
 class _Nothing(Fields):
@@ -169,8 +178,7 @@ UNSUPPORTED_ACTIONS = {
         "live migration": "os-migrateLive",
         "guest passwords": "changePassword",
         "crash dumps": "trigger_crash_dump",
-        "consoles": "os-getConsoleOutput os-getVNCConsole os-getSPICEConsole "
-        "os-getSerialConsole os-getRDPConsole",
+        "consoles": "os-getVNCConsole os-getSPICEConsole os-getSerialConsole os-getRDPConsole",
         "changing a server's network": "addFloatingIp removeFloatingIp addFixedIp removeFixedIp "
         "addSecurityGroup removeSecurityGroup resetNetwork injectNetworkInfo",
     }.items()
@@ -187,6 +195,8 @@ async def run_action(call: Call) -> Response:
     if len(body) != 1:
         raise Invalid("The body must name exactly one action.")
     ((name, argument),) = body.items()
+    if name == "os-getConsoleOutput":
+        return await _console_output(call, argument)
     if name not in ACTIONS:
         raise await _refusal(call, name)
     if name in ADMIN_ACTIONS:
@@ -194,6 +204,17 @@ async def run_action(call: Call) -> Response:
     parse, status = ACTIONS[name]
     server = await act(call, parse(call, argument))
     return await _rebuilding(call, server) if name == "rebuild" else Response(status)
+
+
+async def _console_output(call: Call, argument: Raw) -> Response:
+    length = _read(argument, _ConsoleOutput).length
+    count = -1 if length is None else number(length, "length", least=-1)
+    log = await call.services.compute.console(call.request.caller, call.request.params["id"])
+    if log is None:
+        raise unsupported("consoles on hosts with the fake driver")
+    lines = _UNPRINTABLE.sub("", log.decode(errors="replace")).splitlines(keepends=True)
+    first = 0 if count < 0 else max(0, len(lines) - count)
+    return json_response({"output": "".join(lines[first:])})
 
 
 async def _refusal(call: Call, name: str) -> Exception:

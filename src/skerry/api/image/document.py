@@ -6,7 +6,17 @@ from typing import Any, Literal
 import msgspec
 
 from skerry.mapper import replace
-from skerry.models.directory import Count, Image, Name, Properties, Tags, Text, Visibility
+from skerry.models.directory import (
+    Count,
+    Image,
+    Location,
+    Name,
+    Properties,
+    Sha256,
+    Tags,
+    Text,
+    Visibility,
+)
 from skerry.runtime.errors import Conflict, Forbidden, Invalid
 
 Json = dict[str, Any]
@@ -16,6 +26,8 @@ DiskFormat = Literal[
 ]
 ContainerFormat = Literal["ami", "ari", "aki", "bare", "ovf", "ova", "docker", "compressed"]
 _NO_DATA = dict.fromkeys(("size", "virtual_size", "checksum", "os_hash_algo", "os_hash_value"))
+# To a client these are properties: absent until they are set, and removable.
+_OPTIONAL = ("skerry_location", "skerry_sha256")
 _READ_ONLY = frozenset(
     [*_NO_DATA, "id", "status", "created_at", "updated_at", "self", "file", "schema", "locations"]
 )
@@ -34,6 +46,8 @@ class Attributes(msgspec.Struct):
     protected: bool = False
     hidden: bool = msgspec.field(default=False, name="os_hidden")
     tags: Tags = ()
+    location: Location | None = msgspec.field(default=None, name="skerry_location")
+    sha256: Sha256 | None = msgspec.field(default=None, name="skerry_sha256")
 
 
 _ATTRIBUTES = {field.encode_name: field.name for field in msgspec.structs.fields(Attributes)}
@@ -64,6 +78,7 @@ def view(image: Image) -> Json:
     return {
         **_writable(image),
         **_NO_DATA,
+        **({"os_hash_algo": "sha256", "os_hash_value": image.sha256} if image.sha256 else {}),
         "id": image.id,
         "status": image.status,
         "created_at": _timestamp(image.created_at),
@@ -99,7 +114,7 @@ def patched(image: Image, operations: list[Operation]) -> Image:
             raise Conflict(f"The image has no property {name[:255]!r}.")
         if operation.op != "remove":
             members[name] = operation.value
-        elif name in _ATTRIBUTES:
+        elif name in _ATTRIBUTES and name not in _OPTIONAL:
             raise Forbidden(f"The attribute {name} cannot be removed.")
         else:
             del members[name]
@@ -107,7 +122,8 @@ def patched(image: Image, operations: list[Operation]) -> Image:
 
 
 def _writable(image: Image) -> Json:
-    return image.properties | {name: getattr(image, field) for name, field in _ATTRIBUTES.items()}
+    found = image.properties | {name: getattr(image, field) for name, field in _ATTRIBUTES.items()}
+    return {name: value for name, value in found.items() if value or name not in _OPTIONAL}
 
 
 def _check_writable(name: str) -> None:

@@ -129,7 +129,7 @@ async def _no_data(request: Request) -> Response:
     raise HttpRefusal(
         400,
         "Skerry keeps the image catalog, but no image data. An image is active once it is "
-        "created; put the place of its data in a property that your hypervisor driver reads.",
+        "created; an admin says where its data is with skerry_location and skerry_sha256.",
     )
 
 

@@ -65,7 +65,8 @@ async def install(
     }
     config: NodeConfig | AgentConfig
     if machine.role == "agent":
-        config = AgentConfig(driver="fake", hosts=machine.hosts, **defaults | settings)
+        defaults["driver"] = "fake"
+        config = AgentConfig(hosts=machine.hosts, **defaults | settings)
     else:
         defaults["listen"] = listen_address(machine.address)
         defaults["token_key"] = save("token.key", key_to_pem(keys.token))

@@ -123,8 +123,10 @@ def _machine(row: Row, site: Site | None) -> Machine:
     if not name:
         raise ValueError("`name` is empty")
     if kind == "host":
-        size = (_whole_number(row, column) for column in ("vcpus", "ram_mb", "disk_gb"))
-        return Machine(name, "agent", row["site"], hosts=(HostSpec(name, *size),))
+        vcpus, ram_mb, disk_gb = (
+            _whole_number(row, column) for column in ("vcpus", "ram_mb", "disk_gb")
+        )
+        return Machine(name, "agent", row["site"], hosts=(HostSpec(name, vcpus, ram_mb, disk_gb),))
     if site is None:
         raise ValueError(f"`region` is empty on the first row of {row['site']}")
     if not row["address"]:

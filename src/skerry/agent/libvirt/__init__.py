@@ -1,0 +1,1 @@
+"""The driver for real guests. All but `settings` and `images` need the `libvirt` extra."""

@@ -1,0 +1,202 @@
+"""Guests as libvirt's domains. All calls block.
+
+A domain is a host's only if its metadata names that host. No call here acts on any other, and
+none is set to start by itself.
+"""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+from xml.etree import ElementTree
+from xml.sax.saxutils import quoteattr
+
+import libvirt
+
+from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt.config_drive import mac_of
+from skerry.agent.libvirt.files import GuestFiles
+from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.models.hosts import Guest
+from skerry.models.servers import Power
+
+NAMESPACE = "urn:skerry:guest"
+PROBE_LOOKS, PROBE_LOOK_EVERY_S = 100, 0.05
+# A boot sector. A broken KVM may run the BIOS, and fail only in protected mode.
+PROBE = bytes.fromhex(
+    "fa 31c0 8ed8"  # cli; xor ax, ax; mov ds, ax
+    "0f0116277c"  # lgdt [0x7c27]
+    "0f20c0 0c01 0f22c0"  # set the protection bit of cr0
+    "ea177c0800"  # jmp 8:0x7c17
+    "9c 0e 681f7c0000 cf"  # return from a pretended interrupt, to 0x7c1f
+    "66baf803 b021 ee f4"  # write "!" to the serial port; hlt
+    "0f00 277c0000 0000"  # the table's limit and address, in its unused first entry
+    "ffff0000009acf00"  # a flat 32-bit code segment
+).ljust(510, b"\0") + bytes.fromhex("55aa")
+
+# A session's client would otherwise start a daemon of its own, which would end with the agent.
+os.environ["LIBVIRT_AUTOSTART"] = "0"
+# Every error is raised too, so libvirt need not print it.
+libvirt.registerErrorHandler(lambda *_: None, None)
+
+
+class Domains:
+    def __init__(self, settings: LibvirtSettings) -> None:
+        self._settings = settings
+        self._connection: libvirt.virConnect | None = None
+        self.kind = "qemu"
+
+    @property
+    def connection(self) -> libvirt.virConnect:
+        if self._connection is None or not self._connection.isAlive():
+            # A socket's path may have only 107 bytes.
+            directory = os.open(self._settings.socket.parent, os.O_PATH)
+            try:
+                socket = f"/proc/self/fd/{directory}/{self._settings.socket.name}"
+                self._connection = libvirt.open(f"qemu+unix:///session?socket={socket}")
+            finally:
+                os.close(directory)
+        return self._connection
+
+    def can_run(self, kind: str, scratch: Path) -> bool:
+        """Whether a tiny guest of that kind, "kvm" or "qemu", runs to its end."""
+        connection, disk, log = self.connection, scratch / "probe.raw", scratch / "probe.log"
+        disk.write_bytes(PROBE.ljust(1 << 20, b"\0"))
+        log.write_bytes(b"")
+        name = f"<name>skerry-probe-{os.getpid()}</name>"
+        xml = _domain_xml(kind, name, 1, 32, _disk_xml(disk, "raw", "vda"), log)
+        with contextlib.suppress(libvirt.libvirtError):
+            probe = connection.createXML(xml, libvirt.VIR_DOMAIN_START_AUTODESTROY)
+            try:
+                for _ in range(PROBE_LOOKS):
+                    if log.read_bytes() or probe.state()[0] != libvirt.VIR_DOMAIN_RUNNING:
+                        break
+                    time.sleep(PROBE_LOOK_EVERY_S)
+            finally:
+                probe.destroy()
+        return log.read_bytes() == b"!"
+
+    def power(self, host: str, server_id: str) -> Power | None:
+        """None if it is off and libvirt knows no reason, as after the machine has restarted."""
+        domain = self._own(host, server_id)
+        if domain is None:
+            return "stopped"
+        state, reason = domain.state()
+        if state == libvirt.VIR_DOMAIN_SHUTOFF:
+            if domain.hasManagedSaveImage():
+                return "suspended"
+            return None if reason == libvirt.VIR_DOMAIN_SHUTOFF_UNKNOWN else "stopped"
+        if state == libvirt.VIR_DOMAIN_PAUSED and reason != libvirt.VIR_DOMAIN_PAUSED_SHUTTING_DOWN:
+            return "paused"
+        return "running"
+
+    def press_power_button(self, host: str, server_id: str) -> bool:
+        """False if it was not running."""
+        domain = self._own(host, server_id)
+        if domain is None or domain.state()[0] != libvirt.VIR_DOMAIN_RUNNING:
+            return False
+        with contextlib.suppress(libvirt.libvirtError):
+            domain.shutdown()
+        return True
+
+    def cut_power(self, host: str, server_id: str) -> None:
+        if domain := self._own(host, server_id):
+            _destroy(domain)
+            domain.managedSaveRemove()
+
+    def set_power(self, host: str, guest: Guest, files: GuestFiles) -> None:
+        """A guest that is off takes its shape from `guest`."""
+        domain = self._own(host, guest.server_id)
+        if domain is None and self._find(guest.server_id):
+            raise GuestFailure("A domain that is not this host's has the server's id.")
+        if domain is None or not (domain.isActive() or domain.hasManagedSaveImage()):
+            domain = self.connection.defineXML(self._guest_xml(host, guest, files))
+        if guest.power == "stopped":
+            self.cut_power(host, guest.server_id)
+        elif self.power(host, guest.server_id) != guest.power:
+            if not domain.isActive():
+                domain.create()
+            if guest.power == "suspended":
+                domain.managedSave()
+            elif guest.power == "paused":
+                domain.suspend()
+            elif domain.state()[0] == libvirt.VIR_DOMAIN_PAUSED:
+                domain.resume()
+
+    def remove(self, host: str, server_id: str) -> None:
+        """libvirt may still be starting it for an agent that was killed, so this looks again."""
+        while domain := self._own(host, server_id):
+            _destroy(domain)
+            if self._find(server_id) and domain.isPersistent():
+                domain.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_MANAGED_SAVE)
+
+    def _find(self, server_id: str) -> libvirt.virDomain | None:
+        try:
+            return self.connection.lookupByUUIDString(server_id)
+        except libvirt.libvirtError as error:
+            if error.get_error_code() != libvirt.VIR_ERR_NO_DOMAIN:
+                raise
+        return None
+
+    def _own(self, host: str, server_id: str) -> libvirt.virDomain | None:
+        domain = self._find(server_id)
+        if domain is None:
+            return None
+        mark = ElementTree.fromstring(domain.XMLDesc()).find(f"metadata/{{{NAMESPACE}}}guest")
+        return domain if mark is not None and mark.get("host") == host else None
+
+    def _guest_xml(self, host: str, guest: Guest, files: GuestFiles) -> str:
+        identity = f"""
+            <name>skerry-{guest.server_id}</name>
+            <uuid>{guest.server_id}</uuid>
+            <metadata><s:guest xmlns:s="{NAMESPACE}" host={quoteattr(host)}/></metadata>"""
+        devices = _disk_xml(files.disk, "qcow2", "vda")
+        devices += _disk_xml(files.config_drive, "raw", "vdb", "<readonly/>")
+        if self._settings.bridge and guest.address:
+            devices += f"""
+                <interface type="bridge">
+                  <source bridge={quoteattr(self._settings.bridge)}/>
+                  <mac address="{mac_of(guest.address)}"/>
+                  <model type="virtio"/>
+                </interface>"""
+        shape = guest.shape
+        return _domain_xml(
+            self.kind, identity, shape.vcpus, shape.ram_mb, devices, files.console_log
+        )
+
+
+def _destroy(domain: libvirt.virDomain) -> None:
+    try:
+        domain.destroy()
+    except libvirt.libvirtError as error:
+        # Which is how libvirt says that it was off already.
+        if error.get_error_code() != libvirt.VIR_ERR_OPERATION_INVALID:
+            raise
+
+
+def _disk_xml(path: Path, disk_format: str, device: str, more: str = "") -> str:
+    return f"""
+        <disk type="file" device="disk">
+          <driver name="qemu" type="{disk_format}"/>
+          <source file={quoteattr(str(path))}/>
+          <target dev="{device}" bus="virtio"/>{more}
+        </disk>"""
+
+
+def _domain_xml(kind: str, identity: str, vcpus: int, ram_mb: int, devices: str, log: Path) -> str:
+    return f"""
+        <domain type="{kind}">{identity}
+          <vcpu>{vcpus}</vcpu>
+          <memory unit="MiB">{ram_mb}</memory>
+          <cpu mode="maximum"/>
+          <os><type arch="x86_64" machine="pc">hvm</type></os>
+          <features><acpi/><apic/></features>
+          <on_crash>destroy</on_crash>
+          <devices>{devices}
+            <serial type="file"><source path={quoteattr(str(log))} append="on"/></serial>
+            <rng model="virtio"><backend model="random">/dev/urandom</backend></rng>
+            <panic model="isa"/>
+            <controller type="usb" model="none"/>
+            <memballoon model="none"/>
+          </devices>
+        </domain>"""

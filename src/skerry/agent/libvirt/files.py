@@ -1,0 +1,139 @@
+"""One guest's directory: its disks, its console's log, and the record of what it is.
+
+The record is written last and removed first, so a directory without one is rubbish. Every other
+change is safe to repeat after a crash. All calls block.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from skerry.agent.driver import GuestFailure
+from skerry.compute.protocol import MAX_CONSOLE_BYTES
+from skerry.models.hosts import Guest
+from skerry.runtime.disk import sync_directory
+
+QEMU_IMG_TIMEOUT_S = 300
+BEFORE_RESIZE = "before-resize-"
+
+
+class GuestFiles:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.disk = directory / "disk.qcow2"
+        self.config_drive = directory / "config.iso"
+        self.console_log = directory / "console.log"
+        self._record = directory / "guest.json"
+
+    def read_record(self) -> Guest | None:
+        if not self._record.exists():
+            return None
+        return msgspec.json.decode(self._record.read_bytes(), type=Guest)
+
+    def write_record(self, guest: Guest) -> None:
+        self._install(self._drafted(self._record, msgspec.json.encode(guest)))
+        sync_directory(self.directory.parent)
+
+    def remove(self) -> None:
+        if self.directory.exists():
+            self._record.unlink(missing_ok=True)
+            sync_directory(self.directory)
+            shutil.rmtree(self.directory)
+
+    def draft_disks(self, image: Path, image_format: str, size_gb: int, drive: bytes) -> None:
+        """Make new disks beside any that are in use. A size of 0 takes the image's own."""
+        self.directory.mkdir(parents=True, exist_ok=True)
+        base = self.directory / f"image-{image.name}"
+        with contextlib.suppress(FileExistsError):
+            os.link(image, base)
+        found = _info(base, image_format)
+        specific = found.get("format-specific", {}).get("data", {})
+        if "backing-filename" in found or "data-file" in specific:
+            raise GuestFailure("The image refers to another file, which a guest may not read.")
+        if 0 < size_gb << 30 < found["virtual-size"]:
+            raise GuestFailure(f"The image is larger than the flavor's disk of {size_gb} GB.")
+        size = size_gb << 30 or found["virtual-size"]
+        backing = "-b", base.name, "-F", image_format
+        _qemu_img("create", "-f", "qcow2", *backing, _draft_of(self.disk), str(size))
+        self._drafted(self.config_drive, drive)
+
+    def install_disks(self) -> None:
+        """Replace the old disks with the drafts. The guest must be off."""
+        self._install(_draft_of(self.config_drive))
+        self._install(_draft_of(self.disk))
+        in_use = _info(self.disk)["backing-filename"]
+        for base in self.directory.glob("image-*"):
+            if base.name != in_use:
+                base.unlink()
+
+    def grow_disk(self, size_gb: int, generation: int) -> None:
+        """A disk cannot safely shrink again, so it keeps a snapshot for `undo_growth`."""
+        if not self.has_grown(generation):
+            self.keep_growth()
+            if size_gb << 30 < _info(self.disk)["virtual-size"]:
+                raise GuestFailure("A real guest's disk cannot shrink.")
+            _qemu_img("snapshot", "-c", f"{BEFORE_RESIZE}{generation}", self.disk)
+        _qemu_img("resize", "-f", "qcow2", self.disk, f"{size_gb}G")
+
+    def has_grown(self, generation: int) -> bool:
+        return f"{BEFORE_RESIZE}{generation}" in self._snapshots()
+
+    def undo_growth(self) -> None:
+        for name in self._snapshots():
+            _qemu_img("snapshot", "-a", name, self.disk)
+        self.keep_growth()
+
+    def keep_growth(self) -> None:
+        for name in self._snapshots():
+            _qemu_img("snapshot", "-d", name, self.disk)
+
+    def read_console(self) -> bytes:
+        """The log's end. libvirt bounds the log by moving its older part to another file."""
+        tail = b""
+        for path in (self.console_log, Path(f"{self.console_log}.0")):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                wanted = MAX_CONSOLE_BYTES - len(tail)
+                file.seek(max(0, file.seek(0, os.SEEK_END) - wanted))
+                tail = file.read(wanted) + tail
+        return tail
+
+    def _snapshots(self) -> list[str]:
+        names = (snapshot["name"] for snapshot in _info(self.disk).get("snapshots", ()))
+        return [name for name in names if name.startswith(BEFORE_RESIZE)]
+
+    def _drafted(self, path: Path, data: bytes) -> Path:
+        _draft_of(path).write_bytes(data)
+        return _draft_of(path)
+
+    def _install(self, draft: Path) -> None:
+        with draft.open("rb") as file:
+            os.fsync(file.fileno())
+        draft.replace(draft.with_suffix(""))
+        sync_directory(self.directory)
+
+
+def _draft_of(path: Path) -> Path:
+    return path.with_name(f"{path.name}.new")
+
+
+def _info(path: Path, image_format: str = "qcow2") -> Any:
+    """The format is never guessed: a raw disk may begin with any header."""
+    return json.loads(_qemu_img("info", "--output=json", "--force-share", "-f", image_format, path))
+
+
+def _qemu_img(*arguments: str | Path) -> str:
+    try:
+        done = subprocess.run(
+            ["qemu-img", *arguments], capture_output=True, text=True, timeout=QEMU_IMG_TIMEOUT_S
+        )
+    except subprocess.TimeoutExpired:
+        raise GuestFailure(f"qemu-img {arguments[0]} did not end.") from None
+    if done.returncode:
+        raise GuestFailure(done.stderr.strip())
+    return done.stdout

@@ -1,0 +1,279 @@
+"""Makes libvirt's domains match an agent's instructions, and notices when they stop matching.
+
+A guest exists exactly when its record does, and the record is written after all else. So an
+instruction that a kill interrupted comes again, and each of its steps is safe to repeat. Whatever
+has no record is removed at the next start. A guest has one job at a time, which is never cancelled.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import libvirt
+from msgspec.structs import replace
+
+from skerry.agent.driver import GuestFailure, fits
+from skerry.agent.libvirt.config_drive import config_drive
+from skerry.agent.libvirt.domains import Domains
+from skerry.agent.libvirt.files import GuestFiles
+from skerry.agent.libvirt.images import ImageCache
+from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.compute.lifecycle import ARRIVING, STEPS
+from skerry.compute.orders import HostSpec
+from skerry.compute.protocol import Blueprint, Setup
+from skerry.models.hosts import Guest, GuestOptions, Ratios
+from skerry.models.servers import Power, Shape
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Unavailable
+
+T = TypeVar("T")
+Key = tuple[str, str]
+
+LOOK_EVERY_S = 1.0
+# Extra specs that would tune a guest or limit it.
+UNSUPPORTED_SPECS = ("hw:", "hw_", "quota:")
+_REBUILD, _RESIZE, _REVERT = (STEPS[verb].task for verb in ("rebuild", "resize", "revert"))
+_SHUTS_DOWN = (STEPS["stop"].task, STEPS["reboot"].task, _RESIZE, _REVERT)
+_RESTARTS = (*_SHUTS_DOWN, STEPS["hard_reboot"].task, _REBUILD)
+
+log = logging.getLogger(__name__)
+
+
+class LibvirtHypervisor:
+    def __init__(
+        self, runtime: Runtime, hosts: list[HostSpec], directory: Path, settings: LibvirtSettings
+    ) -> None:
+        self.hosts = [replace(host, real_guests=True) for host in hosts]
+        self._runtime, self._directory, self._settings = runtime, directory, settings
+        self._domains = Domains(settings)
+        self._cache = ImageCache(runtime, directory / "images", settings.cache_mb << 20)
+        self._physical = {host.name: host.shape for host in hosts}
+        self._ratios = Ratios()
+        self._guests: dict[Key, Guest] = {}
+        # The room that each guest's job may come to need, and the job. Its result is its error.
+        self._jobs: dict[Key, tuple[Shape, asyncio.Task[str | None]]] = {}
+        self._abandoned: set[Key] = set()
+        self._has_news = False
+
+    async def open(self) -> None:
+        try:
+            if await self._call(self._domains.can_run, "kvm", self._directory):
+                self._domains.kind = "kvm"
+            else:
+                log.warning("KVM does not work here, so guests are emulated, which is slow")
+            for host in self._physical:
+                for path in sorted((self._directory / "guests" / host).glob("*")):
+                    if guest := GuestFiles(path).read_record():
+                        self._guests[host, path.name] = guest
+                    else:
+                        await self._remove((host, path.name))
+        except GuestFailure as failure:
+            raise Unavailable(f"Cannot use libvirt at {self._settings.socket}: {failure}") from None
+
+    def guests(self, host: str) -> list[Guest]:
+        return [guest for key, guest in self._guests.items() if key[0] == host]
+
+    def guest(self, host: str, server_id: str) -> Guest | None:
+        return self._guests.get((host, server_id))
+
+    def allow_overcommit(self, ratios: Ratios) -> None:
+        self._ratios = ratios
+
+    async def console(self, host: str, server_id: str) -> bytes:
+        if (host, server_id) not in self._guests:
+            return b""
+        return await self._call(self._files((host, server_id)).read_console)
+
+    async def settle(self, host: str, server_id: str) -> None:
+        while job := self._jobs.get((host, server_id)):
+            await asyncio.wait([job[1]])
+
+    async def apply(
+        self,
+        host: str,
+        wanted: Guest,
+        setup: Setup | None = None,
+        blueprint: Blueprint | None = None,
+    ) -> None:
+        key = host, wanted.server_id
+        if wanted.power == "absent":
+            await self.settle(*key)
+            await self._run(key, Shape(), self._remove(key))
+            return
+        assert blueprint is not None
+        _check_supported(wanted, blueprint)
+        found, image = self._guests.get(key), None
+        if found is None or (wanted.task == _REBUILD and found.generation != wanted.generation):
+            if blueprint.image is None:
+                raise GuestFailure(f"Image {wanted.image_id} is deleted, or has no location.")
+            image = await self._cache.fetch(blueprint.image)
+        await self.settle(*key)
+        self._check_room(key, wanted)
+
+        async def job() -> None:
+            try:
+                if image is not None:
+                    await self._draft_disks(key, wanted, image, blueprint, setup)
+                await self._change(key, found, wanted, has_new_disks=image is not None)
+            except GuestFailure:
+                await (self._restore(key, wanted) if found else self._clear_away(key))
+                raise
+
+        await self._run(key, wanted.shape, job())
+
+    async def watch(self) -> None:
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            for key in list(self._guests):
+                if key in self._guests and key not in self._jobs:
+                    try:
+                        await self._run(key, Shape(), self._look(key))
+                    except GuestFailure as failure:
+                        log.warning("cannot look at %s: %s", key[1], failure)
+                        break
+            if self._has_news:
+                self._has_news = False
+                return
+
+    async def _run(self, key: Key, room: Shape, work: Coroutine[Any, Any, None]) -> None:
+        """Run a job to its end, even if the caller is cancelled."""
+
+        async def job() -> str | None:
+            before = self._guests.get(key)
+            try:
+                await work
+            except GuestFailure as failure:
+                return str(failure)
+            finally:
+                self._has_news |= key in self._abandoned and self._guests.get(key) != before
+                self._abandoned.discard(key)
+                del self._jobs[key]
+            return None
+
+        task = self._runtime.spawn(job(), "change a guest")
+        self._jobs[key] = room, task
+        try:
+            error = await asyncio.shield(task)
+        except asyncio.CancelledError:
+            if task.done():
+                self._has_news = True
+            else:
+                self._abandoned.add(key)
+            raise
+        if error is not None:
+            raise GuestFailure(error)
+
+    async def _draft_disks(
+        self, key: Key, wanted: Guest, image: Path, blueprint: Blueprint, setup: Setup | None
+    ) -> None:
+        assert blueprint.image is not None
+        has_nic = self._settings.bridge is not None
+        drive = await self._call(config_drive, wanted, blueprint, setup, has_nic)
+        sizes = image, blueprint.image.disk_format, wanted.shape.disk_gb
+        await self._call(self._files(key).draft_disks, *sizes, drive)
+
+    async def _change(
+        self, key: Key, found: Guest | None, wanted: Guest, has_new_disks: bool
+    ) -> None:
+        files = self._files(key)
+        if found and found.generation != wanted.generation and wanted.task in _RESTARTS:
+            old_gb, new_gb = found.shape.disk_gb, wanted.shape.disk_gb
+            if wanted.task == _RESIZE and new_gb < old_gb:
+                raise GuestFailure("A real guest's disk cannot shrink.")
+            if wanted.task in _SHUTS_DOWN:
+                await self._shut_down(key)
+            await self._call(self._domains.cut_power, *key)
+            if wanted.task == _RESIZE and new_gb > old_gb:
+                await self._call(files.grow_disk, new_gb, wanted.generation)
+            elif not has_new_disks:
+                await self._call(files.undo_growth if wanted.task == _REVERT else files.keep_growth)
+        if has_new_disks:
+            await self._call(files.install_disks)
+        await self._call(self._domains.set_power, key[0], wanted, files)
+        await self._record(key, wanted)
+
+    async def _shut_down(self, key: Key) -> None:
+        """The button is pressed again and again, as a guest that is still booting ignores it."""
+        clock = self._runtime.clock
+        deadline = clock.monotonic() + self._settings.shutdown_s
+        while clock.monotonic() < deadline and key not in self._abandoned:
+            if not await self._call(self._domains.press_power_button, *key):
+                return
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _restore(self, key: Key, failed: Guest) -> None:
+        """Return to the record after a failure, or else record how the guest was left."""
+        guest, files = self._guests[key], self._files(key)
+        with suppress(GuestFailure):
+            if await self._call(files.has_grown, failed.generation):
+                await self._call(self._domains.cut_power, *key)
+                await self._call(files.undo_growth)
+            await self._call(self._domains.set_power, key[0], guest, files)
+        with suppress(GuestFailure):
+            await self._look(key)
+
+    async def _clear_away(self, key: Key) -> None:
+        """A failed launch frees its room, so it must not be reported while a domain may run."""
+        while True:
+            try:
+                return await self._remove(key)
+            except GuestFailure as failure:
+                log.warning("cannot clear away %s yet: %s", key[1], failure)
+                await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _remove(self, key: Key) -> None:
+        await self._call(self._domains.remove, *key)
+        await self._call(self._files(key).remove)
+        self._guests.pop(key, None)
+
+    async def _look(self, key: Key) -> None:
+        guest = self._guests[key]
+        power: Power | None = await self._call(self._domains.power, *key)
+        if power is None and guest.power == "running":
+            try:
+                return await self._call(self._domains.set_power, key[0], guest, self._files(key))
+            except GuestFailure as failure:
+                log.warning("cannot start %s again: %s", key[1], failure)
+        if (seen := replace(guest, power=power or "stopped")) != guest:
+            log.info("%s on %s is now %s", key[1], key[0], seen.power)
+            # First in memory, since a full disk is one reason why a guest pauses.
+            self._guests[key], self._has_news = seen, True
+            await self._record(key, seen)
+
+    async def _record(self, key: Key, guest: Guest) -> None:
+        await self._call(self._files(key).write_record, guest)
+        self._guests[key] = guest
+
+    def _check_room(self, key: Key, wanted: Guest) -> None:
+        held = {k: guest.shape for k, guest in self._guests.items() if k[0] == key[0]}
+        for other, (room, _) in self._jobs.items():
+            if other[0] == key[0]:
+                held[other] = held.get(other, Shape()).at_least(room)
+        capacity = self._ratios.stretch(self._physical[key[0]])
+        if not fits(wanted.shape, held.get(key, Shape()), capacity - sum(held.values(), Shape())):
+            raise GuestFailure("The guest does not fit on its host.")
+
+    def _files(self, key: Key) -> GuestFiles:
+        return GuestFiles(self._directory.joinpath("guests", *key))
+
+    async def _call(self, work: Callable[..., T], *arguments: Any) -> T:
+        try:
+            return await self._runtime.offload(work, *arguments)
+        except (libvirt.libvirtError, OSError, ValueError) as error:
+            raise GuestFailure(str(error)) from None
+
+
+def _check_supported(wanted: Guest, blueprint: Blueprint) -> None:
+    if wanted.task == ARRIVING:
+        raise GuestFailure("A real guest cannot arrive from another host, as its disk would not.")
+    options = wanted.options or GuestOptions()
+    lacking = [name for name, _ in options.extra_specs if name.startswith(UNSUPPORTED_SPECS)]
+    if options.rxtx_factor != 1:
+        lacking.append("rxtx_factor")
+    if blueprint.has_more_disks:
+        lacking.append("ephemeral or swap disk")
+    if lacking:
+        raise GuestFailure(f"The libvirt driver cannot honour the flavor's {', '.join(lacking)}.")

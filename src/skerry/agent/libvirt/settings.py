@@ -1,0 +1,17 @@
+"""The `libvirt` table of an agent's configuration."""
+
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+
+class LibvirtSettings(
+    Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
+    # Of a session daemon that runs as the agent's user.
+    socket: Path
+    bridge: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._-]{1,15}$")] | None = None
+    cache_mb: Annotated[int, Meta(gt=0)] = 20_480
+    # How long a guest has to obey its power button, before its power is cut.
+    shutdown_s: Annotated[int, Meta(ge=0, le=3600)] = 60

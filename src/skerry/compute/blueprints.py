@@ -1,0 +1,41 @@
+"""What a site tells a hypervisor that builds real guests, beyond the instruction itself."""
+
+from skerry.compute import addresses
+from skerry.compute.protocol import BLUEPRINT, Blueprint, ImageSource
+from skerry.compute.sessions import is_agent_of, require_hosts
+from skerry.compute.settings import settings_of
+from skerry.directory import Tokens
+from skerry.mapper import Homes
+from skerry.models.directory import Image
+from skerry.models.hosts import Claim
+from skerry.models.servers import Server
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Conflict
+
+
+def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
+    async def blueprint(peer: Identity, request: tuple[str, str, bool]) -> Blueprint:
+        host, server_id, wants_image = request
+        require_hosts(peer, frozenset([host]))
+        reader = await homes.sync()
+        claim, server = reader.get(Claim, host, server_id), reader.get(Server, server_id)
+        if claim is None or claim.unknown or claim.tombstone or server is None:
+            raise Conflict(f"{host} holds no claim for that server.")
+        flavor = server.move.new_flavor if server.move else server.flavor
+        network = settings_of(reader, homes.site).network
+        image = await tokens.copy.find(Image, server.image_id) if wants_image else None
+        source = None
+        if image and image.location and image.sha256 and image.disk_format:
+            source = ImageSource(image.location, image.sha256, image.disk_format)
+        return Blueprint(
+            name=server.name,
+            site=server.site,
+            network=network or addresses.default_network(homes.topology.group(homes.site).number),
+            image=source,
+            metadata=server.metadata,
+            key_name=server.key_name,
+            launch_index=server.launch_index,
+            has_more_disks=bool(flavor.ephemeral_gb or flavor.swap_mb),
+        )
+
+    homes.rpc.serve(BLUEPRINT, blueprint, is_agent_of(homes.site))

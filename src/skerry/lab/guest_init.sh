@@ -1,0 +1,24 @@
+#!/bin/busybox sh
+# All that the lab's guest runs: it prints what it was given, and waits for the power button.
+/bin/busybox --install -s /bin
+mount -t devtmpfs none /dev
+mount -t proc none /proc
+mount -t sysfs none /sys
+for module in /modules/*; do insmod "$module"; done
+mount -t iso9660 -o ro /dev/vdb /config
+
+# The count lies just past the image's end, so it shows whether the disk is still the same.
+boots=$(($(dd if=/dev/vda bs=512 skip=65536 count=1 2>/dev/null | tr -d '\0') + 1))
+echo "$boots" | dd of=/dev/vda bs=512 seek=65536 conv=fsync 2>/dev/null
+
+echo "memory: $(awk '/MemTotal/ {print int($2 / 1024)}' /proc/meminfo) MB"
+echo "interfaces: $(cat /sys/class/net/eth*/address 2>/dev/null)"
+for name in meta_data.json network_data.json user_data; do
+    echo "$name: $(cat "/config/openstack/latest/$name" 2>/dev/null)"
+done
+(head -c 1 /dev/input/event0 >/dev/null && poweroff -f) &
+echo "boot $boots: $(nproc) vCPUs, $(($(cat /sys/block/vda/size) / 2097152)) GB"
+
+user_data=/config/openstack/latest/user_data
+[ "$(head -c 2 $user_data 2>/dev/null)" = '#!' ] && sh $user_data
+wait
