@@ -73,7 +73,8 @@ class Drive:
 
     def holds_durably(self, data: bytes) -> bool:
         """Whether these bytes are in some file, and would still be after a power cut."""
-        for name, content in self.files.items():
+        # The newest file first, as it nearly always has them and the others may be large.
+        for name, content in reversed(self.files.items()):
             ends = (
                 write.offset
                 for write in self._unsynced
