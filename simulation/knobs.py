@@ -37,6 +37,10 @@ def _place(path: str) -> tuple[ModuleType, str]:
 _SHIPPED_BYTES = {path: getattr(*_place(path)) for path in SMALL_VALUES if path.endswith("_BYTES")}
 
 
+def is_shrunk(path: str) -> bool:
+    return getattr(*_place(path)) in SMALL_VALUES[path]
+
+
 @contextmanager
 def shipped_sizes() -> Iterator[None]:
     """For a run with the largest records, whose point is to meet the real limits on bytes."""

@@ -23,7 +23,7 @@ from simulation.faults import KINDS, Storm, Target
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.desk import Desk
 from simulation.fleet.largest import add_largest_flavor
-from simulation.knobs import shipped_sizes
+from simulation.knobs import is_shrunk, shipped_sizes
 from simulation.scenarios.admins import Admins
 from simulation.scenarios.audit import Audit
 from simulation.scenarios.load import Load
@@ -49,8 +49,8 @@ DIRECTORY_SPREAD_S = 5.0
 LONGEST_CUT_S = 12.0
 # The most that NTP slews a clock.
 CLOCK_DRIFT = 0.0005
-# After the storm, the load goes on during the last repair, and for a while after it. It must stop
-# in the end, as a replica whose window is shrunk to a kilobyte may never catch up with it.
+# After the storm, the load goes on during the last repair, and for a while after it. It stops after
+# this long only if a replica's window is shrunk to a kilobyte, with which it may never catch up.
 LOADED_REPAIR_S = 20.0
 AFTERMATH_S = 3.0
 # With the largest records, hosts and limits are this many times as large, to make room for floods.
@@ -130,7 +130,10 @@ class FleetScenario:
         storm.calm()
         audit = Audit(fleet, records)
         if repairs.under_way:
-            world.try_until(lambda: not repairs.under_way, LOADED_REPAIR_S)
+            if is_shrunk("store.leadership.MAX_UNACKNOWLEDGED_BYTES"):
+                world.try_until(lambda: not repairs.under_way, LOADED_REPAIR_S)
+            else:
+                audit.eventually("every repair ends under load", lambda: repairs.under_way)
             world.run_for(AFTERMATH_S)
         load.is_running = False
         world.run_for(STRAGGLERS_S)
