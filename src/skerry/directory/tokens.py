@@ -60,7 +60,8 @@ class _Doubted:
 
 
 class Tokens:
-    def __init__(self, homes: Homes, signing_key: Ed25519PrivateKey) -> None:
+    def __init__(self, homes: Homes, signing_key: Ed25519PrivateKey | None) -> None:
+        """Without a key it can only check tokens."""
         self.copy = Copy(homes)
         self._homes, self._signing_key = homes, signing_key
         self._wall = homes.runtime.clock.wall
@@ -99,6 +100,7 @@ class Tokens:
             raise _badly_signed() from None
 
     def sign(self, claims: Claims) -> str:
+        assert self._signing_key is not None
         return token_format.sign(claims, self._signing_key)
 
     def rotate(self, signing_key: Ed25519PrivateKey) -> None:
@@ -111,6 +113,7 @@ class Tokens:
 
     def unseal(self, sealed: sealing.Sealed) -> str | None:
         """None if it was sealed before this node had its key."""
+        assert self._signing_key is not None
         return sealing.unseal(sealed, self._signing_key)
 
     def group_can_unseal(self, sealed: sealing.Sealed) -> bool:

@@ -1,5 +1,6 @@
 """What this endpoint has just learned from other sites, so that a client lists what it just did."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 from skerry.models.servers import Server
@@ -23,6 +24,8 @@ class Note(NamedTuple):
 class Forwarded:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
+        # A node and its workers are one endpoint, so each is told what the others add.
+        self.on_added: Callable[[Note], None] = lambda _: None
         # Both oldest first. A key has the project, as a stranger is told that nothing exists.
         self._notes: dict[tuple[str, str], Note] = {}
         self._by_project: dict[str, dict[str, Note]] = {}
@@ -31,11 +34,19 @@ class Forwarded:
         return len(self._notes)
 
     def add(self, server_id: str, site: int, project_id: str, server: Server | None) -> None:
+        note = Note(server_id, site, project_id, server, self._clock.monotonic())
+        self.put(note)
+        self.on_added(note)
+
+    def notes(self) -> list[Note]:
+        return list(self._notes.values())
+
+    def put(self, note: Note) -> None:
+        server_id, _, project_id, server, _ = note
         if earlier := self._notes.get((project_id, server_id)):
             if server and (earlier.server is None or earlier.server.revision > server.revision):
                 return
             self.drop(earlier)
-        note = Note(server_id, site, project_id, server, self._clock.monotonic())
         self._notes[project_id, server_id] = note
         in_project = self._by_project.setdefault(project_id, {})
         in_project[server_id] = note

@@ -41,14 +41,15 @@ class SiteListing:
         self._mirror = Mirror(homes, self._number)
         self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
         self._indexes = Indexes(homes.rpc)
-        self._forwarded = Forwarded(self._clock)
+        self.forwarded = Forwarded(self._clock)
         self._changes = Changes(homes, tokens, self._mirror, self._codec)
-        self._assembly = Assembly(homes, self._mirror, self._indexes, self._forwarded, self._codec)
+        self._assembly = Assembly(homes, self._mirror, self._indexes, self.forwarded, self._codec)
         # Bit n is set for each live site n.
         self._sites = sum(1 << site.number for site in homes.topology.sites())
         homes.topology.watch(self._note_site)
         homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
-        Feed(homes.rpc, self._mirror, self._publisher)
+        if not homes.is_worker:
+            Feed(homes.rpc, self._mirror, self._publisher)
 
     async def page(self, caller: Caller, query: ListQuery) -> Page[Server]:
         return cast(Page[Server], await self.page_to_show(caller, query, Showing()))
@@ -106,7 +107,7 @@ class SiteListing:
     def _note(self, server_id: str, project_id: str, server: Server | None) -> None:
         site = site_number_of(server_id)
         if site is not None and site != self._number:
-            self._forwarded.add(server_id, site, project_id, server)
+            self.forwarded.add(server_id, site, project_id, server)
 
     def _note_site(self, group: Group) -> None:
         if group.kind == "site":

@@ -46,7 +46,9 @@ class RecordChange(msgspec.Struct, Generic[R], frozen=True, gc=False):
 
 
 class Homes:
-    def __init__(self, rpc: Rpc, store: Store) -> None:
+    def __init__(self, rpc: Rpc, store: Store, is_worker: bool = False) -> None:
+        # An API worker answers clients from a copy of its node's replica, and has no other duty.
+        self.is_worker = is_worker
         self.rpc, self.runtime, self.topology = rpc, rpc.runtime, rpc.topology
         self.site, self.group = rpc.site, rpc.group
         self._store = store

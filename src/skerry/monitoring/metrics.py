@@ -4,7 +4,7 @@ import resource
 import time
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from itertools import accumulate
 from typing import Literal
 
@@ -32,6 +32,8 @@ ALWAYS_COUNTED = (
 )
 
 Labels = dict[str, str]
+# A request's method, route and status, and whether it waited for rights.
+Kind = tuple[str, str, int, bool]
 
 
 class Family(Struct, frozen=True, array_like=True):
@@ -39,6 +41,14 @@ class Family(Struct, frozen=True, array_like=True):
     kind: Literal["counter", "gauge", "histogram"]
     # The suffix of each sample's name, its labels and its value.
     samples: list[tuple[str, Labels, float]]
+
+
+class Counted(Struct, array_like=True):
+    """What a worker has counted since it last told its node."""
+
+    tallies: list[tuple[Kind, list[float]]]
+    counts: dict[str, int]
+    cpu_s: float
 
 
 METRICS = Method[str | None, list[Family]]("monitoring.metrics", str | None, list[Family])
@@ -50,9 +60,9 @@ class Meter:
         # Each request's method, route, status, whether it waited for rights, and its seconds.
         self.uncounted: list[tuple[str, str, int, bool, float]] = []
         # For each kind of request: a count for each bucket, and last the sum of the times.
-        self._tallies: dict[tuple[str, str, int, bool], list[float]] = defaultdict(
-            lambda: [0] * (len(BOUNDS_S) + 2)
-        )
+        self._tallies: dict[Kind, list[float]] = defaultdict(lambda: [0] * (len(BOUNDS_S) + 2))
+        self._workers_cpu_s = 0.0
+        self.hear_workers: Callable[[], Awaitable[None]] | None = None
         self._started_at = homes.runtime.clock.wall()
         homes.rpc.serve(METRICS, self._serve, nodes_and_operators)
 
@@ -63,11 +73,28 @@ class Meter:
             tally[-1] += took_s
         self.uncounted.clear()
 
+    def take(self, cpu_s: float) -> Counted:
+        """Start again from nothing."""
+        self.add_up()
+        counts = self._homes.runtime.counts
+        counted = Counted(list(self._tallies.items()), dict(counts), cpu_s)
+        self._tallies.clear()
+        counts.clear()
+        return counted
+
+    def merge(self, counted: Counted) -> None:
+        for kind, tally in counted.tallies:
+            self._tallies[kind] = [a + b for a, b in zip(self._tallies[kind], tally, strict=True)]
+        self._homes.runtime.counts.update(counted.counts)
+        self._workers_cpu_s += counted.cpu_s
+
     async def _serve(self, peer: Identity, token: str | None) -> list[Family]:
         await self._onlookers.require_scraper(peer, token)
+        if self.hear_workers:
+            await self.hear_workers()
         runtime = self._homes.runtime
         counts = dict.fromkeys(ALWAYS_COUNTED, 0.0) | dict(runtime.counts)
-        counts["process_cpu_seconds"] = time.process_time()
+        counts["process_cpu_seconds"] = time.process_time() + self._workers_cpu_s
         gauges = {name: read() for name, read in runtime.gauges.items()} | dict(self._gauges())
         families = [Family(name, "counter", [("_total", {}, n)]) for name, n in counts.items()]
         for name, value in gauges.items():

@@ -5,13 +5,21 @@ No request waits for the trail, and a broken disk costs entries, which are count
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
 
 from skerry.mapper import Homes
 from skerry.models.directory import User
-from skerry.monitoring.audit.entries import ApiChange, Entry, PeerChange, api_entry, peer_entry
+from skerry.monitoring.audit.entries import (
+    ApiChange,
+    Entry,
+    PeerChange,
+    api_entry,
+    peer_entry,
+    timestamp,
+)
 from skerry.monitoring.audit.shelves import SERIES, FileShelf, MemoryShelf, Series, Shelf
 
 # How long a tenant's entry may be in memory only. An admin's is written and synced at once.
@@ -21,6 +29,8 @@ BATCH_ENTRIES = 128
 BATCH_BYTES = 256 << 10
 MAX_UNWRITTEN_BYTES = 8 << 20
 
+Change = ApiChange | PeerChange | Entry
+
 log = logging.getLogger(__name__)
 _encode_lines = msgspec.json.Encoder().encode_lines
 
@@ -28,8 +38,11 @@ _encode_lines = msgspec.json.Encoder().encode_lines
 class Trail:
     def __init__(self, homes: Homes) -> None:
         self.shelf: Shelf = MemoryShelf()
+        # A worker keeps no trail. It hands each entry to its node, which waits for those under way.
+        self.hand_on: Callable[[Series, Entry], None] | None = None
+        self.hear_workers: Callable[[], Awaitable[None]] | None = None
         self._homes, self._runtime = homes, homes.runtime
-        self._changes: dict[Series, list[ApiChange | PeerChange]] = {s: [] for s in SERIES}
+        self._changes: dict[Series, list[Change]] = {s: [] for s in SERIES}
         self._held_bytes = 0
         self._unwritten = {series: bytearray() for series in SERIES}
         self._timer: asyncio.TimerHandle | None = None
@@ -41,7 +54,16 @@ class Trail:
         self.shelf = FileShelf(directory)
         self._at_exit = _AtExit(self)
 
-    def add(self, series: Series, change: ApiChange | PeerChange, size: int = 0) -> None:
+    def adopt(self, series: Series, entries: list[Entry]) -> None:
+        """A worker's entries are dated as they come, as a search needs the trail to be in order."""
+        now = timestamp(self._runtime.clock.wall())
+        for entry in entries:
+            entry.time = now
+            self.add(series, entry)
+
+    def add(self, series: Series, change: Change, size: int = 0) -> None:
+        if self.hand_on:
+            return self.hand_on(series, self._entry(change, {}))
         changes = self._changes[series]
         changes.append(change)
         self._held_bytes += size
@@ -54,6 +76,8 @@ class Trail:
 
     async def settle(self) -> None:
         """Return once all that was added is on the shelf, or is counted as lost."""
+        if self.hear_workers:
+            await self.hear_workers()
         await asyncio.shield(self._start_writing())
 
     def write_now(self) -> None:
@@ -107,7 +131,9 @@ class Trail:
                 else:
                     self._unwritten[series] += lines
 
-    def _entry(self, change: ApiChange | PeerChange, names: dict[str, str | None]) -> Entry:
+    def _entry(self, change: Change, names: dict[str, str | None]) -> Entry:
+        if isinstance(change, Entry):
+            return change
         node = self._homes.rpc.name
         if isinstance(change, PeerChange):
             return peer_entry(node, change)
