@@ -7,12 +7,12 @@ match, and whatever they occupy is claimed so that it is not sold again.
 """
 
 from skerry.compute import addresses, claims, hosts
-from skerry.compute.lifecycle import DELETING, STATUS_AT_REST
+from skerry.compute.lifecycle import ARRIVING, DELETING, STATUS_AT_REST, STEPS
 from skerry.compute.progress import Progress, in_error, is_awaited
 from skerry.compute.settings import settings_of
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Address, Claim, Guest
-from skerry.models.servers import Server
+from skerry.models.servers import Move, Server
 from skerry.quota import SiteQuota
 
 # A server's id, and the guest that was found for it.
@@ -86,11 +86,16 @@ class Reconciler:
                 self._progress.save(tx, self._progress.keep_only(tx, server, kept, flavor))
                 return False
             if move.source == move.target and (guest is None or is_newer):
-                is_reverted = guest is not None and guest.shape == move.old_flavor.shape
-                flavor = move.old_flavor if is_reverted else move.new_flavor
-                server = self._progress.save(
-                    tx, self._progress.keep_only(tx, server, claim, flavor)
-                )
+                server = self._end_at_source(tx, server, move, claim, guest)
+        elif move and server.task in (STEPS["resize"].task, ARRIVING):
+            # Or the move would stop a guest that has gone on living here, and boot another.
+            if claim.host == move.source and is_newer:
+                server = self._end_at_source(tx, server, move, claim, guest)
+            elif claim.host != move.source and claim.guest and guest is None:
+                source = claims.claim_on(tx, move.source, server.id)
+                if claims.host_named(tx, source.host).reconciled_restore < tx.restored_at:
+                    self._leave_again(tx, server, claim, source)
+                    return False
         if guest is None and not (server.move or claim.is_removal) and _was_sold_again(tx, claim):
             self._give_up_room(tx, server, claim)
             return False
@@ -103,6 +108,21 @@ class Reconciler:
         elif guest is not None:
             claims.cover(tx, claim, guest)
         return is_due
+
+    def _end_at_source(
+        self, tx: Transaction, server: Server, move: Move, claim: Claim, guest: Guest | None
+    ) -> Server:
+        has_old_shape = guest is not None and guest.shape == move.old_flavor.shape
+        flavor = move.old_flavor if has_old_shape or move.source != move.target else move.new_flavor
+        return self._progress.save(tx, self._progress.keep_only(tx, server, claim, flavor))
+
+    def _leave_again(self, tx: Transaction, server: Server, target: Claim, source: Claim) -> None:
+        """Take a move one step back, so that it boots nothing until its source has been heard."""
+        assert source.guest is not None
+        tx.put(replace(target, guest=None))
+        claims.instruct(tx, source, source.guest)
+        leaving = replace(server, task=STEPS["resize"].task, generation=source.guest.generation)
+        self._progress.save(tx, leaving)
 
     def _give_up_room(self, tx: Transaction, server: Server, claim: Claim) -> None:
         """Or its next instruction would put a guest where another now is."""

@@ -1,0 +1,66 @@
+"""A backup caught a move under way, and the move has since ended one way or the other."""
+
+import pytest
+
+from skerry.compute.lifecycle import ARRIVING, STEPS
+from skerry.models.servers import Server
+from tests.compute.sites import cores_used
+from tests.compute.test_restore import back_up, restore
+
+LEAVING = STEPS["resize"].task
+
+
+@pytest.mark.parametrize("ending", ["confirmResize", "revertResize"])
+@pytest.mark.parametrize("source_reports_first", [True, False])
+@pytest.mark.parametrize(
+    ("action", "argument", "task"),
+    [
+        ("resize", {"flavorRef": "c2"}, LEAVING),
+        ("migrate", None, LEAVING),
+        ("migrate", None, ARRIVING),
+    ],
+)
+def test_the_only_guest_is_kept_and_shown_as_it_is(
+    site, action, argument, task, source_reports_first, ending
+):
+    site.configure(confirm_resize_after_s=30)
+    hosts = [host.name for host in site.hypervisor.hosts]
+    source = hosts[0 if source_reports_first else -1]
+    server_id = site.admin.boot(site=f"{site.name}:{source}")
+    site.misbehave(boot_ms=2000, change_ms=2000)
+    site.admin.act(server_id, action, argument).expect(202)
+    site.world.run_until(lambda: site.store.get(Server, server_id).task == task)
+    backup = back_up(site)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    site.admin.act(server_id, ending).expect(202, 204)
+    site.admin.wait_for(server_id, "ACTIVE")
+    site.world.run_for(5)
+    ((host, guest),) = site.guests_of(server_id).items()
+
+    restore(site, backup)
+    site.world.run_for(90)
+    found = site.guests_of(server_id)
+    assert {name: (g.power, g.shape) for name, g in found.items()} == {
+        host: ("running", guest.shape)
+    }
+    shown = site.admin.show(server_id).server
+    assert (shown["status"], site.host_of(server_id)) == ("ACTIVE", host)
+    assert shown["flavor"]["vcpus"] == cores_used(site.admin) == guest.shape.vcpus
+
+
+@pytest.mark.parametrize("source_reports_first", [True, False])
+def test_a_move_whose_guest_had_yet_to_arrive_goes_on(site, source_reports_first):
+    source = site.hypervisor.hosts[0 if source_reports_first else -1].name
+    server_id = site.admin.boot(site=f"{site.name}:{source}")
+    site.misbehave(boot_ms=2000, change_ms=2000)
+    site.admin.act(server_id, "migrate").expect(202)
+    site.world.run_until(lambda: site.store.get(Server, server_id).task == ARRIVING)
+    site.agent.kill()
+    assert list(site.guests_of(server_id)) == [source]
+    backup = back_up(site)
+
+    site.agent.start()
+    restore(site, backup)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    powers = {name: guest.power for name, guest in site.guests_of(server_id).items()}
+    assert powers == {source: "stopped", site.host_of(server_id): "running"}
