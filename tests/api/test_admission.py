@@ -7,6 +7,7 @@ from skerry.net.topology import Identity
 from skerry.runtime.errors import Overloaded, Unavailable
 
 WORK_S = 0.001
+HEAVY = 30
 
 
 class Fate(NamedTuple):
@@ -41,8 +42,9 @@ class Site:
                 await turn.granted
         except Overloaded:
             return Fate(kind, delay_s, self.world.now - sent, False)
-        await (asyncio.sleep(5) if kind == "far" else self.work(WORK_S))
-        self.admission.leave(turn)
+        work = HEAVY if kind == "heavy" else 1
+        await (asyncio.sleep(5) if kind == "far" else self.work(work * WORK_S))
+        self.admission.leave(turn, work)
         return Fate(kind, delay_s, self.world.now - sent, True)
 
     async def work(self, cost_s):
@@ -84,6 +86,25 @@ def test_a_flood_is_shed_and_hardly_delays_another_project(world):
     assert not all(fate.is_served for fate in fates)
     worst_s = max(fate.took_s for fate in others if fate.sent > 1.1 * limits.STANDING_S)
     assert worst_s <= (limits.MAX_TURNS_A_FLOOD + 2) * WORK_S
+
+
+def test_a_few_heavy_requests_are_a_flood_too_and_another_project_waits_for_one_at_most(world):
+    fates = Site(world).serve(steady(40, 4, "heavy") + steady(100, 4, "launch", ["other"]))
+    others = [fate for fate in fates if fate.kind == "launch"]
+    assert all(fate.is_served for fate in others)
+    assert max(fate.took_s for fate in others if fate.sent > 1) < 1.2 * HEAVY * WORK_S
+
+
+def test_a_project_gets_all_its_turns_back_once_its_requests_are_light_again(world):
+    site = Site(world)
+    site.serve(steady(10, 2, "heavy"))
+    site.serve(steady(100, 1, "launch"))
+    turns = site.process.run(entered(site.admission, limits.MAX_TURNS_A_PROJECT))
+    assert not any(turn.granted for turn in turns)
+
+
+async def entered(admission, count):
+    return [admission.enter("one") for _ in range(count)]
 
 
 def test_an_overloaded_site_sheds_launches_and_not_the_deletes_that_make_room(world):

@@ -5,6 +5,9 @@ leader's) stay short whoever floods it. A request that waits for something far a
 nothing, and must not keep its turn. A clock cannot tell it from one that is stuck in those queues,
 so a marker is sent through them: once that is back, whatever began before it has had its work done.
 
+A project's turns are shares of work: if its latest requests were each worth ten plain ones, it has
+a tenth as many, and each counts ten times toward a flood.
+
 A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
 longer than SHORT_WAIT_S is then refused, until nothing has been for as long again.
 
@@ -23,7 +26,7 @@ from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 
 MAX_TURNS = 48
 MAX_TURNS_A_PROJECT = 24
-# A project floods the node if its queue stands and it sends this share of all requests. While
+# A project floods the node if its queue stands and it sends this share of all work. While
 # others use the node too, it gets turns only with each marker, so the leader is mostly idle
 # when theirs arrive.
 FLOOD_SHARE = 0.4
@@ -37,6 +40,8 @@ STANDING_S = 1.0
 MARK_AFTER_S = 0.005
 # A marker that takes this long has met an election or a stalled leader, not a queue.
 STALL_S = 0.25
+# How far each request moves the average of its project's work.
+WEIGHT_STEP = 1 / 8
 
 
 class Turn(msgspec.Struct, eq=False):
@@ -51,15 +56,15 @@ class _Queue:
 
     __slots__ = ("arrivals", "deletes", "node_arrivals_before", "others", "since")
 
-    def __init__(self, since: float, node_arrivals_before: int) -> None:
-        self.since, self.node_arrivals_before, self.arrivals = since, node_arrivals_before, 0
+    def __init__(self, since: float, node_arrivals_before: float) -> None:
+        self.since, self.node_arrivals_before, self.arrivals = since, node_arrivals_before, 0.0
         self.deletes: deque[Turn] = deque()
         self.others: deque[Turn] = deque()
 
     def __len__(self) -> int:
         return len(self.deletes) + len(self.others)
 
-    def is_flood(self, now: float, node_arrivals: int) -> bool:
+    def is_flood(self, now: float, node_arrivals: float) -> bool:
         everybodys = node_arrivals - self.node_arrivals_before
         return now - self.since > STANDING_S and self.arrivals > FLOOD_SHARE * everybodys
 
@@ -72,7 +77,9 @@ class Admission:
         self._running: dict[Turn, None] = {}
         self._running_of: dict[str, int] = {}
         self._waiting: dict[str, _Queue] = {}
-        self._waiting_count = self._arrivals = 0
+        self._waiting_count, self._arrivals = 0, 0.0
+        # The average work of a request, for the projects that lately sent heavy ones.
+        self._weights: dict[str, float] = {}
         self._busy_since = math.inf
         self._modest_at = self._shed_at = -math.inf
         self._is_marking = False
@@ -84,16 +91,17 @@ class Admission:
             raise self._overloaded()
         now = self._now()
         turn = Turn(project_id, now)
-        self._arrivals += 1
+        weight = self._weights.get(project_id, 1.0)
+        self._arrivals += weight
         queue = self._waiting.get(project_id)
         if queue is None:
             self._modest_at = now
             running = self._running_of.get(project_id, 0)
-            if running < MAX_TURNS_A_PROJECT and len(self._running) < MAX_TURNS:
+            if running * weight < MAX_TURNS_A_PROJECT and len(self._running) < MAX_TURNS:
                 self._running[turn], self._running_of[project_id] = None, running + 1
                 return turn
-            queue = _Queue(now, self._arrivals - 1)
-        queue.arrivals += 1
+            queue = _Queue(now, self._arrivals - weight)
+        queue.arrivals += weight
         if len(queue) >= MAX_WAITING - self._waiting_count:
             raise self._overloaded()
         turn.granted = asyncio.get_running_loop().create_future()
@@ -106,11 +114,22 @@ class Admission:
             self._runtime.spawn(self._mark_while_busy(), "mark turns")
         return turn
 
-    def leave(self, turn: Turn) -> None:
+    def leave(self, turn: Turn, work: int = 1) -> None:
+        if work > 1 or turn.project_id in self._weights:
+            self._weigh(turn.project_id, work)
         if turn in self._running:
             self._end(turn)
             if self._waiting:
                 self._grant(turns_a_flood=0)
+
+    def _weigh(self, project_id: str, work: int) -> None:
+        weights = self._weights
+        weight = weights.pop(project_id, 1.0)
+        weight += (min(work, MAX_TURNS_A_PROJECT / WEIGHT_STEP) - weight) * WEIGHT_STEP
+        if weight > 1 + WEIGHT_STEP / 2:
+            weights[project_id] = weight
+            if len(weights) > MAX_WAITING:
+                del weights[next(iter(weights))]
 
     def _end(self, turn: Turn) -> None:
         del self._running[turn]
@@ -185,7 +204,7 @@ class Admission:
             for project_id, queue in self._waiting.items():
                 is_flood = is_shared and queue.is_flood(now, self._arrivals)
                 most = turns_a_flood if is_flood else MAX_TURNS_A_PROJECT
-                if self._running_of.get(project_id, 0) < most:
+                if self._running_of.get(project_id, 0) * self._weights.get(project_id, 1) < most:
                     return project_id
         return None
 

@@ -30,6 +30,8 @@ from skerry.runtime.workers import Workers
 # A handler that is still running this long after its deadline is cancelled.
 GRACE_S = 1.0
 DEADLINE_STEP_S = 0.05
+# Reading or writing this much JSON takes about as long as a whole launch.
+BYTES_OF_ONE_WORK = 32 << 10
 _PUBLIC, _TOKEN = Access.PUBLIC, Access.TOKEN
 
 
@@ -136,7 +138,8 @@ class Gateway:
     def _finish(self, visit: _Visit, response: Response) -> None:
         request = visit.request
         if visit.turn:
-            self._admission.leave(visit.turn)
+            size = len(request.body) + len(response.body)
+            self._admission.leave(visit.turn, request.work + size // BYTES_OF_ONE_WORK)
         try:
             self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
         except Exception as error:

@@ -109,6 +109,7 @@ async def create(call: Call) -> Response:
     order = _order(call, body.server, body.hints or body.hints_alias)
     if order.host and not order.site:
         order = replace(order, site=await _site_of_host(call, order.host))
+    request.work = order.max_count
     launched = await call.services.compute.launch(request.caller, order, request.id)
     if launched.waited_for_rights:
         request.reply_headers["Skerry-Waited-For-Rights"] = "1"
