@@ -10,7 +10,7 @@ from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Conflict
 from skerry.store import client_store, init_replica, open_store
-from skerry.store.interface import Parked, Postponed, Status, Store, View, Writes
+from skerry.store.interface import Heavy, Parked, Postponed, Status, Store, View, Writes
 from skerry.store.replica import Replica
 
 TABLE = b"t\0"
@@ -24,7 +24,7 @@ class Program:
     parked: list[Parked] = field(default_factory=list)
 
     def serve(self) -> None:
-        for name in ("add", "put", "delete", "refuse", "wait"):
+        for name in ("add", "put", "delete", "refuse", "wait", "heavy"):
             self.store.serve_write(name, getattr(self, name), lambda _: True)
         self.store.serve_write("private", self.add, self.rpc.own_group)
         self.store.serve_write("who", lambda tx, peer, _: peer.name.encode(), lambda _: True)
@@ -49,6 +49,12 @@ class Program:
 
     def refuse(self, tx: Writes, peer: Identity, key: bytes) -> bytes:
         raise Conflict(f"It would be {int(self.add(tx, peer, key))}.")
+
+    def heavy(self, tx: Writes, peer: Identity, owner: bytes) -> bytes:
+        total = self.add(tx, peer, b"n")
+        if not tx.has_long_turn:
+            raise Heavy(owner.decode())
+        return total
 
     def wait(self, tx: Writes, peer: Identity, key: bytes) -> bytes:
         """Adds one, but only once the key "open" is set."""

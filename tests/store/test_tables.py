@@ -15,6 +15,10 @@ def assert_shows(view, expected):
     inner = [pair for pair in sorted(expected.items(), reverse=True) if b"b" <= pair[0] < b"d"]
     assert list(view.scan(b"b", b"d", reverse=True)) == inner
     assert view.get(b"a") == expected.get(b"a")
+    if isinstance(view, Transaction):
+        assert view.count(b"b", b"d") == len(inner)
+    elif isinstance(view, Tables):
+        assert_shows(view.frozen(), expected)
 
 
 @given(st.lists(steps, max_size=20))
@@ -47,3 +51,10 @@ def test_views_and_transactions_agree_with_plain_dictionaries(script):
         assert list(tables.index.between(b"", b"\xff" * 99, False)) == sorted(
             tables.values.keys() | tables.in_flight.keys()
         )
+
+
+def test_a_frozen_view_shows_none_of_the_later_entries():
+    tables = Tables({b"a": b"1", b"b": b"1"}, 1)
+    frozen = tables.frozen()
+    tables.apply(2, {b"a": b"2", b"b": None, b"c": b"2"})
+    assert_shows(frozen, {b"a": b"1", b"b": b"1"})

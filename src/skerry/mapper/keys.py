@@ -24,5 +24,10 @@ def pack(parts: Sequence[KeyPart]) -> bytes:
     return packed
 
 
+def pack_start(text: str) -> bytes:
+    """What the packed form of every string that starts with this text begins with."""
+    return pack([text])[:-2]
+
+
 def range_end(prefix: bytes) -> bytes:
     return prefix + b"\xff"

@@ -6,13 +6,13 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from skerry.mapper.keys import KeyPart, pack
+from skerry.mapper.keys import KeyPart, pack, pack_start, range_end
 from skerry.mapper.query import Query
 from skerry.mapper.schema import Record, Schema, encode_record, with_revision
 from skerry.net.topology import Identity
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Conflict
-from skerry.store.interface import View, Writes
+from skerry.store.interface import Heavy, View, Writes
 
 R = TypeVar("R", bound=Record)
 T = TypeVar("T")
@@ -69,6 +69,16 @@ class Transaction(Reader):
     @property
     def was_postponed(self) -> bool:
         return self._writes.was_postponed
+
+    def take_long_turn(self, owner: str) -> None:
+        """Before work of some milliseconds: the transaction starts again once that is its due."""
+        if not self._writes.has_long_turn:
+            raise Heavy(owner)
+
+    def count_starting(self, kind: type[Record], text: str) -> int:
+        """How many records have a key that starts with this text. It reads none of them."""
+        start = kind.schema.primary.prefix + pack_start(text)
+        return self._writes.count(start, range_end(start))
 
     def while_room(self, items: Iterable[T]) -> Iterator[T]:
         """The items, until what is written for them fills a batch. The rest are for another."""

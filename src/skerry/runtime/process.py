@@ -9,10 +9,12 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from contextvars import Context
 from dataclasses import dataclass, field
+from functools import cached_property
 from random import Random
 from time import CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW
 from typing import Any, Protocol, TypeVar
 
+from skerry.runtime.long_work import LongWork
 from skerry.runtime.strain import Strain
 
 T = TypeVar("T")
@@ -42,6 +44,10 @@ class Runtime:
     gauges: dict[str, Callable[[], float]] = field(default_factory=dict)
     strain: Strain = field(default_factory=Strain)
     _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)
+
+    @cached_property
+    def long_work(self) -> LongWork:
+        return LongWork(self.clock.monotonic)
 
     def spawn(self, work: Coroutine[Any, Any, T], name: str) -> asyncio.Task[T]:
         """Run background work. Its failure ends the process, which is safer than going on."""

@@ -37,6 +37,11 @@ class View(Protocol):
         """Lazily yield the pairs with start <= key < end. Do not write while iterating."""
 
 
+class AppliedView(View, Protocol):
+    def frozen(self) -> View:
+        """A copy that later entries do not change. It shares the values, but copies every key."""
+
+
 class Writes(View, Protocol):
     """A running transaction. It sees its own writes, and an exception discards them."""
 
@@ -49,6 +54,12 @@ class Writes(View, Protocol):
 
     @property
     def was_postponed(self) -> bool: ...
+
+    @property
+    def has_long_turn(self) -> bool: ...
+
+    def count(self, start: bytes, end: bytes) -> int:
+        """How many pairs `scan` would yield, in a time that does not grow with their number."""
 
     def put(self, key: bytes, value: bytes) -> None: ...
 
@@ -77,6 +88,16 @@ class Postponed(Exception):
 
     def __init__(self, hold: Callable[[Parked], None]) -> None:
         self.hold = hold
+
+
+class Heavy(Exception):
+    """Raised by a transaction that will take milliseconds, unless `has_long_turn` says it may.
+
+    It is run again in its owner's turn at the leader's long work.
+    """
+
+    def __init__(self, owner: str) -> None:
+        self.owner = owner
 
 
 class Change(msgspec.Struct, frozen=True, gc=False):
@@ -119,7 +140,7 @@ class LocalReplica(Protocol):
     synced_from: float
 
     @property
-    def view(self) -> View:
+    def view(self) -> AppliedView:
         """Applied state: committed, but possibly stale."""
 
     @property

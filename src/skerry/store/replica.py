@@ -21,7 +21,7 @@ from skerry.runtime.errors import Overloaded, Refused, Unavailable
 from skerry.store.compaction import Compaction
 from skerry.store.feeds import Notify
 from skerry.store.files import Loaded, ReplicaFiles
-from skerry.store.interface import Change, Status, View, Writes
+from skerry.store.interface import AppliedView, Change, Status, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import Machine, decode_effect, encode_effect
 from skerry.store.messages import LOSS_ACCEPTED, Message
@@ -88,7 +88,7 @@ class Replica:
         self.wake()
 
     @property
-    def view(self) -> View:
+    def view(self) -> AppliedView:
         return self.machine.tables
 
     @property

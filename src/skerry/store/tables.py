@@ -5,6 +5,7 @@ merges anything: it walks the index, looks each key up, and skips those with no 
 """
 
 import random
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 
 from sortedcontainers import SortedList
@@ -41,6 +42,31 @@ class KeyIndex:
             self.sort()
         return self._sorted.irange(start, end, _HALF_OPEN, reverse)
 
+    def count(self, start: bytes, end: bytes) -> int:
+        self.sort()
+        return self._sorted.bisect_left(end) - self._sorted.bisect_left(start)
+
+    def as_list(self) -> list[bytes]:
+        self.sort()
+        return self._sorted[:]
+
+
+class Frozen:
+    """The applied state at one revision. `keys` may hold some that had no value."""
+
+    def __init__(self, tables: "Tables") -> None:
+        self.revision, self.restored_at = tables.revision, tables.restored_at
+        self._keys, self.get = tables.index.as_list(), tables.values.copy().get
+
+    def scan(
+        self, start: bytes, end: bytes, reverse: bool = False
+    ) -> Iterator[tuple[bytes, bytes]]:
+        keys, get = self._keys, self.get
+        places = range(bisect_left(keys, start), bisect_left(keys, end))
+        for place in reversed(places) if reverse else places:
+            if (value := get(keys[place])) is not None:
+                yield keys[place], value
+
 
 class Tables:
     """Serves as the view of applied state, for the replica's whole life."""
@@ -63,6 +89,9 @@ class Tables:
         for key in self.index.between(start, end, reverse):
             if (value := get(key)) is not None:
                 yield key, value
+
+    def frozen(self) -> Frozen:
+        return Frozen(self)
 
     def apply(self, revision: int, writes: KeyWrites) -> None:
         values, in_flight = self.values, self.in_flight
@@ -89,11 +118,23 @@ class Tables:
 class Transaction:
     """Writes straight into the in-flight layer, and remembers how to take that back."""
 
-    __slots__ = ("_tables", "_undo", "now_ms", "random", "revision", "was_postponed", "writes")
+    __slots__ = (
+        "_deleted",
+        "_tables",
+        "_undo",
+        "has_long_turn",
+        "now_ms",
+        "random",
+        "revision",
+        "was_postponed",
+        "writes",
+    )
 
     def __init__(self, tables: Tables, index: int, now_ms: int, chance: random.Random) -> None:
         self.revision, self.now_ms, self.random = index + tables.revision_lead, now_ms, chance
-        self.was_postponed = False
+        self.was_postponed = self.has_long_turn = False
+        # The keys that are in the index and have no value, once `count` has needed them.
+        self._deleted: list[bytes] | None = None
         self.writes: KeyWrites = {}
         self._tables = tables
         self._undo: dict[bytes, tuple[int, bytes | None]] = {}
@@ -113,8 +154,16 @@ class Transaction:
             if (value := self.get(key)) is not None:
                 yield key, value
 
+    def count(self, start: bytes, end: bytes) -> int:
+        tables, deleted = self._tables, self._deleted
+        if deleted is None:
+            gone = (key for key, (_, value) in tables.in_flight.items() if value is None)
+            deleted = self._deleted = sorted(gone)
+        hidden = bisect_left(deleted, end) - bisect_left(deleted, start)
+        return tables.index.count(start, end) - hidden
+
     def put(self, key: bytes, value: bytes | None) -> None:
-        tables = self._tables
+        tables, self._deleted = self._tables, None
         newest = tables.in_flight.get(key)
         if newest is None:
             if key not in tables.values:

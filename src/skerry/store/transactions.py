@@ -11,8 +11,10 @@ import asyncio
 import math
 from collections.abc import Callable
 from typing import Any
+from weakref import WeakValueDictionary
 
 from skerry.runtime import Runtime
+from skerry.runtime.budget import Budget
 from skerry.runtime.errors import (
     OutcomeUnknown,
     Overloaded,
@@ -21,13 +23,13 @@ from skerry.runtime.errors import (
     TooLarge,
     Unavailable,
 )
-from skerry.store.interface import Postponed, Writes
+from skerry.store.interface import Heavy, Postponed, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import Effect, Machine, encode_effect
 from skerry.store.outcomes import Outcome
 from skerry.store.raft import Raft
 from skerry.store.tables import Transaction
-from skerry.store.waiting import Alarm, fail
+from skerry.store.waiting import TIMER_STEP_S, Alarm, fail
 
 MAX_IN_FLIGHT = 8192
 MAX_IN_FLIGHT_BYTES = 64 << 20
@@ -36,6 +38,12 @@ MAX_TRANSACTION_BYTES = 8 << 20
 MAX_WAITERS_PER_REQUEST = 16
 # A parked request is refused this much before its deadline, so that the refusal commits in time.
 LAST_WORD_SHARE = 0.05
+# A commit's messages and syncs cost more than its transactions. So once commits come this close
+# together, and have for this many, the requests of each such interval share one.
+PACE_S = 0.004
+UNPACED_BURST = 16
+# Applying a heavy transaction and telling others of it take several times as long as running it.
+HEAVY_REST_FACTOR = 10.0
 
 
 def _too_late() -> Unavailable:
@@ -53,11 +61,13 @@ class Request:
         "body",
         "deadline",
         "done",
+        "has_long_turn",
         "id",
         "patience_s",
         "stamp_ms",
         "timer",
         "waiters",
+        "was_postponed",
     )
 
     def __init__(
@@ -71,7 +81,7 @@ class Request:
     ) -> None:
         self._owner, self.body, self.patience_s = owner, body, patience_s
         self.id, self.stamp_ms, self.deadline = request_id, stamp_ms, deadline
-        self.done = False
+        self.done = self.was_postponed = self.has_long_turn = False
         self.timer: asyncio.TimerHandle | None = None
         self.waiters: list[asyncio.Future[Any]] = []
 
@@ -116,10 +126,12 @@ class Transactions:
         self._in_flight: dict[int, tuple[Request, Effect, int, Any, BaseException | None]] = {}
         self._in_flight_bytes = 0
         self._parked: dict[Request, None] = {}
+        self._heavy_owners: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._by_id: dict[bytes, Request] = {}
-        self._is_running = False
+        self._is_running = self._is_gathering = False
         self._riders: list[Request] = []
         self._riders_alarm = Alarm(self._run_riders)
+        self._unpaced = Budget(runtime.clock, 1 / PACE_S, UNPACED_BURST)
 
     def submit(
         self, body: Callable[[Writes], bytes], deadline: float, request_id: bytes, stamp_ms: int
@@ -136,7 +148,16 @@ class Transactions:
             return request.wait()
         outcomes.check_stamp(stamp_ms, int(self._runtime.clock.wall() * 1000))
         patience_s = (deadline - self._runtime.clock.monotonic()) * (1 - LAST_WORD_SHARE)
-        return self.start(Request(self, body, patience_s, request_id, stamp_ms, deadline))
+        request = Request(self, body, patience_s, request_id, stamp_ms, deadline)
+        return self.start(request, self._pace_s())
+
+    def _pace_s(self) -> float:
+        """How long a request should wait for company. Those of one turn share a commit anyway."""
+        if self._is_gathering:
+            return PACE_S
+        self._is_gathering = not (self.leadership.needs_flush or self._unpaced.take())
+        # A timer rings up to a step after it is due.
+        return PACE_S - TIMER_STEP_S if self._is_gathering else 0.0
 
     def start(self, request: Request, within_s: float = 0.0) -> asyncio.Future[Any]:
         """With `within_s` it may wait that long for another, to share its messages and syncs."""
@@ -162,7 +183,9 @@ class Transactions:
     def _run_riders(self) -> None:
         if self._raft.leadership is self.leadership:
             self._riders_alarm.set(math.inf, 0.0)
-            riders, self._riders = self._riders, []
+            if self._is_gathering:
+                self._unpaced.take()
+            riders, self._riders, self._is_gathering = self._riders, [], False
             for rider in riders:
                 self.run(rider)
 
@@ -174,7 +197,7 @@ class Transactions:
         runtime = self._runtime
         now_ms = int(runtime.clock.wall() * 1000)
         tx = Transaction(self._machine.tables, self._raft.log.last + 1, now_ms, runtime.random)
-        tx.was_postponed = request.timer is not None
+        tx.was_postponed, tx.has_long_turn = request.was_postponed, request.has_long_turn
         result, error = None, None
         self._is_running = True
         try:
@@ -183,12 +206,12 @@ class Transactions:
             result = request.body(tx)
         except Exception as raised:
             # Its traceback would hold this frame in a cycle, and only a bug needs one.
-            is_expected = isinstance(raised, Refused | Postponed)
+            is_expected = isinstance(raised, Refused | Postponed | Heavy)
             error = raised.with_traceback(None) if is_expected else raised
             tx.abort()
         finally:
             self._is_running = False
-        if isinstance(error, Postponed):
+        if isinstance(error, Postponed | Heavy):
             if request in self._parked or len(self._parked) < MAX_PARKED:
                 return self._park(request, error)
             error = Overloaded("Too many requests are waiting. Try again shortly.")
@@ -223,11 +246,25 @@ class Transactions:
             self._close(request)
             request.settle(None, Unavailable("The leader changed. Nothing was done; try again."))
 
-    def _park(self, request: Request, postponed: Postponed) -> None:
+    def _park(self, request: Request, cause: Postponed | Heavy) -> None:
         if request not in self._parked:
             self._parked[request] = None
             request.timer = self.loop.call_later(request.patience_s, request.refuse, _too_late())
-        postponed.hold(request)
+        if isinstance(cause, Heavy):
+            self._runtime.spawn(self._run_in_turn(request, cause.owner), "a heavy transaction")
+        else:
+            request.was_postponed = True
+            cause.hold(request)
+
+    async def _run_in_turn(self, request: Request, owner: str) -> None:
+        """One that is then postponed keeps its owner's others back, or all might run at once."""
+        async with self._heavy_owners.setdefault(owner, asyncio.Lock()):
+            if not request.done:
+                async with self._runtime.long_work.turn(owner, HEAVY_REST_FACTOR):
+                    request.has_long_turn = True
+                    request.retry()
+            if not request.done:
+                await asyncio.wait([request.wait()])
 
     def _close(self, request: Request) -> None:
         request.done = True

@@ -1,0 +1,61 @@
+"""Work that grows with the data, done a slice at a time so that short work never waits for long.
+
+A process runs one slice at once, however many jobs it has, and then rests for at least as long as
+the slice took. The jobs of different owners take turns, so nobody's backlog delays another's job.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from contextlib import asynccontextmanager
+from typing import TypeVar
+from weakref import WeakValueDictionary
+
+T = TypeVar("T")
+
+SLICE_S = 0.001
+# Simulated work takes no time, so only this ends its slices.
+SLICE_ITEMS = 1000
+
+
+class LongWork:
+    def __init__(self, now: Callable[[], float]) -> None:
+        self._now = now
+        self._lane = asyncio.Lock()
+        self._owners: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._rested_at = now()
+
+    async def collect(self, owner: str, items: Iterable[T | None]) -> list[T]:
+        """Draw the items in slices, the first at once. None stands for a step that found nothing.
+
+        The state may change between any two items, so they must not come from an open scan.
+        """
+        found: list[T] = []
+        rest = iter(items)
+        has_more = self._slice(rest, found)
+        while has_more:
+            async with self.turn(owner):
+                has_more = self._slice(rest, found)
+        return found
+
+    @asynccontextmanager
+    async def turn(self, owner: str, rest_factor: float = 1.0) -> AsyncIterator[None]:
+        """For one step that cannot be cut. The body must not await."""
+        async with self._owners.setdefault(owner, asyncio.Lock()), self._lane:
+            await asyncio.sleep(max(self._rested_at - self._now(), SLICE_S))
+            began = self._now()
+            try:
+                yield
+            finally:
+                ended = self._now()
+                # A pause of the whole process is no work, and earns no long rest.
+                self._rested_at = ended + rest_factor * min(ended - began, 50 * SLICE_S)
+
+    def _slice(self, items: Iterator[T | None], found: list[T]) -> bool:
+        now = self._now
+        ends_at = now() + SLICE_S
+        for count, item in enumerate(items, start=1):
+            if item is not None:
+                found.append(item)
+            if count >= SLICE_ITEMS or now() >= ends_at:
+                return True
+        return False
