@@ -35,3 +35,11 @@ late, since the confirmation that ends the move is what destroys the guest.
 Four failures were the scenario's own. Its agents did not take the map, its operator removed the node
 that had signed the admin's token, and ignored the advice to run `skerry group refresh`. And the load
 ran until the last repair ended, which a replica with a window of 1,000 bytes never caught up with.
+
+## A move that the backup caught under way
+
+Seed 77000046 showed a server as resized while its guest had the old size: the backup had caught the resize under way,
+and it was reverted afterwards. Only moves at rest had been settled. A test of the neighbouring cases was worse. A
+restored migration stopped the live guest, booted another at its target, and then confirmed the live one away. A newer
+guest at the source now ends the move there, and the target boots nothing until the source has reported
+(`tests/compute/test_restored_moves.py`).
