@@ -11,7 +11,7 @@ from pathlib import Path
 from skerry.runtime.errors import Invalid
 
 SIZE_BYTES = 32 << 20
-MODULES = ("virtio_pci", "virtio_blk", "virtio_net", "isofs", "button", "evdev")
+MODULES = ("virtio_pci", "virtio_blk", "virtio_net", "isofs", "button", "evdev", "pvpanic-mmio")
 BOOT_MENU = "DEFAULT linux\nLABEL linux\nKERNEL linux\nAPPEND initrd=initrd console=ttyS0 quiet\n"
 
 

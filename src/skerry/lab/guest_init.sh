@@ -16,7 +16,9 @@ echo "interfaces: $(cat /sys/class/net/eth*/address 2>/dev/null)"
 for name in meta_data.json network_data.json user_data; do
     echo "$name: $(cat "/config/openstack/latest/$name" 2>/dev/null)"
 done
-(head -c 1 /dev/input/event0 >/dev/null && poweroff -f) &
+for input in /dev/input/event*; do
+    (dd if="$input" of=/dev/null bs=24 count=1 2>/dev/null && poweroff -f) &
+done
 echo "boot $boots: $(nproc) vCPUs, $(($(cat /sys/block/vda/size) / 2097152)) GB"
 
 user_data=/config/openstack/latest/user_data

@@ -102,7 +102,8 @@ class Domains:
     def cut_power(self, host: str, server_id: str) -> None:
         if domain := self._own(host, server_id):
             _destroy(domain)
-            domain.managedSaveRemove()
+            if domain.hasManagedSaveImage():
+                domain.managedSaveRemove()
 
     def set_power(self, host: str, guest: Guest, files: GuestFiles) -> None:
         """A guest that is off takes its shape from `guest`."""

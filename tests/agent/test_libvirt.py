@@ -1,0 +1,156 @@
+"""What only real guests can show. Each test ends with no domain, emulator or disk left over."""
+
+import asyncio
+import json
+import re
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.agent.driver import GuestFailure
+from skerry.models.hosts import GuestOptions, Ratios
+from skerry.models.servers import Shape
+from tests.agent.machines import domains_at, qemus
+
+pytestmark = pytest.mark.slow
+
+
+def printed(console, name):
+    return re.findall(f"{name}: (.*)\r", console)[-1]
+
+
+def notice(host):
+    host.run(asyncio.wait_for(host.driver.watch(), 90))
+    return [guest.power for guest in host.driver.guests("h")]
+
+
+def test_a_disk_lasts_until_a_rebuild_and_a_revert_undoes_its_growth(real_host):
+    host = real_host
+    guest = host.apply(host.new(), "first data")
+    console = host.console_with(guest, "boot 1: 1 vCPUs, 1 GB")
+    told = json.loads(printed(console, "meta_data.json"))
+    assert (told["uuid"], told["hostname"]) == (guest.server_id, "web-1")
+    assert told["public_keys"] == {"key": "ssh-ed25519 AAAA"}
+
+    guest = host.do(guest, "reboot")
+    assert "Power down" in host.console_with(guest, "boot 2: 1 vCPUs, 1 GB")
+    guest = host.do(guest, "resize", shape=Shape(2, 256, 3))
+    console = host.console_with(guest, "boot 3: 2 vCPUs, 3 GB")
+    assert 128 < int(printed(console, "memory").split()[0]) <= 256
+    guest = host.do(guest, "revert", shape=Shape(1, 128, 1))
+    host.console_with(guest, "boot 3: 1 vCPUs, 1 GB")
+
+    guest = host.apply(host.after(guest, "rebuild"), "#!/bin/sh\necho ran $((6 * 7))")
+    assert re.findall(r"boot \d", host.console_with(guest, "ran 42"))[-1] == "boot 1"
+
+
+def test_a_guest_that_shuts_itself_down_or_crashes_is_noticed(real_host):
+    host = real_host
+    host.apply(host.new(), "#!/bin/sh\npoweroff -f")
+    assert notice(host) == ["stopped"]
+    panicking = host.apply(host.new(), "#!/bin/sh\necho c > /proc/sysrq-trigger")
+    assert notice(host) == ["stopped"] * 2
+    host.console_with(panicking, "Kernel panic")
+    (emulator,) = qemus(host.machine.pid, host.apply(host.new()).server_id)
+    emulator.kill()
+    assert notice(host) == ["stopped"] * 3
+    assert host.running() == []
+
+
+def test_a_domain_that_is_not_skerrys_is_never_touched(real_host):
+    host = real_host
+    guest = host.new()
+    theirs = host.libvirt.createXML(
+        f"<domain type='qemu'><name>theirs</name><uuid>{guest.server_id}</uuid>"
+        "<memory unit='MiB'>32</memory><os><type arch='x86_64'>hvm</type></os></domain>"
+    )
+    with pytest.raises(GuestFailure, match="not this host's"):
+        host.apply(guest)
+    host.do(guest, "delete")
+    host.restart()
+    assert (host.driver.guests("h"), host.running()) == ([], [guest.server_id])
+    theirs.destroy()
+
+
+def test_an_image_cannot_give_a_guest_a_file_of_the_hosts(real_host, image_server, tmp_path):
+    host, image, other = real_host, tmp_path / "image", tmp_path / "other"
+    for option in (f"backing_file={other},backing_fmt=raw", f"data_file={other}"):
+        other.write_bytes(bytes(1 << 20))
+        subprocess.run(
+            ["qemu-img", "create", "-qf", "qcow2", "-o", option, image, "1M"], check=True
+        )
+        source = image_server.offer(image.read_bytes(), "qcow2")
+        host.blueprint = replace(host.blueprint, image=source)
+        with pytest.raises(GuestFailure, match="refers to another file"):
+            host.apply(host.new())
+        host.assert_empty()
+
+
+def test_a_full_disk_fails_a_launch_cleanly_and_a_rebuild_harmlessly(real_host):
+    host = real_host
+
+    def fill_disk(guest):
+        directory = host.directory / "guests" / "h" / guest.server_id
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / "config.iso.new").symlink_to("/dev/full")
+
+    fill_disk(guest := host.new())
+    with pytest.raises(GuestFailure, match="No space left"):
+        host.apply(guest)
+    host.assert_empty()
+    fill_disk(host.apply(guest))
+    emulators = qemus(host.machine.pid)
+    with pytest.raises(GuestFailure, match="No space left"):
+        host.do(guest, "rebuild")
+    assert (host.driver.guests("h"), qemus(host.machine.pid)) == ([guest], emulators)
+
+
+def test_a_resize_that_cannot_start_returns_to_the_old_size(real_host):
+    host = real_host
+    guest = host.apply(host.new())
+    host.console_with(guest, "boot 1")
+    host.driver.allow_overcommit(Ratios(cpu=1000))
+    with pytest.raises(GuestFailure, match="CPUs"):
+        host.do(guest, "resize", shape=Shape(2000, 128, 2))
+    assert host.driver.guests("h") == [guest]
+    host.console_with(guest, "boot 2: 1 vCPUs, 1 GB")
+
+
+def test_what_cannot_be_honoured_is_refused(real_host):
+    host = real_host
+    for fields, cause in (
+        ({"options": GuestOptions(extra_specs=(("quota:cpu_shares", "1"),))}, "quota:cpu_shares"),
+        ({"options": GuestOptions(rxtx_factor=2)}, "rxtx_factor"),
+        ({"task": "resize_finish"}, "from another host"),
+    ):
+        with pytest.raises(GuestFailure, match=cause):
+            host.apply(host.new(**fields))
+
+
+def test_a_guest_with_an_address_is_plugged_into_the_bridge(real_host):
+    """The guest stays off, as the tests have no bridge."""
+    import pycdlib
+
+    host = real_host
+    host.settings = replace(host.settings, bridge="site0")
+    host.restart()
+    guest = host.apply(host.new(address="10.0.3.7", power="stopped"))
+    xml = host.libvirt.lookupByUUIDString(guest.server_id).XMLDesc()
+    assert "<source bridge='site0'/>" in xml and "<mac address='fa:16:3e:00:03:07'/>" in xml
+    drive = pycdlib.PyCdlib()
+    drive.open(str(host.directory / "guests" / "h" / guest.server_id / "config.iso"))
+    with drive.open_file_from_iso(rr_path="/openstack/latest/network_data.json") as file:
+        told = json.loads(file.read())
+    (link,), (network,) = told["links"], told["networks"]
+    assert link["ethernet_mac_address"] == "fa:16:3e:00:03:07"
+    assert (network["ip_address"], network["netmask"]) == ("10.0.3.7", "255.255.192.0")
+    assert network["routes"][0]["gateway"] == "10.0.0.1"
+
+
+def test_the_probe_for_kvm_passes_only_where_its_code_runs(real_host, tmp_path, monkeypatch):
+    domains = domains_at(real_host.settings.socket)
+    assert domains.can_run("qemu", tmp_path)
+    hangs = bytes.fromhex("faf4").ljust(510, b"\0") + bytes.fromhex("55aa")
+    monkeypatch.setattr("skerry.agent.libvirt.domains.PROBE", hangs)
+    assert not domains.can_run("qemu", tmp_path)
