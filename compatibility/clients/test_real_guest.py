@@ -2,9 +2,13 @@ import os
 import shlex
 import subprocess
 
+import pytest
 import three_sites
 
 
+@pytest.mark.skipif(
+    not os.environ.get("SKERRY_NEED_LIBVIRT"), reason="set SKERRY_NEED_LIBVIRT; see docs/guests.md"
+)
 def test_a_real_guest_prints_its_user_data_on_its_console(tmp_path, wait_until):
     lab = three_sites.Lab(tmp_path / "lab")
     environment = {name: value for name, value in os.environ.items() if not name.startswith("OS_")}
