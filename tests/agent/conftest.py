@@ -61,7 +61,9 @@ class RealHost(Host):
     def __init__(self, directory, runner, machine, socket, image):
         self.machine, self.libvirt = machine, domains_at(socket).connection
         self.settings = LibvirtSettings(socket=socket, shutdown_s=20)
-        self.blueprint = Blueprint(name="Web 1", site="s", network="10.0.0.0/18", image=image)
+        self.blueprint = Blueprint(
+            name="Web 1", site="s", network="10.0.0.0/18", gateway="10.0.0.1", image=image
+        )
         super().__init__(directory, runner)
 
     def restart(self):

@@ -1,19 +1,27 @@
 """A site's flat network. An address is claimed by writing its row, so it is never shared."""
 
 import socket
+from collections.abc import Iterator
 from functools import lru_cache
 from ipaddress import IPv4Address, IPv4Network
 from itertools import chain, repeat
+from typing import NamedTuple
 
 from skerry.mapper import Transaction
-from skerry.models.hosts import Address
+from skerry.models.hosts import Address, SiteSettings
 from skerry.runtime.errors import Conflict, Invalid
 
 # Drawn at random, so that there is no cursor to write and a freed address is rarely reused soon.
 RANDOM_DRAWS = 16
-# A nearly full network is searched in one transaction, which bounds its size.
+# A full network's blocks are all counted in one transaction, which bounds its size.
+BLOCK = 256
 SHORTEST_PREFIX = 16
 LONGEST_PREFIX = 29
+
+
+class Network(NamedTuple):
+    cidr: str
+    gateway: str
 
 
 def default_network(site_number: int) -> str:
@@ -34,18 +42,59 @@ def usable(network: str) -> range:
     return range(int(parsed.network_address) + 2, int(parsed.broadcast_address))
 
 
+def network_of(settings: SiteSettings, site_number: int) -> Network:
+    cidr = settings.network or default_network(site_number)
+    return Network(cidr, settings.gateway or _text(usable(cidr)[0] - 1))
+
+
+def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
+    """Returns the gateway, if it is not the new network's first address.
+
+    While addresses are in use, the network can only grow. Running guests keep their old mask and
+    gateway, so the addresses that those make special are claimed, for no server.
+    """
+    usable(cidr)
+    if tx.query(Address).keep(lambda held: bool(held.server_id)).first() is None:
+        for reserved in tx.query(Address).all():
+            tx.delete(reserved)
+        return None
+    narrow = IPv4Network(old.cidr)
+    if not narrow.subnet_of(IPv4Network(cidr)):
+        raise Conflict(
+            f"Addresses of {old.cidr} are in use, so the network can only grow to one that "
+            f"contains it, such as {narrow.supernet()}. Nothing was done."
+        )
+    for address in (str(narrow[0]), old.gateway, str(narrow[-1])):
+        if tx.get(Address, address) is None:
+            tx.put(Address(address=address, server_id=""))
+    return old.gateway
+
+
 def find_free(tx: Transaction, network: str, count: int) -> list[str]:
     """Up to `count` free addresses."""
-    numbers = usable(network)
-    draws = map(tx.random.choice, repeat(numbers, RANDOM_DRAWS * count))
-    found: dict[str, None] = {}
-    for number in chain(draws, numbers):
-        address = socket.inet_ntoa(number.to_bytes(4))
-        if tx.get(Address, address) is None:
+    numbers, found = usable(network), dict[str, None]()
+    draws = map(tx.random.choice, repeat(numbers, RANDOM_DRAWS + count))
+    for address in map(_text, chain(draws, _in_blocks_with_room(tx, numbers))):
+        if tx.row(Address, address) is None:
             found[address] = None
             if len(found) == count:
                 break
     return list(found)
+
+
+def _in_blocks_with_room(tx: Transaction, numbers: range) -> Iterator[int]:
+    """The addresses of each /24 that may have a free one. A full one is counted, and not read."""
+    blocks = list(range(numbers[0] & -BLOCK, numbers.stop, BLOCK))
+    tx.random.shuffle(blocks)
+    for first in blocks:
+        if tx.count_starting(Address, _text(first).removesuffix("0")) < BLOCK:
+            inside = range(max(first, numbers.start), min(first + BLOCK, numbers.stop))
+            start = tx.random.randrange(len(inside))
+            yield from chain(inside[start:], inside[:start])
+
+
+def _text(number: int) -> str:
+    return socket.inet_ntoa(number.to_bytes(4))
 
 
 def check_free(tx: Transaction, network: str, address: str) -> str:

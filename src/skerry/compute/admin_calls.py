@@ -42,17 +42,17 @@ class AdminGate:
         transaction: Callable[[Transaction, Body], Result],
     ) -> None:
         self._homes.serve_write(
-            procedure, lambda tx, ask: transaction(tx, self._admit(tx, ask)), nodes_and_operators
+            procedure, lambda tx, ask: transaction(tx, self.admit(tx, ask)), nodes_and_operators
         )
 
     def read(
         self, procedure: Procedure[Signed[Body], Result], query: Callable[[Reader, Body], Result]
     ) -> None:
         self._homes.serve_read(
-            procedure, lambda view, ask: query(view, self._admit(view, ask)), nodes_and_operators
+            procedure, lambda view, ask: query(view, self.admit(view, ask)), nodes_and_operators
         )
 
-    def _admit(self, reader: Reader, ask: Signed[Body]) -> Body:
+    def admit(self, reader: Reader, ask: Signed[Body]) -> Body:
         if ask.token is not None:
             self._tokens.check(ask.token).require("admin")
         elif not operators(reader.peer):

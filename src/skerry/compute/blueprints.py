@@ -22,7 +22,8 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
         if claim is None or claim.unknown or claim.tombstone or server is None:
             raise Conflict(f"{host} holds no claim for that server.")
         flavor = server.move.new_flavor if server.move else server.flavor
-        network = settings_of(reader, homes.site).network
+        site = homes.topology.group(homes.site)
+        network = addresses.network_of(settings_of(reader, site.name), site.number)
         image = await tokens.copy.find(Image, server.image_id) if wants_image else None
         source = None
         if image and image.location and image.sha256 and image.disk_format:
@@ -30,7 +31,8 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
         return Blueprint(
             name=server.name,
             site=server.site,
-            network=network or addresses.default_network(homes.topology.group(homes.site).number),
+            network=network.cidr,
+            gateway=network.gateway,
             image=source,
             metadata=server.metadata,
             key_name=server.key_name,

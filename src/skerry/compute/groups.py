@@ -4,7 +4,7 @@ The members of an affinity group that are on unfenced hosts are all on one host.
 member be evacuated before the others, so it cannot be lifted while any of them is left behind.
 """
 
-from collections import Counter
+from collections.abc import Iterator
 
 from skerry.compute.claims import host_named
 from skerry.directory import log
@@ -14,6 +14,9 @@ from skerry.models.hosts import Claim
 from skerry.models.servers import GroupRule, Server
 from skerry.runtime.errors import Conflict
 
+# To a soft policy, hosts with this many members are all alike.
+MOST_COUNTED = 16
+
 
 def is_deleted(reader: Reader, rule: GroupRule) -> bool:
     """Absence from the directory's copy proves it only once the copy is past its creation."""
@@ -21,17 +24,31 @@ def is_deleted(reader: Reader, rule: GroupRule) -> bool:
     return is_absent and log.position(reader, rule.origin).settled >= rule.sequence
 
 
-def members_by_host(reader: Reader, group_id: str, server_id: str | None) -> Counter[str]:
-    """The members that bind this one, or a new one. One that is moving counts on both its hosts.
+class Members:
+    """The members that bind one server, or a new one. One that is moving is on both its hosts.
 
-    Those on fenced hosts bind only a new member that has no others to join.
+    No question reads them all, so a large group costs no more than a small one.
     """
-    claims = reader.query(Claim).where(group_id=group_id)
-    counts = Counter(claim.host for claim in claims if claim.server_id != server_id)
-    working = Counter(
-        {name: n for name, n in counts.items() if not host_named(reader, name).fenced}
-    )
-    return working if working or server_id else counts
+
+    def __init__(self, reader: Reader, rule: GroupRule, server_id: str | None) -> None:
+        self.rule, self._reader, self._server_id = rule, reader, server_id
+        self._claims = reader.query(Claim).where(group_id=rule.id)
+
+    def on(self, host: str) -> int:
+        """For a host that this server is not on. Exact as far as the group's rule needs."""
+        enough = max(MOST_COUNTED, self.rule.max_per_host)
+        return self._claims.where(host=host).limit(enough).count()
+
+    def hosts(self) -> Iterator[str]:
+        others, host = self._claims.keep(lambda claim: claim.server_id != self._server_id), ""
+        while claim := others.where(host__gt=host).first():
+            yield (host := claim.host)
+
+    def binding_hosts(self) -> list[str]:
+        """Those on fenced hosts bind only a new member that has no others to join."""
+        hosts = list(self.hosts())
+        working = [name for name in hosts if not host_named(self._reader, name).fenced]
+        return working if working or self._server_id else hosts
 
 
 def left_behind(reader: Reader, host: str) -> list[str]:
@@ -43,7 +60,7 @@ def left_behind(reader: Reader, host: str) -> list[str]:
         if (rule := server.group)
         and rule.policy == "affinity"
         and not is_deleted(reader, rule)
-        and members_by_host(reader, rule.id, server.id)
+        and Members(reader, rule, server.id).binding_hosts()
     ]
 
 

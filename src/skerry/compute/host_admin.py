@@ -1,5 +1,6 @@
 """What admins and operators do to hosts, from any process of the fleet."""
 
+import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -27,7 +28,8 @@ from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
 from skerry.models.servers import site_number_of
-from skerry.net.rpc import nodes_and_operators
+from skerry.net.rpc import Method, nodes_and_operators
+from skerry.net.topology import Identity
 from skerry.quota import SiteQuota
 from skerry.runtime.errors import NotFound, OutcomeUnknown, Refused, Unavailable
 
@@ -48,9 +50,10 @@ REMOVE_UNKNOWN: Procedure[Signed[tuple[str, str]], None] = admin_procedure(
 CONFIGURE: Procedure[Signed[SettingsChange], SiteSettings] = admin_procedure(
     "hosts.configure", SettingsChange, SiteSettings
 )
-CROSS_CHECK: Procedure[Signed[None], list[Finding]] = admin_procedure(
-    "hosts.cross_check", None, list[Finding]
+CROSS_CHECK: Method[Signed[None], list[Finding]] = Method(
+    "hosts.cross_check", Signed[None], list[Finding]
 )
+CROSS_CHECK_TIMEOUT_S = 60.0
 SETTINGS: Procedure[None, SiteSettings] = Procedure("hosts.settings", None, SiteSettings)
 
 
@@ -63,11 +66,17 @@ def serve_host_admin(
             sessions.reattach(host.name)
         return host
 
-    def check(reader: Reader, _: None) -> list[Finding]:
-        now_ms = int(homes.runtime.clock.wall() * 1000)
-        return list(cross_check.findings(reader, quota.used(reader), now_ms))
+    async def check(peer: Identity, ask: Signed[None]) -> list[Finding]:
+        gate.admit(Reader(homes.replica.view, peer), ask)
+        async with one_check:
+            await homes.sync()
+            async with homes.runtime.long_work.turn(CROSS_CHECK.name):
+                reader = Reader(homes.replica.view.frozen(), peer)
+            now_ms = int(homes.runtime.clock.wall() * 1000)
+            steps = cross_check.findings(reader, quota.used(reader), now_ms)
+            return await homes.runtime.long_work.collect(CROSS_CHECK.name, steps)
 
-    site = homes.topology.group(homes.site)
+    site, one_check = homes.topology.group(homes.site), asyncio.Lock()
     gate.write(REGISTER, lambda tx, specs: hosts.register(tx, site, specs))
     gate.read(LIST, lambda view, _: view.query(Host).all())
     gate.read(FIND, hosts.detail)
@@ -76,8 +85,8 @@ def serve_host_admin(
     gate.write(EVACUATE, lambda tx, body: emptying.evacuate(tx, progress, body))
     gate.write(REMOVE, hosts.remove)
     gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, progress, *body))
-    gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site.name, change))
-    gate.read(CROSS_CHECK, check)
+    gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site, change))
+    homes.rpc.serve(CROSS_CHECK, check, nodes_and_operators)
     homes.serve_read(
         SETTINGS, lambda view, _: settings.settings_of(view, site.name), nodes_and_operators
     )
@@ -146,9 +155,9 @@ class HostAdmin:
     async def settings(self, site: str) -> SiteSettings:
         return await self._homes.read(known_site(self._homes, site), SETTINGS, None)
 
-    async def network(self, site: str) -> str:
-        chosen = (await self.settings(site)).network
-        return chosen or addresses.default_network(self._homes.topology.group(site).number)
+    async def network(self, site: str) -> addresses.Network:
+        chosen = await self.settings(site)
+        return addresses.network_of(chosen, self._homes.topology.group(site).number)
 
     async def configure(
         self, caller: Caller | None, site: str, change: SettingsChange
@@ -162,10 +171,11 @@ class HostAdmin:
         rpc, site = self._homes.rpc, known_site(self._homes, site)
         try:
             unchecked = await rpc.call_group(site, RECHECK, None, RECHECK_WAIT_S + 1)
+            ask = Signed(caller.token if caller else None, None)
+            found = await rpc.call_group(site, CROSS_CHECK, ask, CROSS_CHECK_TIMEOUT_S)
         except OutcomeUnknown as error:
             raise Unavailable(f"Cannot check {site}: {error}") from None
         message = "Its agent did not answer, so its guests were not compared with its claims."
-        found = await self._calls.read(caller, site, CROSS_CHECK, None)
         return found + [Finding("unchecked", host, message) for host in unchecked]
 
     def _site_named_by(self, wanted: str) -> str | None:

@@ -51,6 +51,8 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
 LAUNCH: Procedure[Launch, Launched | str] = Procedure("compute.launch", Launch, Launched | str)
 # This one says nothing of the room that there is now.
 DECLINED_BEFORE = "No valid host was found when this attempt first came. Nothing was done."
+# A launch of more servers than this takes over a millisecond.
+MAX_LIGHT_COUNT = 16
 
 
 class Recall(msgspec.Struct, frozen=True, array_like=True):
@@ -131,6 +133,8 @@ class Launches:
         if launch.group is not None and launch.group.policy == "affinity":
             affinity.check_turn(tx, self._site, launch.group.id, launch.turn)
         need = Need(launch.flavor, launch.group, order.host)
+        if order.max_count > MAX_LIGHT_COUNT:
+            tx.take_long_turn(caller.project_id)
         if order.max_count == 1:
             host = self._scheduler.choose(tx, need)
             (address,) = _free_addresses(tx, network, order, 1)

@@ -1,10 +1,16 @@
 """Choosing hosts. It runs inside the transaction that claims them, so its figures are exact."""
 
-from collections import Counter
+import math
+from collections.abc import Iterator
+from heapq import heappop, heappush
+from itertools import chain, islice
 from typing import NamedTuple
+
+from msgspec.structs import astuple
 
 from skerry.compute import groups
 from skerry.compute.claims import host_named
+from skerry.compute.groups import Members
 from skerry.mapper import Reader
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import GroupRule, ServerFlavor, Shape
@@ -13,6 +19,8 @@ from skerry.runtime.errors import Invalid, NoCapacity
 AGGREGATE_SCOPE = "aggregate_instance_extra_specs:"
 # Once every host is this full, spreading further would leave no gap for a large flavor.
 PACK_ABOVE = 0.75
+# More hosts than the usual site has.
+WINDOW = 64
 
 
 class Need(NamedTuple):
@@ -38,20 +46,22 @@ def suits(host: Host, flavor: ServerFlavor) -> bool:
 class Scheduler:
     """Spreads guests over the emptier hosts, and packs the fuller ones once the site is tight.
 
-    One scan yields a round of hosts for the launches that follow, so a launch reads about three
-    host rows however many there are. The round is a hint: each host in it is read again before use.
+    It compares the hosts of one window, which moves round the site, and reads the next only if
+    that has too little room. So only a refusal reads every host. A window also yields a round of
+    hosts for the launches that follow. That is a hint: each host in it is read again before use.
     """
 
     def __init__(self, site: str) -> None:
         self._site = site
         self._round: list[str] = []
+        self._last_read = ""
 
     def choose(self, reader: Reader, need: Need) -> Host:
         if need.group is None and need.named_host is None and need.server_id is None:
             shape = need.flavor.shape
             while self._round:
                 host = reader.get(Host, self._round.pop())
-                if host and suits(host, need.flavor) and host.free.covers(shape):
+                if host and host.has_room_for(shape) and suits(host, need.flavor):
                     return host
         return host_named(reader, self.plan(reader, need, 1, 1)[0])
 
@@ -60,48 +70,62 @@ class Scheduler:
         if need.group and need.server_id and groups.is_deleted(reader, need.group):
             need = need._replace(group=None)
         shape = need.flavor.shape
-        hosts = self._eligible(reader, need)
-        free = {host.name: room for host in hosts if (room := host.free).covers(shape)}
-        packs = need.group is None and self._is_tight(hosts)
-        if need.group is None and need.named_host is None:
-            ranked = sorted(free, key=lambda name: _roominess(free[name]), reverse=packs)
-            self._round = ranked[len(ranked) // 2 :]
-        members = Counter[str]()
-        if need.group is not None:
-            members = groups.members_by_host(reader, need.group.id, need.server_id)
+        members = Members(reader, need.group, need.server_id) if need.group else None
+        is_together = need.group is not None and need.group.policy == "affinity"
         planned: list[str] = []
-        while len(planned) < max_count and (name := _best(free, members, need.group, packs)):
-            planned.append(name)
-            members[name] += 1
-            free[name] -= shape
-            if not free[name].covers(shape):
-                del free[name]
+        seen: set[str] = set()
+        eligible = most_on_one = 0
+        for window in self._windows(reader, need, members, max(WINDOW, 2 * max_count)):
+            hosts = [h for h in window if h.name not in seen and _is_eligible(reader, h, need)]
+            seen.update(host.name for host in hosts)
+            eligible += len(hosts)
+            free = {host.name: host.free for host in hosts if host.has_room_for(shape)}
+            if is_together and free:
+                name = max(free, key=lambda name: (_fitting(free[name], shape), free[name].vcpus))
+                most_on_one = max(most_on_one, count := _fitting(free[name], shape))
+                if count >= min_count:
+                    return [name] * min(count, max_count)
+            elif free:
+                packs = members is None and self._is_tight(hosts)
+                if members is None and need.named_host is None:
+                    ranked = sorted(free, key=lambda name: _roominess(free[name]), reverse=packs)
+                    self._round = ranked[len(ranked) // 2 :]
+                planned += islice(
+                    _best_first(free, shape, members, packs), max_count - len(planned)
+                )
+                if len(planned) == max_count:
+                    break
         if len(planned) < min_count:
-            raise self._no_room(need, len(hosts), len(planned), min_count)
+            raise self._no_room(need, eligible, len(planned) or most_on_one, min_count)
         return planned
 
     def _is_tight(self, hosts: list[Host]) -> bool:
         return all(host.used.vcpus > PACK_ABOVE * host.capacity.vcpus for host in hosts)
 
-    def _eligible(self, reader: Reader, need: Need) -> list[Host]:
-        if need.named_host is None:
-            hosts = reader.query(Host).all()
-        elif host := reader.get(Host, need.named_host):
-            hosts = [host]
+    def _windows(
+        self, reader: Reader, need: Need, members: Members | None, size: int
+    ) -> Iterator[list[Host]]:
+        """Together they hold every host that the guests may go to, the likeliest first."""
+        bound = members.binding_hosts() if members and members.rule.policy == "affinity" else []
+        if need.named_host is not None:
+            if (host := reader.get(Host, need.named_host)) is None:
+                raise Invalid(f"{self._site} has no host {need.named_host!r}. Nothing was done.")
+            yield [host] if bound in ([], [host.name]) else []
+        elif bound:
+            yield [host_named(reader, bound[0])] if len(bound) == 1 else []
         else:
-            raise Invalid(f"{self._site} has no host {need.named_host!r}. Nothing was done.")
-        return [
-            host
-            for host in hosts
-            if suits(host, need.flavor)
-            and host.name not in need.avoid
-            and not (need.server_id and reader.get(Claim, host.name, need.server_id))
-        ]
+            if members and members.rule.policy == "soft-affinity":
+                yield [host_named(reader, name) for name in islice(members.hosts(), WINDOW // 2)]
+            hosts, after = reader.query(Host), self._last_read
+            ring = chain(hosts.where(name__gt=after), hosts.where(name__lte=after))
+            while window := list(islice(ring, size)):
+                self._last_read = window[-1].name
+                yield window
 
     def _no_room(self, need: Need, eligible: int, fit: int, wanted: int) -> NoCapacity:
         shape = need.flavor.shape
         where = need.named_host or self._site
-        if eligible:
+        if eligible or (need.group and need.group.policy == "affinity"):
             policy = f" under the group's {need.group.policy} policy" if need.group else ""
             cause = (
                 f"{where} has room for {fit} of {wanted} with {shape.vcpus} vCPUs, "
@@ -116,16 +140,41 @@ def _roominess(free: Shape) -> tuple[int, int]:
     return free.vcpus, free.ram_mb
 
 
-def _best(
-    free: dict[str, Shape], members: Counter[str], group: GroupRule | None, packs: bool
-) -> str | None:
-    if packs:
-        return min(free, key=lambda name: _roominess(free[name]), default=None)
-    names, pull = list(free), 0
-    if group is not None:
-        pull = -1 if "anti" in group.policy else 1
-        if group.policy == "anti-affinity":
-            names = [name for name in names if members[name] < group.max_per_host]
-        elif group.policy == "affinity" and members:
-            names = [name for name in names if list(members) == [name]]
-    return max(names, key=lambda name: (pull * members[name], _roominess(free[name])), default=None)
+def _is_eligible(reader: Reader, host: Host, need: Need) -> bool:
+    return (
+        suits(host, need.flavor)
+        and host.name not in need.avoid
+        and not (need.server_id and reader.row(Claim, host.name, need.server_id))
+    )
+
+
+def _fitting(free: Shape, shape: Shape) -> int:
+    pairs = zip(astuple(free), astuple(shape), strict=True)
+    return min(int(room // each) for room, each in pairs if each)
+
+
+def _best_first(
+    free: dict[str, Shape], shape: Shape, members: Members | None, packs: bool
+) -> Iterator[str]:
+    """A host for each further guest, while there is room. It uses up `free`."""
+    policy = members.rule.policy if members else ""
+    most = members.rule.max_per_host if members and policy == "anti-affinity" else math.inf
+    push, sign = (-1 if policy == "soft-affinity" else 1), (1 if packs else -1)
+    # Members can only count against a host that they push guests from, so those are counted late.
+    counts = {name: members.on(name) for name in free} if members and push < 0 else {}
+
+    def rank(name: str) -> tuple[int, int, int, str]:
+        return push * counts.get(name, 0), sign * free[name].vcpus, sign * free[name].ram_mb, name
+
+    heap = sorted(map(rank, free))
+    while heap:
+        name = heappop(heap)[-1]
+        if members and name not in counts:
+            counts[name] = members.on(name)
+        else:
+            yield name
+            free[name] -= shape
+            if members:
+                counts[name] += 1
+        if free[name].covers(shape) and counts.get(name, 0) < most:
+            heappush(heap, rank(name))

@@ -81,6 +81,7 @@ class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     site: str
     network: str
+    gateway: str
     # None if it was not asked for, is deleted, or has no location.
     image: ImageSource | None = None
     metadata: dict[str, str] = {}

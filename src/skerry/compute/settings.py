@@ -5,7 +5,8 @@ from msgspec.structs import asdict
 from skerry.compute import addresses
 from skerry.compute.orders import SettingsChange
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.hosts import Address, Host, SiteSettings
+from skerry.models.hosts import Host, SiteSettings
+from skerry.net.topology import Group
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
 
 MIN_RATIO = 0.1
@@ -45,9 +46,9 @@ def next_serial(tx: Transaction, site: str) -> int:
     return tx.put(replace(settings, last_serial=settings.last_serial + 1)).last_serial
 
 
-def configure(tx: Transaction, site: str, change: SettingsChange) -> SiteSettings:
+def configure(tx: Transaction, site: Group, change: SettingsChange) -> SiteSettings:
     given = {name: value for name, value in asdict(change).items() if value is not None}
-    before = settings_of(tx, site)
+    before = settings_of(tx, site.name)
     after = replace(before, **given)
     ratios = (after.cpu_ratio, after.ram_ratio, after.disk_ratio)
     if not all(MIN_RATIO <= ratio <= MAX_RATIO for ratio in ratios):
@@ -55,9 +56,8 @@ def configure(tx: Transaction, site: str, change: SettingsChange) -> SiteSetting
     if not 0 <= after.confirm_resize_after_s <= MAX_CONFIRM_AFTER_S:
         raise Invalid(f"confirm_resize_after_s is from 0 (never) to {MAX_CONFIRM_AFTER_S}.")
     if after.network is not None and after.network != before.network:
-        addresses.usable(after.network)
-        if tx.query(Address).first():
-            raise Conflict(f"The network of {site} cannot change while addresses are in use.")
+        old = addresses.network_of(before, site.number)
+        after = replace(after, gateway=addresses.change_network(tx, old, after.network))
     if after.ratios != before.ratios:
         for host in tx.query(Host).all():
             capacity = after.ratios.stretch(host.physical)

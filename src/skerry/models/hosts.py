@@ -70,6 +70,14 @@ class Host(Record, kw_only=True, frozen=True):
     def takes_guests(self) -> bool:
         return self.up and not (self.disabled or self.fenced or self.tombstones)
 
+    def has_room_for(self, shape: Shape) -> bool:
+        capacity, used = self.capacity, self.used
+        return (
+            capacity.vcpus - used.vcpus >= shape.vcpus
+            and capacity.ram_mb - used.ram_mb >= shape.ram_mb
+            and capacity.disk_gb - used.disk_gb >= shape.disk_gb
+        )
+
     def answers_to(self, name_or_id: str) -> bool:
         return name_or_id in (self.name, self.id, str(self.number))
 
@@ -138,6 +146,7 @@ class Claim(Record, kw_only=True, frozen=True):
 @model("address", home="site", key=("address",))
 class Address(Record, kw_only=True, frozen=True):
     address: str
+    # Empty for one that running guests give a meaning of its own, such as their gateway.
     server_id: str
 
 
@@ -169,6 +178,8 @@ class SiteSettings(Record, kw_only=True, frozen=True):
     last_serial: int = 0
     # The latest restore after which every host was reconciled.
     reconciled_restore: int = 0
+    # None for the network's first address. It stays where it was when the network grows.
+    gateway: str | None = None
 
     @property
     def ratios(self) -> Ratios:

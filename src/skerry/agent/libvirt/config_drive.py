@@ -67,6 +67,6 @@ def _network_data(address: str | None, blueprint: Blueprint) -> dict[str, Any]:
         "link": "nic0",
         "ip_address": address,
         "netmask": str(network.netmask),
-        "routes": [{"network": "0.0.0.0", "netmask": "0.0.0.0", "gateway": str(network[1])}],
+        "routes": [{"network": "0.0.0.0", "netmask": "0.0.0.0", "gateway": blueprint.gateway}],
     }
     return {"links": [link], "networks": [static], "services": []}

@@ -12,7 +12,7 @@ from skerry.api.network.ports import list_ports, show_port
 from skerry.api.network.selection import Row, next_link, page_size, select, trim, values_of
 from skerry.api.routing import Access, Handler, Routes
 from skerry.api.services import Services
-from skerry.compute.addresses import usable
+from skerry.compute.addresses import Network, usable
 from skerry.net.topology import Group
 from skerry.runtime.errors import Invalid, NotFound
 
@@ -170,17 +170,20 @@ def _network(site: Group) -> Row:
     }
 
 
-def _subnet(site: Group, cidr: str) -> Row:
-    pool = usable(cidr)
+def _subnet(site: Group, network: Network) -> Row:
+    whole, gateway = usable(network.cidr), int(IPv4Address(network.gateway))
+    pools = range(whole.start, gateway), range(gateway + 1, whole.stop)
     return {
         "id": model.subnet_id(site),
         "name": site.name,
         "network_id": model.network_id(site),
         "ip_version": 4,
-        "cidr": cidr,
-        "gateway_ip": str(IPv4Address(pool[0] - 1)),
+        "cidr": network.cidr,
+        "gateway_ip": network.gateway,
         "allocation_pools": [
             {"start": str(IPv4Address(pool[0])), "end": str(IPv4Address(pool[-1]))}
+            for pool in pools
+            if pool
         ],
         "dns_nameservers": [],
         "host_routes": [],
