@@ -1,23 +1,18 @@
 """Projects, users, and the roles that join them."""
 
-import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
 from skerry.directory.placement import HEX_ID, hex_id_beside
-from skerry.mapper import Homes, Record, replace
+from skerry.mapper import Homes, replace
+from skerry.mapper.large_tables import resumable
 from skerry.models.directory import ROLES, Grant, Project, Role, User
 from skerry.runtime.errors import Conflict, NotFound
 
 Account = TypeVar("Account", Project, User)
-R = TypeVar("R", bound=Record)
-
-# A list of everything is made in slices, so that a leader that serves one keeps its heartbeat.
-SLICE_ROWS = 1000
-SLICE_PAUSE_S = 0.001
 
 
 class Accounts:
@@ -36,9 +31,9 @@ class Accounts:
     async def named(self, kind: type[Account], name: str) -> Account | None:
         return await self._copy.find_named(kind, name)
 
-    async def all(self, kind: type[Account]) -> list[Account]:
-        found = [account async for rows in self._slices(kind) for account in rows]
-        return sorted(found, key=lambda account: account.name)
+    def all(self, kind: type[Account], after_id: str) -> Iterator[Account]:
+        """By id, so that one that is renamed during a pause still comes exactly once."""
+        return resumable(self._homes.local.query(kind).where(id__gt=after_id))
 
     async def create(self, caller: Caller, account: Account) -> Account:
         """Store it under a fresh id."""
@@ -67,12 +62,20 @@ class Accounts:
     def grants(
         self, project_id: str | None, user_id: str | None
     ) -> list[tuple[Grant, Project, User]]:
-        named = {"project_id": project_id, "user_id": user_id}
-        given = {field: value for field, value in named.items() if value is not None}
-        return self._joined(self._homes.local.query(Grant).where(**given))
+        return list(filter(None, self.all_grants(project_id, user_id)))
 
-    async def all_grants(self) -> list[tuple[Grant, Project, User]]:
-        return [row async for grants in self._slices(Grant) for row in self._joined(grants)]
+    def all_grants(
+        self, project_id: str | None, user_id: str | None, from_project_id: str = ""
+    ) -> Iterator[tuple[Grant, Project, User] | None]:
+        """By project and user; None for a grant that has lost either. It may be paused."""
+        local = self._homes.local
+        named = {"project_id": project_id, "user_id": user_id}
+        grants = local.query(Grant).where(**{k: v for k, v in named.items() if v is not None})
+        if project_id is None:
+            grants = grants.where(project_id__gte=from_project_id)
+        for grant in resumable(grants):
+            project, user = local.get(Project, grant.project_id), local.get(User, grant.user_id)
+            yield (grant, project, user) if project and user else None
 
     async def grant(self, caller: Caller, project_id: str, user_id: str, role: Role) -> None:
         await self.get(Project, project_id)
@@ -87,21 +90,6 @@ class Accounts:
             return replace(grant, roles=left) if left else None
 
         await self._editor.edit(caller.token, Grant, (project_id, user_id), remove)
-
-    async def _slices(self, kind: type[R]) -> AsyncIterator[list[R]]:
-        """In order of key, so that a record renamed meanwhile still comes exactly once."""
-        cursor = None
-        while True:
-            rows, cursor = self._homes.local.query(kind).page(SLICE_ROWS, cursor)
-            yield rows
-            if cursor is None:
-                return
-            await asyncio.sleep(SLICE_PAUSE_S)
-
-    def _joined(self, grants: Iterable[Grant]) -> list[tuple[Grant, Project, User]]:
-        local = self._homes.local
-        joined = ((g, local.get(Project, g.project_id), local.get(User, g.user_id)) for g in grants)
-        return [(grant, project, user) for grant, project, user in joined if project and user]
 
 
 async def add_role(

@@ -8,6 +8,7 @@ from skerry.directory.editor import Editor, not_found
 from skerry.directory.passwords import RANDOM_SECRET_COST, Passwords
 from skerry.directory.placement import HEX_ID, UUID_ID, hex_id_beside, home_of, uuid_beside
 from skerry.mapper import Homes, replace
+from skerry.mapper.large_tables import resumable
 from skerry.models.directory import ApplicationCredential, KeyPair, Role, ServerGroup
 
 
@@ -46,13 +47,14 @@ class ServerGroups:
         group = await self._copy.find(ServerGroup, group_id) if is_id else None
         return _seen_by(caller, group, group_id)
 
-    def all(self, caller: Caller, all_projects: bool = False) -> list[ServerGroup]:
-        """Newest first."""
-        if all_projects and caller.is_admin:
-            groups = self._homes.local.query(ServerGroup).all()
-        else:
-            groups = self.of_project(caller, caller.project_id)
-        return sorted(groups, key=lambda group: -group.created_at)
+    async def newest(self, caller: Caller, all_projects: bool, count: int) -> list[ServerGroup]:
+        caller.require("reader", caller.project_id)
+        groups = self._homes.local.query(ServerGroup)
+        if not (all_projects and caller.is_admin):
+            groups = groups.where(project_id=caller.project_id)
+        return await self._homes.runtime.long_work.sorted(
+            caller.project_id, resumable(groups), lambda group: (-group.created_at, group.id), count
+        )
 
     def of_project(self, caller: Caller, project_id: str) -> list[ServerGroup]:
         caller.require("reader", project_id)

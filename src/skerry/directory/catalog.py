@@ -1,14 +1,19 @@
 """Flavors and images: what a tenant can launch."""
 
 from collections.abc import Callable
+from itertools import chain
+from typing import Any
 
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
 from skerry.directory.placement import UUID_ID, uuid_beside
 from skerry.mapper import Homes, replace
+from skerry.mapper.large_tables import LocalIndex, resumable
 from skerry.models.directory import Flavor, Image
-from skerry.runtime.errors import Conflict, Forbidden
+from skerry.runtime.errors import Conflict, Forbidden, Invalid
+
+_SHARED = ("public", "community")
 
 
 class Flavors:
@@ -70,6 +75,9 @@ class Flavors:
 class Images:
     def __init__(self, homes: Homes, copy: Copy, editor: Editor) -> None:
         self._homes, self._copy, self._editor = homes, copy, editor
+        self._shared = LocalIndex(
+            homes, Image, lambda image: image.visibility if image.visibility in _SHARED else None
+        )
 
     async def get(self, caller: Caller, image_id: str) -> Image:
         image = self._homes.local.get(Image, image_id)
@@ -77,8 +85,39 @@ class Images:
             image = await self._copy.find(Image, image_id)
         return _seen_by(caller, image, image_id)
 
-    def all(self, caller: Caller) -> list[Image]:
-        return [image for image in self._homes.local.query(Image) if _may_see(caller, image)]
+    async def page(
+        self,
+        caller: Caller,
+        is_wanted: Callable[[Image], bool],
+        place_of: Callable[[Image], tuple[Any, ...]],
+        marker: str | None,
+        size: int,
+        with_community: bool = True,
+    ) -> list[Image]:
+        """The first wanted ones after the marker, of those that the caller may see.
+
+        Without `with_community`, a tenant gets no community image of another project.
+        """
+        local, after = self._homes.local, None
+        if marker is not None:
+            if (last := local.get(Image, marker)) is None or not _may_see(caller, last):
+                raise Invalid("The marker is not an image that you can see.")
+            after = place_of(last)
+        images = resumable(local.query(Image))
+        if not caller.is_admin:
+            shared = [await self._shared.find(each) for each in _SHARED[: 1 + with_community]]
+            others = (image for image in chain(*shared) if image.owner != caller.project_id)
+            images = chain(resumable(local.query(Image).where(owner=caller.project_id)), others)
+        seen: set[str] = set()
+
+        def on_page(image: Image) -> Image | None:
+            if image.id in seen or not (_may_see(caller, image) and is_wanted(image)):
+                return None
+            seen.add(image.id)
+            return image if after is None or place_of(image) > after else None
+
+        long_work = self._homes.runtime.long_work
+        return await long_work.sorted(caller.project_id, map(on_page, images), place_of, size)
 
     async def create(self, caller: Caller, image: Image) -> Image:
         """An empty id is replaced by a fresh one; only an admin may choose one."""
@@ -113,7 +152,7 @@ def _may_use(caller: Caller, flavor: Flavor) -> bool:
 
 
 def _may_see(caller: Caller, image: Image) -> bool:
-    return image.visibility in ("public", "community") or caller.has("reader", image.owner)
+    return image.visibility in _SHARED or caller.has("reader", image.owner)
 
 
 def _seen_by(caller: Caller, image: Image | None, image_id: str) -> Image:

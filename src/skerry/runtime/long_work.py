@@ -5,10 +5,13 @@ the slice took. The jobs of different owners take turns, so nobody's backlog del
 """
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import asynccontextmanager
-from typing import TypeVar
+from typing import Any, TypeVar
 from weakref import WeakValueDictionary
+
+from sortedcontainers import SortedList
 
 T = TypeVar("T")
 
@@ -36,6 +39,23 @@ class LongWork:
             async with self.turn(owner):
                 has_more = self._slice(rest, found)
         return found
+
+    async def sorted(
+        self, owner: str, items: Iterable[T | None], key: Callable[[T], Any], most: float = math.inf
+    ) -> list[T]:
+        """As `collect`, but in order, and only the first `most`. No two may have the same key."""
+        kept: SortedList[tuple[Any, T]] = SortedList()
+
+        def keep(item: T | None) -> None:
+            if item is not None:
+                place = key(item)
+                if len(kept) < most or (kept and place < kept[-1][0]):
+                    kept.add((place, item))
+                    if len(kept) > most:
+                        kept.pop()
+
+        await self.collect(owner, map(keep, items))
+        return [item for _, item in kept]
 
     @asynccontextmanager
     async def turn(self, owner: str, rest_factor: float = 1.0) -> AsyncIterator[None]:

@@ -4,7 +4,7 @@ from typing import Any, Literal
 
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Flag, Key, Text, convert, flag, show_exact_time
-from skerry.api.compute.hypervisors import all_hosts, find_host, health, public_id
+from skerry.api.compute.hypervisors import all_hosts, find_host, health, in_slices, public_id
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.orders import HostChange
@@ -50,7 +50,7 @@ async def list_services(call: Call) -> Response:
         for host in await all_hosts(call, is_named)
         if filters.host in (None, host.name) and filters.binary in (None, BINARY)
     ]
-    return json_response({"services": [_render(call, host) for host in hosts]})
+    return json_response({"services": await in_slices(call, (_render(call, h) for h in hosts))})
 
 
 async def update(call: Call) -> Response:

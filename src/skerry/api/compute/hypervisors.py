@@ -1,8 +1,9 @@
 """Hosts, as Nova's hypervisors."""
 
 import asyncio
-from collections.abc import Callable
-from typing import Any
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
 
 from msgspec import UNSET, UnsetType
 
@@ -11,11 +12,15 @@ from skerry.api.compute.fields import Fields, Text, query, switch, unsupported
 from skerry.api.compute.paging import Paged, page_of
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
+from skerry.compute.orders import HostDetail
 from skerry.models.hosts import Host
 from skerry.runtime.errors import Invalid, NotFound
 
+T = TypeVar("T")
+
 # Naming a host's servers takes a call to its site for each host.
 MAX_HOSTS_WITH_SERVERS = 200
+CALLS_A_SITE_AT_ONCE = 8
 
 
 class _Filters(Paged):
@@ -50,6 +55,12 @@ async def all_hosts(call: Call, is_wanted: Callable[[Host], bool] | None = None)
     call.request.reply_headers["Skerry-Unavailable-Sites"] = str(len(unreachable))
     # Not by number alone: a site's number depends on where its region keeps quota rights.
     return sorted(hosts, key=lambda host: (host.site, host.number))
+
+
+async def in_slices(call: Call, steps: Iterable[T | None]) -> list[T]:
+    """For work on each of the fleet's hosts."""
+    long_work = call.services.homes.runtime.long_work
+    return await long_work.collect(call.request.caller.project_id, steps)
 
 
 async def find_host(call: Call, name_or_id: str) -> Host:
@@ -90,9 +101,10 @@ async def show_uptime(call: Call) -> Response:
 
 
 async def show_statistics(call: Call) -> Response:
-    rooms = [_room(host) for host in await all_hosts(call) if not host.disabled]
-    totals = {name: sum(room[name] for room in rooms) for name in _ROOM_FIELDS}
-    return json_response({"hypervisor_statistics": totals | {"count": len(rooms)}})
+    hosts = [host for host in await all_hosts(call) if not host.disabled]
+    totals = Counter(dict.fromkeys(_ROOM_FIELDS, 0) | {"count": len(hosts)})
+    await in_slices(call, (totals.update(_room(host)) for host in hosts))
+    return json_response({"hypervisor_statistics": dict(totals)})
 
 
 async def search(call: Call) -> Response:
@@ -144,17 +156,24 @@ async def _matching(call: Call, part: str, marker: str | None = None) -> list[Ho
 async def _rows(
     call: Call, hosts: list[Host], is_detailed: bool = False, with_servers: bool = False
 ) -> list[dict[str, Any]]:
-    rows: list[dict[str, Any]] = [
+    shown = (
         {"id": public_id(call, host), "hypervisor_hostname": host.name}
         | health(host)
         | (_detail(call, host) if is_detailed else {})
         for host in hosts
-    ]
+    )
+    rows: list[dict[str, Any]] = await in_slices(call, shown)
     if with_servers:
         if len(hosts) > MAX_HOSTS_WITH_SERVERS:
             raise Invalid(f"Servers are shown for at most {MAX_HOSTS_WITH_SERVERS} hosts at once.")
         admin, caller = call.services.compute.hosts, call.request.caller
-        details = await asyncio.gather(*(admin.detail(caller, host) for host in hosts))
+        turns = {host.site: asyncio.Semaphore(CALLS_A_SITE_AT_ONCE) for host in hosts}
+
+        async def detail_of(host: Host) -> HostDetail:
+            async with turns[host.site]:
+                return await admin.detail(caller, host)
+
+        details = await asyncio.gather(*map(detail_of, hosts))
         for row, detail in zip(rows, details, strict=True):
             if detail.servers or call.version >= 75:
                 row["servers"] = [{"uuid": uuid, "name": name} for uuid, name in detail.servers]

@@ -10,8 +10,10 @@ from msgspec import UNSET, field
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Count, Text, query, show_time, time_window_ms
 from skerry.api.compute.paging import Paged, page_of
+from skerry.api.image.listing import Descending
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
+from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.models.directory import Image
 
 LAST_VERSION = 35
@@ -32,11 +34,11 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 
 async def list_brief(call: Call) -> Response:
-    return _list(call, _brief)
+    return await _list(call, _brief)
 
 
 async def list_detail(call: Call) -> Response:
-    return _list(call, _detail)
+    return await _list(call, _detail)
 
 
 async def show(call: Call) -> Response:
@@ -45,20 +47,28 @@ async def show(call: Call) -> Response:
     return json_response({"image": _detail(call, image)})
 
 
-def _list(call: Call, render: Callable[[Call, Image], dict[str, Any]]) -> Response:
+async def _list(call: Call, render: Callable[[Call, Image], dict[str, Any]]) -> Response:
     wanted = query(call.request, _Filters)
     since_ms, _ = time_window_ms(wanted.changes_since, UNSET)
-    images = [
-        image
-        for image in call.services.directory.images.all(call.request.caller)
-        if not image.hidden
-        and wanted.name in (None, image.name)
-        and (wanted.status is None or wanted.status.upper() == _status(image))
-        and image.min_ram_mb >= wanted.min_ram
-        and image.min_disk_gb >= wanted.min_disk
-        and (since_ms is None or image.updated_at >= since_ms)
-    ]
-    images.sort(key=attrgetter("created_at", "id"), reverse=True)
+
+    def is_wanted(image: Image) -> bool:
+        return (
+            not image.hidden
+            and wanted.name in (None, image.name)
+            and (wanted.status is None or wanted.status.upper() == _status(image))
+            and image.min_ram_mb >= wanted.min_ram
+            and image.min_disk_gb >= wanted.min_disk
+            and (since_ms is None or image.updated_at >= since_ms)
+        )
+
+    marker, wanted.marker = wanted.marker, None
+    images = await call.services.directory.images.page(
+        call.request.caller,
+        is_wanted,
+        lambda image: (-image.created_at, Descending(image.id)),
+        marker,
+        min(wanted.limit, MAX_PAGE_ROWS) + 1,
+    )
     page, links = page_of(call.request, wanted, images, attrgetter("id"), "images_links")
     return json_response({"images": [render(call, image) for image in page]} | links)
 

@@ -155,7 +155,7 @@ async def _usage(call: Call, project_id: str) -> tuple[Limits, dict[str, int]]:
             f"The project's use cannot be counted without {', '.join(usage.unavailable)}. "
             "Try again later; its limits alone are at /os-quota-sets/PROJECT."
         )
-    groups = call.services.directory.server_groups.all(caller, project_id != caller.project_id)
+    groups = call.services.directory.server_groups.of_project(caller, project_id)
     own_groups = sum(group.project_id == project_id for group in groups)
     return usage.limits, _amounts(usage.used) | {"server_groups": own_groups}
 

@@ -59,8 +59,9 @@ async def list_groups(call: Call) -> Response:
     all_projects = switch(filters.all_projects, "all_projects")
     if all_projects:
         caller.require("admin")
-    groups = call.services.directory.server_groups.all(caller, all_projects)
-    groups = groups[filters.offset :][: min(filters.limit or MAX_PAGE_ROWS, MAX_PAGE_ROWS)]
+    end = filters.offset + min(filters.limit or MAX_PAGE_ROWS, MAX_PAGE_ROWS)
+    newest = await call.services.directory.server_groups.newest(caller, all_projects, end)
+    groups = newest[filters.offset :]
     rows, freshness = await scan_for(call.services, call.request, partial(_rows, call, groups))
     return aged_response(call.request, {"server_groups": rows}, freshness)
 

@@ -12,6 +12,6 @@ from skerry.api.services import Services
 def add_routes(routes: Routes, services: Services) -> None:
     add_fixed_routes(routes)
     AuthRoutes(services).add_to(routes)
-    AccountRoutes(services.directory).add_to(routes)
-    GrantRoutes(services.directory.accounts).add_to(routes)
+    AccountRoutes(services.directory, services.homes.runtime).add_to(routes)
+    GrantRoutes(services.directory.accounts, services.homes.runtime).add_to(routes)
     CredentialRoutes(services).add_to(routes)

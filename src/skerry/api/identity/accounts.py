@@ -1,12 +1,14 @@
 """Projects and users."""
 
+from collections.abc import Iterable
 from typing import Any, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from skerry.api.identity import views
+from skerry.api.identity import long_lists, views
 from skerry.api.identity.fixed import refusal
+from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import DOMAIN, V3, Json
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
@@ -14,9 +16,10 @@ from skerry.directory import Directory
 from skerry.directory.accounts import Account
 from skerry.mapper import replace
 from skerry.models.directory import LongText, Name, Project, Tags, Text, User
+from skerry.runtime import Runtime
 from skerry.runtime.errors import Invalid
 
-_ACCOUNT_FILTERS = ("name", "enabled", "domain_id")
+_ACCOUNT_FILTERS = ("name", "enabled", "domain_id", *long_lists.PAGING)
 _PROJECT_FILTERS = (*_ACCOUNT_FILTERS, "parent_id", "is_domain", "tags", "tags-any")
 
 
@@ -75,8 +78,8 @@ class _PasswordBody(msgspec.Struct):
 
 
 class AccountRoutes:
-    def __init__(self, directory: Directory) -> None:
-        self._directory, self._accounts = directory, directory.accounts
+    def __init__(self, directory: Directory, runtime: Runtime) -> None:
+        self._directory, self._accounts, self._runtime = directory, directory.accounts, runtime
 
     def add_to(self, routes: Routes) -> None:
         for method, path, handler, access in (
@@ -100,13 +103,16 @@ class AccountRoutes:
 
     async def _list_projects(self, request: Request) -> Response:
         wanted = views.filters(request, _PROJECT_FILTERS)
-        return await _projects(request, await self._candidates(request, Project, wanted), wanted)
+        projects = await self._candidates(request, Project, wanted)
+        return await _projects(self._runtime, request, projects, wanted)
 
     async def _projects_of_user(self, request: Request) -> Response:
         request.caller.require_user(request.params["id"])
         user = await self._accounts.get(User, request.params["id"])
-        projects = [project for _, project, _ in self._accounts.grants(None, user.id)]
-        return await _projects(request, projects, views.filters(request, _PROJECT_FILTERS))
+        wanted = views.filters(request, _PROJECT_FILTERS)
+        grants = self._accounts.all_grants(None, user.id, long_lists.marker_of(request))
+        projects = (project for _, project, _ in filter(None, grants))
+        return await _projects(self._runtime, request, projects, wanted)
 
     async def _create_project(self, request: Request) -> Response:
         fields = _named(_project_fields(request))
@@ -136,8 +142,11 @@ class AccountRoutes:
     async def _list_users(self, request: Request) -> Response:
         wanted = views.filters(request, _ACCOUNT_FILTERS)
         users = await self._candidates(request, User, wanted)
-        rows = (views.user(request, user) for user in users if _passes(user, wanted))
-        return await views.long_collection(request, "users", rows)
+        rows = (
+            Row.of(user.id, views.user(request, user), user.name) if _passes(user, wanted) else None
+            for user in users
+        )
+        return await long_lists.answer(self._runtime, request, "users", rows)
 
     async def _create_user(self, request: Request) -> Response:
         fields = _named(await self._user_fields(request))
@@ -171,7 +180,7 @@ class AccountRoutes:
 
     async def _candidates(
         self, request: Request, kind: type[Account], wanted: dict[str, str]
-    ) -> list[Account]:
+    ) -> Iterable[Account]:
         """Only an admin lists, but anybody may find their own user or project by its name."""
         caller = request.caller
         own_id = caller.user_id if kind is User else caller.project_id
@@ -181,7 +190,7 @@ class AccountRoutes:
                 return [own]
         caller.require("admin")
         if "name" not in wanted:
-            return await self._accounts.all(kind)
+            return self._accounts.all(kind, long_lists.marker_of(request))
         found = await self._accounts.named(kind, wanted["name"])
         return [] if found is None else [found]
 
@@ -225,13 +234,16 @@ def _passes(account: Project | User, wanted: dict[str, str]) -> bool:
     )
 
 
-async def _projects(request: Request, projects: list[Project], wanted: dict[str, str]) -> Response:
+async def _projects(
+    runtime: Runtime, request: Request, projects: Iterable[Project], wanted: dict[str, str]
+) -> Response:
     every, some = (set(filter(None, wanted.get(n, "").split(","))) for n in ("tags", "tags-any"))
     rows = (
-        views.project(request, project)
-        for project in projects
+        Row.of(project.id, views.project(request, project), project.name)
         if _passes(project, wanted)
         and every.issubset(project.tags)
         and (not some or some.intersection(project.tags))
+        else None
+        for project in projects
     )
-    return await views.long_collection(request, "projects", rows)
+    return await long_lists.answer(runtime, request, "projects", rows)

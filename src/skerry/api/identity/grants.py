@@ -1,13 +1,15 @@
 """Roles of users in projects."""
 
-from skerry.api.identity import views
+from skerry.api.identity import long_lists, views
 from skerry.api.identity.fixed import refusal
+from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import V3, Json
 from skerry.api.messages import Request, Response
 from skerry.api.routing import Access, Routes
 from skerry.directory.accounts import Accounts
 from skerry.directory.caller import implied_roles, strongest
 from skerry.models.directory import ROLES, Project, Role, User
+from skerry.runtime import Runtime
 from skerry.runtime.errors import NotFound
 
 _FILTERS = ("user.id", "scope.project.id", "role.id", "effective", "include_names")
@@ -16,8 +18,8 @@ _NEVER_MATCHED = ("group.id", "scope.domain.id", "scope.system", "scope.OS-INHER
 
 
 class GrantRoutes:
-    def __init__(self, accounts: Accounts) -> None:
-        self._accounts = accounts
+    def __init__(self, accounts: Accounts, runtime: Runtime) -> None:
+        self._accounts, self._runtime = accounts, runtime
 
     def add_to(self, routes: Routes) -> None:
         roles = f"{V3}/projects/{{project}}/users/{{user}}/roles"
@@ -52,20 +54,26 @@ class GrantRoutes:
         return Response(204)
 
     async def _assignments(self, request: Request) -> Response:
-        wanted = views.filters(request, _FILTERS + _NEVER_MATCHED)
+        wanted = views.filters(request, _FILTERS + _NEVER_MATCHED + long_lists.PAGING)
         is_effective, with_names = (
             views.is_true(wanted.get(flag, "false")) for flag in ("effective", "include_names")
         )
         pair = wanted.get("scope.project.id"), wanted.get("user.id")
-        is_everybody = pair == (None, None)
-        grants = await self._accounts.all_grants() if is_everybody else self._accounts.grants(*pair)
+        from_project_id = long_lists.marker_of(request).partition(":")[0]
+        grants = self._accounts.all_grants(*pair, from_project_id)
         rows = (
-            _assignment(request, project, user, role, with_names)
-            for grant, project, user in grants
-            for role in (implied_roles(strongest(grant.roles)) if is_effective else grant.roles)
+            Row.of(
+                f"{project.id}:{user.id}:{role}",
+                _assignment(request, project, user, role, with_names),
+            )
             if wanted.get("role.id", role) == role and wanted.keys().isdisjoint(_NEVER_MATCHED)
+            else None
+            for grant, project, user in filter(None, grants)
+            for role in sorted(
+                implied_roles(strongest(grant.roles)) if is_effective else grant.roles
+            )
         )
-        return await views.long_collection(request, "role_assignments", rows)
+        return await long_lists.answer(self._runtime, request, "role_assignments", rows)
 
 
 def _pair(request: Request) -> tuple[str, str]:

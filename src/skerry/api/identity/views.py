@@ -1,15 +1,10 @@
 """Keystone's shapes for records, lists and the service catalog."""
 
-import asyncio
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from datetime import UTC, datetime, timedelta
-from itertools import islice
 from typing import Any
 
-import msgspec
-
 from skerry.api.messages import Request, Response, json_response
-from skerry.directory import accounts
 from skerry.models.directory import Project, User
 from skerry.runtime.errors import Invalid
 
@@ -38,19 +33,12 @@ def links(request: Request, path: str) -> Json:
     return {"self": f"{request.base_url}{V3}/{path}"}
 
 
-def collection(request: Request, name: str, rows: list[Json] | msgspec.Raw) -> Response:
-    paging = {"self": request.base_url + request.path, "next": None, "previous": None}
-    return json_response({name: rows, "links": paging})
+def collection(request: Request, name: str, rows: list[Json]) -> Response:
+    return json_response({name: rows, "links": paging_links(request, None)})
 
 
-async def long_collection(request: Request, name: str, rows: Iterator[Json]) -> Response:
-    """Keystone's lists have no pages, so other work runs between the slices of one."""
-    parts = []
-    while some := list(islice(rows, accounts.SLICE_ROWS)):
-        parts.append(msgspec.json.encode(some)[1:-1])
-        if len(some) == accounts.SLICE_ROWS:
-            await asyncio.sleep(accounts.SLICE_PAUSE_S)
-    return collection(request, name, msgspec.Raw(b"[%b]" % b",".join(parts)))
+def paging_links(request: Request, next_url: str | None) -> Json:
+    return {"self": request.base_url + request.path, "next": next_url, "previous": None}
 
 
 def filters(request: Request, supported: Collection[str]) -> dict[str, str]:

@@ -6,4 +6,4 @@ from skerry.api.services import Services
 
 
 def add_routes(routes: Routes, services: Services) -> None:
-    ImageRoutes(services.directory.images).add_to(routes)
+    ImageRoutes(services.directory.images, services.homes.runtime.long_work).add_to(routes)

@@ -89,6 +89,12 @@ def view(image: Image) -> Json:
     }
 
 
+def member(image: Image, name: str) -> Any:
+    """One member of its view, or None."""
+    is_plain = name in _ATTRIBUTES or name in ("id", "status")
+    return getattr(image, _ATTRIBUTES.get(name, name)) if is_plain else view(image).get(name)
+
+
 def filled(image: Image, members: Json) -> Image:
     """The image with exactly these attributes and properties."""
     for name in members:

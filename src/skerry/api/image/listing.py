@@ -1,11 +1,19 @@
 """Glance's filters, sorting and paging, over the images that a caller can see."""
 
 import csv
+from collections.abc import Callable
 from itertools import cycle
 from urllib.parse import urlencode
 
-from skerry.api.image.document import Json
+from msgspec import Raw
+from msgspec.json import encode
+
+from skerry.api.image.document import Json, member, view
+from skerry.directory import Caller
+from skerry.directory.catalog import Images
+from skerry.models.directory import Image
 from skerry.runtime.errors import Invalid
+from skerry.runtime.long_work import LongWork
 
 DEFAULT_PAGE = 200
 MAX_PAGE = 1000
@@ -17,39 +25,56 @@ _UNSUPPORTED = ("size_min", "size_max", "created_at", "updated_at")
 Pairs = list[tuple[str, str]]
 
 
-def page(images: list[Json], query: Pairs, project_id: str | None) -> Json:
-    """`project_id` is None for an admin."""
-    args = dict(query)
-    rows = _sorted(images, query)
-    if "marker" in args:
-        ids = [row["id"] for row in rows]
-        if args["marker"] not in ids:
-            raise Invalid("The marker is not an image that you can see.")
-        rows = rows[ids.index(args["marker"]) + 1 :]
-    if "visibility" not in args and project_id is not None:
-        rows = [r for r in rows if r["visibility"] != "community" or r["owner"] == project_id]
+class Descending(str):
+    """Text that sorts backwards."""
+
+    __slots__ = ()
+    __lt__, __gt__ = str.__gt__, str.__lt__
+
+
+async def page(images: Images, long_work: LongWork, caller: Caller, query: Pairs) -> Json:
+    args, terms, filters = dict(query), _sort_terms(query), []
     for name, value in query if "os_hidden" in args else [*query, ("os_hidden", "false")]:
         if name in _UNSUPPORTED:
             raise Invalid(f"Skerry cannot filter images by {name}.")
         if name not in _NOT_FILTERS and (name, value) != ("visibility", "all"):
-            rows = [row for row in rows if _matches(row, name, value)]
-
+            filters.append(_filter(name, value))
     limit = _limit(args.get("limit", str(DEFAULT_PAGE)))
+    found = await images.page(
+        caller,
+        lambda image: all(passes(image) for passes in filters),
+        lambda image: (*(_place(image, key, is_rising) for key, is_rising in terms), image.id),
+        args.get("marker"),
+        limit + 1,
+        with_community=args.get("visibility") in ("community", "all"),
+    )
     first = [(name, value) for name, value in query if name != "marker"]
-    body = {"images": rows[:limit], "first": _link(first), "schema": "/v2/schemas/images"}
-    if len(rows) > limit > 0:
-        body["next"] = _link([*first, ("marker", rows[limit - 1]["id"])])
+    rows = await long_work.collect(caller.project_id, (Raw(encode(view(i))) for i in found[:limit]))
+    body = {"images": rows, "first": _link(first), "schema": "/v2/schemas/images"}
+    if len(found) > limit > 0:
+        body["next"] = _link([*first, ("marker", found[limit - 1].id)])
     return body
 
 
-def _matches(row: Json, name: str, value: str) -> bool:
+def _place(image: Image, key: str, is_rising: bool) -> int | str:
+    value: int | str = getattr(image, key) or (0 if key.endswith("_at") else "")
+    if isinstance(value, int):
+        return value // 1000 * (1 if is_rising else -1)  # Times are shown in whole seconds.
+    return value if is_rising else Descending(value)
+
+
+def _filter(name: str, value: str) -> Callable[[Image], bool]:
     if name == "tag":
-        return value in row["tags"]
-    held = row.get(name)
+        return lambda image: value in image.tags
+    if name in _TAKES_IN and value.startswith("in:"):
+        choices = set(_choices(value[3:]))
+        return lambda image: member(image, name) in choices
+    return lambda image: _equals(member(image, name), value)
+
+
+def _equals(held: object, value: str) -> bool:
     if isinstance(held, bool):
         return str(held).lower() == value.lower()
-    if name in _TAKES_IN and value.startswith("in:"):
-        return held in _choices(value[3:])
     return held is not None and str(held) == value
 
 
@@ -61,7 +86,8 @@ def _choices(text: str) -> list[str]:
         raise Invalid("After in:, separate values by commas, and quote any that has one.") from None
 
 
-def _sorted(images: list[Json], query: Pairs) -> list[Json]:
+def _sort_terms(query: Pairs) -> list[tuple[str, bool]]:
+    """Each key, and whether it rises."""
     args = dict(query)
     if "sort" in args:
         terms = [term.strip().partition(":")[::2] for term in args["sort"].split(",")]
@@ -75,10 +101,7 @@ def _sorted(images: list[Json], query: Pairs) -> list[Json]:
         key not in _SORT_KEYS or direction not in ("", "asc", "desc") for key, direction in terms
     ):
         raise Invalid(f"Images can be sorted, asc or desc, by {', '.join(_SORT_KEYS)}.")
-    rows = list(images)
-    for key, direction in reversed(terms):
-        rows.sort(key=lambda row: row[key] or "", reverse=direction != "asc")
-    return rows
+    return [(key, direction == "asc") for key, direction in terms]
 
 
 def _limit(text: str) -> int:

@@ -14,13 +14,14 @@ from skerry.directory.placement import UUID_ID
 from skerry.mapper import replace
 from skerry.models.directory import Image
 from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.long_work import LongWork
 
 IMAGES = "/image/v2/images"
 
 
 class ImageRoutes:
-    def __init__(self, images: Images) -> None:
-        self._images = images
+    def __init__(self, images: Images, long_work: LongWork) -> None:
+        self._images, self._long_work = images, long_work
 
     def add_to(self, routes: Routes) -> None:
         one = f"{IMAGES}/{{id}}"
@@ -47,10 +48,10 @@ class ImageRoutes:
             routes.add(method, path, handler, access)
 
     async def _list(self, request: Request) -> Response:
-        caller = request.caller
-        rows = [document.view(image) for image in self._images.all(caller)]
-        project_id = None if caller.is_admin else caller.project_id
-        return json_response(listing.page(rows, request.query_pairs, project_id))
+        body = await listing.page(
+            self._images, self._long_work, request.caller, request.query_pairs
+        )
+        return json_response(body)
 
     async def _create(self, request: Request) -> Response:
         members = {"owner": request.caller.project_id} | request.json(dict[str, Any])

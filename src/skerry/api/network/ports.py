@@ -5,9 +5,13 @@ an empty page. While a site that could hold a match is unavailable, finding noth
 """
 
 import asyncio
+from collections.abc import Iterable
 from functools import partial
 from itertools import product
+from typing import TypeVar
 
+from msgspec import Raw
+from msgspec.json import encode
 from msgspec.structs import replace
 
 from skerry.api.compute.ages import aged_response, scan_for, wants_ages, wants_every_site
@@ -20,6 +24,8 @@ from skerry.listing.scans import Scan
 from skerry.models.servers import site_number_of
 from skerry.net.topology import Group
 from skerry.runtime.errors import Invalid, NotFound, Unavailable
+
+T = TypeVar("T")
 
 # One listing is read for each pair of a project and a network that the filters name.
 MAX_LISTINGS = 32
@@ -38,7 +44,8 @@ async def list_ports(services: Services, request: Request) -> Response:
     (rows, marker), freshness = await scan_for(services, request, search.page)
     if not rows:
         _refuse_to_guess(freshness)
-    body = {"ports": [search.shown(listed) for listed in rows]}
+    shown = (Raw(encode(search.shown(listed))) for listed in rows)
+    body: Row = {"ports": await search.collect(shown)}
     if marker:
         body["ports_links"] = next_link(request, _port_of_server(marker))
     return aged_response(request, body, freshness)
@@ -89,6 +96,10 @@ class _Search:
         page = found[: self._limit]
         return page, page[-1].server.id if len(found) > len(page) else marker
 
+    async def collect(self, steps: Iterable[T | None]) -> list[T]:
+        long_work = self._services.homes.runtime.long_work
+        return await long_work.collect(self._request.caller.project_id, steps)
+
     def shown(self, listed: Listed) -> Row:
         row = self._port(listed) | ({"status": "UNKNOWN"} if listed.is_unavailable else {})
         age = {"skerry:age_ms": listed.age_ms} if wants_ages(self._request) else {}
@@ -98,7 +109,7 @@ class _Search:
         named = self._filters.get("device_id") or map(_server_of_port, self._filters["id"])
         ids = sorted({each for each in named if self._after is None or each < self._after})
         found = await asyncio.gather(*map(partial(self._from_home, scan), ids))
-        return self._matching([listed for listed in found if listed])
+        return await self._matching([listed for listed in found if listed])
 
     async def _from_home(self, scan: Scan, server_id: str) -> Listed | None:
         services, caller = self._services, self._request.caller
@@ -124,7 +135,7 @@ class _Search:
             # Every listing has been read as far as the one that ends first.
             marker = max((end for _, end in pages if end), default=None)
             rows = [row for page, _ in pages for row in page if row.server.id >= (marker or "")]
-            found += self._matching(rows)
+            found += await self._matching(rows)
             if marker is None or len(found) >= self._limit:
                 break
         if marker and not found:
@@ -151,9 +162,11 @@ class _Search:
         pairs = product(projects, sites)
         return [ListQuery(project_id=each, site=site, complete=complete) for each, site in pairs]
 
-    def _matching(self, rows: list[Listed]) -> list[Listed]:
+    async def _matching(self, rows: list[Listed]) -> list[Listed]:
         """As in a listing of servers, filters see an unavailable site's last known values."""
-        found = [row for row in rows if row.server.address and self._allows(self._port(row))]
+        found = [row for row in rows if row.server.address]
+        if self._filters:
+            found = await self.collect(r if self._allows(self._port(r)) else None for r in found)
         return sorted(found, key=lambda row: row.server.id, reverse=True)
 
     def _allows(self, fields: Row) -> bool:
