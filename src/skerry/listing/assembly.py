@@ -10,17 +10,18 @@ from typing import NamedTuple, cast
 from skerry.directory import Caller
 from skerry.listing import merge, order, rows
 from skerry.listing.archive import UNKNOWN_AGE_S
-from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, Asked, Indexes
+from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, Indexes
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
 from skerry.listing.kept import KeptRows
-from skerry.listing.merge import Batch, Dating
+from skerry.listing.merge import Answered, Batch, Dating
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges, sync
-from skerry.listing.protocol import LOOK_UP, NO_AGES, PAGE, Codec, LookUp, PageRequest
+from skerry.listing.protocol import LOOK_UP, NO_AGES, Codec, LookUp, PageRequest
 from skerry.listing.query import Listed, ListQuery, Page, Rendered, Showing
+from skerry.listing.reuse import Reuse
 from skerry.listing.routes import may_have_servers
-from skerry.listing.search import NO_SITE
+from skerry.listing.search import NO_SITE, Found
 from skerry.mapper import Homes
 from skerry.models.servers import Server
 from skerry.net.topology import Group
@@ -67,13 +68,16 @@ class Assembly:
         self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
         self._kept = KeptRows(homes.rpc, indexes, codec)
+        self.reuse = Reuse(homes.runtime, indexes, codec)
         self._retired = {group.number for group in homes.topology.groups() if group.retired}
         homes.topology.watch(self._note_retired)
 
     async def with_own_rows(self, wanted: Wanted, sites: int) -> MixedPage | None:
         """A page of the sites whose bits are set, with this one exact. None if it has no quorum."""
         began_at, others = self._clock.monotonic(), sites & ~(1 << self._number)
-        may_patch = wanted.query.project_id is not None and self._own_changes.is_worth_trying()
+        # A busy site's rows change too fast to patch, and an answer without them lasts longer.
+        may_patch = not self.reuse.is_busy and self._own_changes.is_worth_trying()
+        may_patch &= wanted.query.project_id is not None
         fetch = partial(self._fetch, wanted, others, self._number)
         first = await (fetch(NO_SITE, SPARE_ROWS) if may_patch else fetch(self._number))
         try:
@@ -110,13 +114,18 @@ class Assembly:
         servers = fetched.servers(wanted, [])
         return self._page(wanted, fetched, servers, [fetched.indexed], sites, NO_SITE)
 
+    def own_rows(self, found: Found, wanted: Wanted) -> Batch:
+        if self.reuse.is_busy and wanted.showing.style:
+            return Batch(self.reuse.render(found.rows, wanted.showing, wanted.query), found.is_all)
+        return Batch(rows.split_bodies(rows.join_bodies(found.rows)), found.is_all)
+
     async def look_up(self, caller: Caller, server_id: str) -> Listed | None:
         query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
         notes = [
             n for n in self._forwarded.of_project(query.project_id) if n.server_id == server_id
         ]
         asked = await self._indexes.ask(LOOK_UP, LookUp(caller.token, server_id), FOR_A_PAGE)
-        fetched = self._read(asked, notes)
+        fetched = self._read(merge.read_answer(asked, self._codec), notes)
         wanted = Wanted(caller, query, Filters(query), None, Showing())
         if asked is None:
             fetched = await self._recall(wanted, fetched)
@@ -134,10 +143,11 @@ class Assembly:
         about = sorted({about_site, *(note.site for note in notes)})
         # A note can take a row out of the page, so the index is asked for one more for each.
         count = query.limit + len(notes) + spare_rows
-        request = PageRequest(caller.token, query, after, count, without_site, about, *showing)
+        shown = showing.style, showing.wants_row_ages
+        request = PageRequest(caller.token, query, after, count, without_site, about, *shown)
         is_quick = filters.is_quick and query.project_id and order.is_by_id(query.sort)
         patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
-        asked = await self._indexes.ask(PAGE, request, patience) if sites else None
+        asked = await self.reuse.ask(request, patience) if sites else None
         if asked and asked.answer.is_outdated:
             raise Unavailable(
                 f"Cannot list servers: {asked.answer.index} is catching up with the other listing "
@@ -161,7 +171,7 @@ class Assembly:
         dating = Dating(ages, asked_at - merge.LONGEST_CALL_S, nothing.answered_at)
         return _Fetched(Batch(found, True), dating, notes, nothing.answered_at, False, is_outdated)
 
-    def _read(self, asked: Asked | None, notes: list[Note]) -> _Fetched:
+    def _read(self, asked: Answered | None, notes: list[Note]) -> _Fetched:
         now = self._clock.monotonic()
         if asked is None:
             return _Fetched(Batch([], True), Dating(NO_AGES, now, now), notes, now, False)
@@ -171,9 +181,7 @@ class Assembly:
                 self._forwarded.drop(note)
             else:
                 standing.append(note)
-        answer, codec = asked.answer, self._codec
-        unpack = codec.unpack_rendered if answer.is_rendered else codec.unpack_servers
-        return _Fetched(Batch(unpack(answer.servers), answer.is_all), dating, standing, now, True)
+        return _Fetched(asked.batch, dating, standing, now, True)
 
     def _patched(self, wanted: Wanted, fetched: _Fetched, others: int) -> MixedPage | None:
         """With this site's latest changes. None if they are unknown, or leave the page short."""
@@ -190,8 +198,9 @@ class Assembly:
         found = await self._mirror.search(wanted.query, wanted.filters, wanted.after, since)
         if found is None:
             return None
-        own = merge.unpack_within(found, fetched.indexed, wanted.query)
-        servers = [s for s in fetched.servers(wanted, []) if merge.site_in(s.id) != self._number]
+        own = self.own_rows(merge.before_end(found, fetched.indexed, wanted.query), wanted)
+        here = f"{0x8000 + self._number:x}"
+        servers = [server for server in fetched.servers(wanted, []) if server.id[19:23] != here]
         servers += own.servers
         return self._page(wanted, fetched, servers, [fetched.indexed, own], others, self._number)
 

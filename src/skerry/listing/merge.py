@@ -4,15 +4,19 @@ Merging comes before paging. A source that stopped early vouches for nothing pas
 the page ends there at the latest, and the next page misses nothing.
 """
 
+from bisect import bisect_left
 from collections.abc import Sequence
 from operator import attrgetter
 from typing import NamedTuple
 
+from zstandard import frame_content_size
+
 from skerry.listing import order, rows
+from skerry.listing.asking import Asked
 from skerry.listing.clocks import at_most_ms
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Note
-from skerry.listing.protocol import Ages
+from skerry.listing.protocol import Ages, Answer, Codec
 from skerry.listing.query import BOUND_MS, Freshness, ListQuery, Rendered
 from skerry.listing.search import NO_SITE, Found
 from skerry.models.servers import Server, site_number_of
@@ -29,6 +33,24 @@ class Batch(NamedTuple):
 
     servers: Sequence[Server | Rendered]
     is_all: bool
+
+
+class Answered(NamedTuple):
+    """An index's answer, with its rows unpacked."""
+
+    answer: Answer
+    asked_at: float
+    batch: Batch
+    size_bytes: int
+
+
+def read_answer(asked: Asked | None, codec: Codec) -> Answered | None:
+    if asked is None:
+        return None
+    answer = asked.answer
+    unpack = codec.unpack_rendered if answer.is_rendered else codec.unpack_servers
+    batch = Batch(unpack(answer.servers), answer.is_all)
+    return Answered(answer, asked.asked_at, batch, frame_content_size(answer.servers))
 
 
 def site_in(server_id: str) -> int:
@@ -72,17 +94,17 @@ def overlay(
     return list(servers.values())
 
 
-def unpack_within(found: Found, other: Batch, query: ListQuery) -> Batch:
+def before_end(found: Found, other: Batch, query: ListQuery) -> Found:
     """The found rows that can still be on the page: those before the other source stops."""
     if other.is_all or not other.servers:
-        return Batch(list(map(rows.unpack, found.rows)), found.is_all)
-    end = order.position_of(other.servers[-1], query.sort)
-    servers: list[Server] = []
-    for row in found.rows:
-        if order.is_past(order.position_of_row(row, query.sort), end, query.descending):
-            return Batch(servers, True)
-        servers.append(rows.unpack(row))
-    return Batch(servers, found.is_all)
+        return found
+    sort, end = query.sort, order.position_of(other.servers[-1], query.sort)
+
+    def is_past(row: rows.Row) -> bool:
+        return order.is_past(order.position_of_row(row, sort), end, query.descending)
+
+    count = bisect_left(found.rows, True, key=is_past)
+    return found if count == len(found.rows) else Found(found.rows[:count], True)
 
 
 def cut_page(

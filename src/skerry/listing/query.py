@@ -1,6 +1,6 @@
 """What a listing asks for, and what it answers."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Generic, Literal, NamedTuple, TypeVar
 
 import msgspec
@@ -67,6 +67,8 @@ class Showing(NamedTuple):
     style: str = ""
     # Otherwise a row's age is only an upper bound that all available sites share.
     wants_row_ages: bool = False
+    # By name, for a busy endpoint to render its own rows once.
+    styles: Mapping[str, Callable[[Server], bytes]] = {}
 
 
 class Listed(msgspec.Struct, gc=False):

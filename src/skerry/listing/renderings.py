@@ -1,8 +1,7 @@
-"""Rows as the API shows them, kept at an index node from one first page of a project to the next.
+"""Rows as the API shows them, kept from one first page of a project to the next.
 
-A node of a site lists too seldom to keep anything, and renders with cold caches. An index node sees
-the same first pages again and again, with few rows changed. A rendering is looked up by the row's
-own bytes, so it cannot be stale.
+An index node, and an endpoint while it is busy, sees the same first pages again and again, with few
+rows changed. A rendering is looked up by the row's own bytes, so it cannot be stale.
 """
 
 from collections.abc import Callable, Mapping

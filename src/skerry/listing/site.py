@@ -58,6 +58,7 @@ class SiteListing:
         """With a style, any of the servers may come rendered in it."""
         require_reader(caller, query.project_id)
         filters = check_query(query)
+        self._assembly.reuse.count_page()
         page = await self._page_in_time(caller, query, filters, showing)
         if names := page.freshness.unavailable_sites:
             self._counts["listing_partial_pages"] += 1
@@ -171,19 +172,21 @@ class SiteListing:
     async def _from_site(self, wanted: Wanted, site: Group) -> MixedPage | None:
         caller, query, filters, after, _ = wanted
         if site.number == self._number:
+            # Every row here is of this site, so none needs to be read to see that.
+            filters = check_query(replace(query, site=None))
             found = await self._mirror.search(query, filters, after)
             if found is None:
                 return None
-            listed, is_all = list(map(rows.unpack, found.rows)), found.is_all
+            own = self._assembly.own_rows(found, wanted)
         else:
             request = PageRequest(caller.token, query, after, query.limit, NO_SITE, [])
             try:
                 reply = await self._rpc.call_group(site.name, SITE_PAGE, request, SITE_TIMEOUT_S, 1)
             except NO_ANSWER:
                 return None
-            listed, is_all = self._codec.unpack_servers(reply.servers), reply.is_all
-        own = merge.of_site(listed, site.number, query)
-        servers, next_marker = merge.cut_page(own, [Batch(list(own), is_all)], query)
+            listed = self._codec.unpack_servers(reply.servers)
+            own = Batch(merge.of_site(listed, site.number, query), reply.is_all)
+        servers, next_marker = merge.cut_page(list(own.servers), [own], query)
         return Page(servers, Freshness(), next_marker)
 
     async def _serve_site_page(self, _peer: Identity, request: PageRequest) -> SitePage:

@@ -106,7 +106,7 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     style = server_rows.style_name(is_detailed, call.version, request.caller.is_admin)
     page: Page[Server | Rendered] = _NOTHING
     if wanted.limit:
-        showing = Showing(style, wants_ages)
+        showing = Showing(style, wants_ages, server_rows.STYLES)
         page = await call.services.listing.page_to_show(request.caller, wanted, showing)
     members: dict[str, object] = {}
     if page.next_marker:

@@ -1,0 +1,99 @@
+"""A busy endpoint reuses an index's answers, and keeps every promise of a quiet one."""
+
+import pytest
+
+from skerry.listing import reuse
+
+NODE = "site-001/node-2"
+
+
+@pytest.fixture
+def tenant(fleet):
+    tenant = fleet.tenant.at(NODE)
+    fleet.tenant.at("site-002").boot(name="far")
+    tenant.boot(name="near")
+    fleet.world.run_for(2)
+    pages = [
+        tenant.begin("GET", "/compute/v2.1/servers") for _ in range(2 * reuse.BUSY_PAGES_PER_S)
+    ]
+    for page in pages:
+        page.result().expect(200)
+    return tenant
+
+
+def names(tenant, query=""):
+    return [server["name"] for server in tenant.list(query).expect(200).json["servers"]]
+
+
+def served(fleet):
+    return sum(node.runtime.counts["listing_pages_served"] for node in fleet.nodes("region-01"))
+
+
+def stop_feeding(fleet, site):
+    for node in fleet.nodes(site):
+        node.program.listing._publisher.publish = lambda copies: None
+
+
+def test_a_stream_of_pages_asks_an_index_a_few_times_a_second(fleet, tenant):
+    before, ages, until = served(fleet), [], fleet.world.now + 3
+    while fleet.world.now < until:
+        reply = tenant.list().expect(200)
+        assert [server["name"] for server in reply.json["servers"]] == ["near", "far"]
+        ages.append(int(reply.headers["skerry-age-ms"]))
+        fleet.world.run_for(0.005)
+    assert len(ages) > 200 and served(fleet) - before < 15
+    assert max(ages) <= reuse.REUSE_UNTIL_MS + 10
+
+
+def test_a_reused_answer_states_its_true_age(fleet, tenant):
+    far, reused = fleet.tenant.at("site-002"), fleet[NODE].runtime.counts["listing_answers_reused"]
+    far.launch(name="unseen").expect(202)
+    launched_at, missed = fleet.world.now, 0
+    while "unseen" not in (reply := tenant.list().expect(200)).body.decode():
+        assert int(reply.headers["skerry-age-ms"]) >= (fleet.world.now - launched_at) * 1000 - 2
+        missed += 1
+        fleet.world.run_for(0.01)
+    assert fleet[NODE].runtime.counts["listing_answers_reused"] - reused > missed / 2 > 5
+
+
+@pytest.mark.parametrize("site", ["site-001", "site-002", "site-003"])
+def test_client_of_a_busy_endpoint_lists_at_once_what_it_did(fleet, tenant, monkeypatch, site):
+    monkeypatch.setattr(reuse, "REUSE_AT_LEAST_S", 60)
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    stop_feeding(fleet, site)
+    assert names(tenant) == ["near", "far"]
+    server_id = tenant.launch(site=site, name="new").expect(202).id
+    assert names(tenant) == ["new", "near", "far"]
+    tenant.wait_for(server_id, "ACTIVE")
+    tenant.put(f"/compute/v2.1/servers/{server_id}", {"server": {"name": "renamed"}}).expect(200)
+    assert names(tenant) == ["renamed", "near", "far"]
+    assert names(tenant, f"availability_zone={site}")[0] == "renamed"
+    tenant.destroy(server_id).expect(204)
+    tenant.wait_for(server_id, "DELETED")
+    assert names(tenant) == ["near", "far"]
+
+
+def test_one_tenants_answer_is_not_anothers(fleet, tenant, monkeypatch):
+    monkeypatch.setattr(reuse, "REUSE_AT_LEAST_S", 60)
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    assert names(tenant) == ["near", "far"]
+    assert names(fleet.new_tenant("stranger").at(NODE)) == []
+    assert names(tenant, "name=far") == ["far"]
+
+
+def test_busy_endpoint_that_is_cut_off_names_the_other_sites(fleet, tenant, monkeypatch):
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    names(tenant)
+    fleet.cut("site-001")
+    fleet.world.run_for(6)
+    page = tenant.list("freshness=true").expect(200).json
+    assert page["freshness"]["unavailable_sites"] == ["site-002", "site-003"]
+    assert [server["status"] for server in page["servers"]] == ["ACTIVE", "UNKNOWN"]
+
+
+def test_rows_are_the_same_when_the_endpoint_is_quiet_again_and_keeps_nothing(fleet, tenant):
+    kept, busy = fleet[NODE].program.listing._assembly.reuse, tenant.list().expect(200).json
+    assert kept._renderings.size_bytes > 0 and kept._answers
+    fleet.world.run_for(3)
+    assert tenant.list().expect(200).json == busy
+    assert (kept._renderings, kept._answers) == (None, {})
