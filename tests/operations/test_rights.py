@@ -61,7 +61,8 @@ def fleet():
 def methods():
     found = {}
     for module in pkgutil.walk_packages(skerry.__path__, "skerry."):
-        if module.name.split(".")[1] not in ("__main__", "cli", "lab"):
+        needs_an_extra = module.name.startswith("skerry.agent.libvirt.")
+        if module.name.split(".")[1] not in ("__main__", "cli", "lab") and not needs_an_extra:
             values = vars(importlib.import_module(module.name)).values()
             found |= {value.name: value for value in values if isinstance(value, Method)}
     return found
