@@ -25,7 +25,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "listing.shelf.MAX_BLOCK_ROWS": (4,),
     "directory.log.MAX_BATCH_ENTRIES": (2,),
     "runtime.batches.BATCH_BYTES": (1, 1500),
-    "net.detours.SMALL_FLEET_SITES": (0,),
+    "net.mesh.MAX_PEERS": (0,),
 }
 
 

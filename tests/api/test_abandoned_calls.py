@@ -53,7 +53,8 @@ def test_an_action_held_in_a_cut_does_not_follow_a_later_one(fleet, server_id, a
 
 
 def test_a_rename_held_by_a_frozen_neighbour_does_not_undo_a_later_one(fleet, server_id):
-    *carriers, entry = fleet.nodes(ENTRY)
+    entry, *carriers = fleet.nodes(ENTRY)
+    fleet.world.run_for(5)
     far = [name for name in fleet.world.processes if not name.startswith(ENTRY)]
     fleet.world.internet.partition([entry.name], far)
     fleet.world.internet.reset_links(entry.name)
@@ -70,8 +71,7 @@ def test_a_rename_held_by_a_frozen_neighbour_does_not_undo_a_later_one(fleet, se
 
 
 def test_a_rename_held_beyond_a_relay_does_not_undo_a_later_one(make_fleet, monkeypatch):
-    monkeypatch.setattr("skerry.net.detours.SMALL_FLEET_SITES", 0)
-    monkeypatch.setattr("skerry.net.detours.MAX_DIAL_BURST", 0)
+    monkeypatch.setattr("skerry.net.mesh.Mesh.doors_to", lambda *_: ("", ""))
     fleet = make_fleet()
     server_id = fleet.tenant.at(ENTRY).boot(site=HOME)
     hubs = fleet.nodes(fleet.regions[0])

@@ -27,13 +27,16 @@ def boot_everywhere(fleet, each):
 
 def test_listing_of_every_site_is_one_request_and_states_its_age(make_fleet):
     fleet = make_fleet(sites=4, regions=2)
-    made, asked = boot_everywhere(fleet, 1), []
+    made, asked = boot_everywhere(fleet, 1), {}
+    # The two copies of an urgent call are the same frame.
     fleet.world.internet.tap = lambda sender, receiver, frame: (
-        asked.append(receiver.name) if b"listing.page" in frame or b"site_page" in frame else None
+        asked.update({(receiver.name, frame): receiver.name})
+        if b"listing.page" in frame or b"site_page" in frame
+        else None
     )
     reply = fleet.tenant.at("site-001").list("freshness=true")
     assert ids(reply) == made[::-1]
-    assert [name.partition("/")[0] for name in asked] == ["region-01"]
+    assert [name.partition("/")[0] for name in asked.values()] == ["region-01"]
     freshness = reply.json["freshness"]
     assert freshness["unavailable_sites"] == [] and 0 < freshness["age_ms"] < 1500
     ages = [server["skerry:age_ms"] for server in reply.json["servers"]]

@@ -2,7 +2,7 @@
 
     python -m tests.net.sweep FIRST_SEED LAST_SEED
 
-The fleet is small but routes like a large one, and each trial starts from other links.
+Each trial starts from other links. In half of them, as in a large fleet, no door joins the sites.
 """
 
 import random
@@ -19,7 +19,7 @@ from simulation.fleet import Fleet, Layout
 from simulation.fleet.client import COMPUTE, Client, Reply
 from simulation.world import Pending, Process, World
 from simulation.world.network import Weather
-from skerry.net import detours
+from skerry.net.mesh import Mesh
 from skerry.net.topology import group_of
 
 LAYOUT = Layout(sites=9, regions=3, region_replicas=5)
@@ -37,12 +37,21 @@ class Result(NamedTuple):
 
 
 def sweep(seed: int) -> list[Result]:
-    with World(seed) as world, patch.object(detours, "SMALL_FLEET_SITES", 0):
+    with World(seed) as world:
         fleet = Fleet(world, replace(LAYOUT, geography=seed)).start()
         servers = {site: fleet.tenant.at(site).boot(site=site) for site in fleet.sites}
         world.internet.weather = Weather(retransmit=LOSS)
         chance = world.random_for("sweep")
-        return [result for _ in range(TRIALS) for result in _trial(fleet, servers, chance)]
+        results = [r for _ in range(TRIALS // 2) for r in _trial(fleet, servers, chance)]
+        with patch.object(Mesh, "doors_to", lambda *_: ("", "")):
+            _forget_doors(fleet)
+            return results + [r for _ in range(TRIALS // 2) for r in _trial(fleet, servers, chance)]
+
+
+def _forget_doors(fleet: Fleet) -> None:
+    for site in fleet.sites:
+        for node in fleet.nodes(site):
+            node.program.homes.rpc._routes._redraw()
 
 
 def _trial(fleet: Fleet, servers: dict[str, str], chance: random.Random) -> Iterator[Result]:
@@ -69,7 +78,6 @@ def _trial(fleet: Fleet, servers: dict[str, str], chance: random.Random) -> Iter
     def send(client: Client, kind: str) -> None:
         calls[kind] = client.begin(*requests[kind])
 
-    # With more, the pair would be busy and get a link of its own.
     for kind in chance.sample(list(requests), chance.randint(1, 3)):
         world.after(CALLS_AT_S + chance.uniform(0, 0.3), partial(send, client, kind))
     world.run_for(CALLS_AT_S + 0.5)
@@ -88,7 +96,7 @@ def _trial(fleet: Fleet, servers: dict[str, str], chance: random.Random) -> Iter
 
 
 def _redraw_links(fleet: Fleet, caller: Process, home: str, chance: random.Random) -> None:
-    """Mostly, one of the caller's neighbours holds the site's links to the home."""
+    """Some are opened at random, and the nodes go on to open those that they keep."""
     origin, region = caller.identity.site, fleet.groups[home].region
     closing = {home} if region == fleet.groups[origin].region else {home, region}
     for end in list(fleet.world.internet.ends):
@@ -107,11 +115,11 @@ def _choose_victims(
     fleet: Fleet, caller: Process, home: str, chance: random.Random
 ) -> list[Process]:
     origin, region = caller.identity.site, fleet.groups[home].region
-    detour = caller.program.homes.rpc._detours
+    mesh = caller.program.homes.rpc._routes._mesh
     suspects = [
         chance.choice([node for node in fleet.nodes(origin) if node is not caller]),
         chance.choice([fleet.leader(home), *fleet.nodes(home)]),
-        fleet[detour._hubs_of(region)[0]],
+        fleet[mesh.relays_in(region)[0]],
         chance.choice(fleet.nodes(region)),
         chance.choice(fleet.nodes(fleet.groups[origin].region)[: LAYOUT.index_nodes]),
     ]

@@ -2,12 +2,13 @@
 
 import pytest
 
-from skerry.net import attempts, detours, failure_log
+from skerry.net import dialer, failure_log, retries, routes
+from skerry.net.mesh import Mesh
 from skerry.net.topology import Identity
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
 from skerry.store.routing import HEDGE_AFTER_S
 from tests.net.sweep import sweep
-from tests.net.test_detours import WHO, start_nodes
+from tests.net.test_routes import WHO, start_nodes
 from tests.store.test_replication import starve
 
 TIMEOUT_S = 4.0
@@ -16,9 +17,22 @@ HOMES, HUBS = ["b/1", "b/2", "b/3"], ["r/1", "r/2", "r/3", "r/4", "r/5"]
 
 @pytest.fixture
 def nodes(world, monkeypatch):
-    """The caller, a/1, may dial nothing but hubs."""
-    monkeypatch.setattr(detours, "SMALL_FLEET_SITES", 0)
-    monkeypatch.setattr(detours, "MAX_DIAL_BURST", 0)
+    """The caller, a/1, may dial nothing but hubs. Its door to b is a/2, if that has the link."""
+    monkeypatch.setattr(dialer, "BACKGROUND_DIALS_A_CHECK", 0)
+    monkeypatch.setattr(Mesh, "relays_in", lambda *_: HUBS)
+    next_hop = routes.Routes.next_hop
+
+    def never_direct(self, member, shunned):
+        is_far = self.far_site_of(member) and member not in self._dialer.open
+        hop = next_hop(self, member, shunned)
+        return min(HUBS, key=self._dialer.health) if is_far and hop == member else hop
+
+    def door_to(self, site, member):
+        is_held = member in nodes["a/2"].program._dialer.open
+        return "a/2" if is_held and self._dialer.health("a/2") is dialer.Health.SOUND else None
+
+    monkeypatch.setattr(routes.Routes, "next_hop", never_direct)
+    monkeypatch.setattr(routes.Routes, "_door_to", door_to)
     sites = [Identity("site", name[0], name) for name in ["a/1", "a/2", *HOMES]]
     nodes = start_nodes(world, [*sites, *(Identity("region", "b", name) for name in HUBS)])
     link(nodes, "a/1", ["a/2", *HUBS])
@@ -91,7 +105,7 @@ def test_when_every_carrier_is_silent_few_calls_make_more_attempts(world, nodes)
         nodes[name].pause()
     calls = [begin(nodes) for _ in range(200)]
     world.run_until(lambda: all(call.done for call in calls))
-    permits = attempts.MAX_PERMITS_SAVED + attempts.PERMITS_PER_S * TIMEOUT_S
+    permits = retries.MAX_PERMITS + retries.PERMITS_PER_S * TIMEOUT_S
     relayed = sum(nodes[hub].runtime.counts["calls_relayed"] for hub in HUBS)
     assert relayed <= len(HOMES) * (len(calls) + permits)
 

@@ -4,7 +4,8 @@ import pytest
 
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity
-from tests.net.test_detours import start_nodes
+from tests.net.test_routes import start_nodes
+from tests.net.test_twins import hold_up
 
 NOTE = Method("note", str, None)
 HOMES = ["b/1", "b/2", "b/3"]
@@ -69,3 +70,36 @@ def test_a_cut_site_soon_knows_that_a_group_is_out_of_reach_and_when_it_is_back(
     world.internet.heal()
     world.run_for(3)
     assert not rpc.is_out_of_reach("b")
+
+
+def test_an_urgent_post_waits_neither_for_a_handshake_nor_for_a_lost_packet(world, nodes):
+    world.run_for(10)
+    one_way_s = world.internet.delay_s(nodes["a/2"].identity, nodes["b/1"].identity)
+    arrivals = []
+    for name in HOMES:
+        nodes[name].program.receive(NOTE, lambda *_: arrivals.append(world.now), any_node)
+    for number in (0, 1):
+        hold_up(nodes, "a/1", "b/2", number)
+        began = world.now
+        post(nodes["a/2"], "b", "hurry", is_urgent=True)
+        world.run_for(1)
+        assert len(arrivals) == number + 1 and arrivals[-1] - began < 1.3 * one_way_s
+
+
+def test_posts_go_on_while_the_region_is_down(world, nodes):
+    for number in (1, 2, 3):
+        nodes[f"r/{number}"].kill()
+    world.run_for(5)
+    for sender in ("a/1", "a/2", "a/3"):
+        post(nodes[sender], "b", sender)
+        assert len(readers(nodes, sender)) == 1
+
+
+def test_a_group_that_has_lost_its_majority_is_out_of_reach(world, nodes):
+    world.run_for(5)
+    for name in HOMES[1:]:
+        nodes[name].kill()
+        nodes["b/1"].call(nodes["b/1"].program.send, name, NOTE, "a vote")
+    for _ in range(4):
+        post(nodes["a/1"], "b", "anybody?")
+    assert nodes["a/1"].program.is_out_of_reach("b")

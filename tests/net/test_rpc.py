@@ -4,9 +4,8 @@ import asyncio
 
 import pytest
 
-from skerry.net.channel import SET_ASIDE_FOR_S
-from skerry.net.dialer import CONNECT_TIMEOUT_S
-from skerry.net.group_call import EARLY_HEDGE_S, NEXT_ROUND_S
+from skerry.net.channel import PATIENCE_S, PROBE_TIMEOUT_S, SET_ASIDE_FOR_S
+from skerry.net.group_call import NEXT_ROUND_S
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Elsewhere, Invalid, OutcomeUnknown, Overloaded, Unavailable
@@ -163,11 +162,12 @@ def test_a_slow_member_is_refused_meanwhile_and_needs_no_new_connection_afterwar
 
 def test_a_link_that_stays_silent_is_closed_in_the_end(world, group):
     connections = group.caller.runtime.gauges["connections"]
+    world.run_for(5)
     before = connections()
     group.nodes["b/3"].pause()
     group.caller.begin(group.caller.program.call("b/3", WORK, 0, 9))
     world.run_for(SET_ASIDE_FOR_S + 6)
-    assert connections() == before - 1
+    assert connections() == before - 2  # The link and its twin.
 
 
 def test_a_caller_that_was_stalled_itself_gives_its_peer_more_time(world, group):
@@ -186,10 +186,10 @@ def test_a_caller_that_was_stalled_itself_gives_its_peer_more_time(world, group)
 def test_a_handshake_that_outlasts_its_callers_is_still_finished(world, group):
     rpc = group.caller.program
     world.internet.reset_links("a/1")
-    world.internet.round_trip_s = lambda *_: 2 * CONNECT_TIMEOUT_S
+    world.internet.round_trip_s = lambda *_: 2 * PROBE_TIMEOUT_S
     world.run_for(0.1)
     with pytest.raises(Unavailable):
-        group.caller.run(rpc.call("b/3", WORK, 0, 9), within_s=CONNECT_TIMEOUT_S + 0.1)
+        group.caller.run(rpc.call("b/3", WORK, 0, 9), within_s=PROBE_TIMEOUT_S + 0.1)
     world.run_until(lambda: rpc.is_connected("b/3"))
     assert not rpc.is_down("b/3")
 
@@ -249,7 +249,7 @@ def test_calls_that_got_no_early_hedge_still_pass_a_paused_member(group):
     group.leader = "b/2"
     calls = [group.begin(hedge_after_s=0.1) for _ in range(100)]
     assert [call.result() for call in calls] == ["b/2"] * 100
-    assert max(call.ended_at - call.began_at for call in calls) < EARLY_HEDGE_S + 0.3
+    assert max(call.ended_at - call.began_at for call in calls) < PATIENCE_S + 0.3
 
 
 def test_an_unknown_method_or_a_malformed_request_gets_an_error_reply(group):

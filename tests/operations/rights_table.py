@@ -28,7 +28,6 @@ RIGHTS = {
     "store.snapshot_piece": OPERATOR | PEER,
     # Inside one group.
     "raft": PEER,
-    "links": PEER,
     "store.forward": PEER,
     "quota.deliver_copy": PEER,
     "directory.apply": PEER,

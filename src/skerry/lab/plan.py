@@ -14,7 +14,7 @@ from skerry.lab.folder import Folder
 from skerry.lab.reservations import PORTS_A_BLOCK, AddressBlock
 from skerry.lab.settings import MAX_RELAYS, SITES_A_REGION, Settings
 from skerry.lab.wan.routes import Place, Route, Wan
-from skerry.net.detours import SMALL_FLEET_SITES
+from skerry.net.mesh import MAX_PEERS
 from skerry.node.config import parse_address
 from skerry.node.install.inventory import Inventory, Machine, Site
 from skerry.node.private_files import write_private
@@ -24,7 +24,7 @@ SMALLEST_FIVE_NODE_REGION = 7
 SITES_A_RELAY = 60
 # A link takes two descriptors, and a process may be limited to 20,000.
 LINKS_A_RELAY = 7500
-OTHER_LINKS_A_SITE = 45
+OTHER_LINKS_A_SITE = 60
 # Over several machines. Firewalls between them need to pass only these.
 MACHINE_PORTS = range(7000, 16384)
 
@@ -60,9 +60,8 @@ class Plan(Struct):
         if self.settings.wan == "direct":
             return 0
         sites, regions = self.settings.sites, len(self.regions)
-        # Each link between two sites counts half for each. Every node also has one to each region.
-        links_a_pair = self.settings.replicas + 1 if sites <= SMALL_FLEET_SITES else 1
-        links_a_site = links_a_pair * sites / 2 + self.settings.replicas * regions
+        # A site dials each site that it is joined to, and its nodes have two links to each region.
+        links_a_site = min(sites, MAX_PEERS) + 2 * self.settings.replicas * regions
         links_a_site += OTHER_LINKS_A_SITE
         share = sites / max(len(self.settings.machines), 1)
         needed = max(share / SITES_A_RELAY, share * links_a_site / LINKS_A_RELAY)

@@ -17,20 +17,25 @@ import msgspec
 
 from skerry.net.link import MAX_FRAME_BYTES, Link
 from skerry.net.link_clock import LinkClock, Seconds, Term
+from skerry.net.topology import Identity
 from skerry.runtime import Clock
 from skerry.runtime.errors import OutcomeUnknown, Overloaded, PackedError, TooLarge, Unavailable
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
 
-CALL, REPLY, ERROR, MESSAGE, PING, PONG, CLOCK = range(7)
+CALL, REPLY, ERROR, MESSAGE, PROBE, ALIVE, CLOCK = range(7)
 MAX_BACKLOG_BYTES = 32 << 20
-PROBE_AFTER_S = 1.0
-# A long poll is silent by design, so it is probed less often.
-PROBE_LONG_WAIT_AFTER_S = 6.0
-LONG_WAIT_S = 10.0
+# Larger frames are sent once. TCP mends a loss sooner when more packets follow it.
+MAX_TWIN_BYTES = 8192
+# Three round trips on the slowest link. A peer that is silent for longer may be in trouble.
+PATIENCE_S = 1.0
+# A little less, so that a hedge does not follow the first attempt into a silent peer.
+DOUBT_S = 0.8 * PATIENCE_S
 # Outlasts two retransmissions in a row on the slowest link.
-PROBE_TIMEOUT_S = 3.0
+PROBE_TIMEOUT_S = 3 * PATIENCE_S
+# A call that may take longer is a long poll, which is silent by design.
+LONG_WAIT_S = 10.0
 SET_ASIDE_FOR_S = 30.0
 IDLE_CLOSE_S = 300.0
 
@@ -39,6 +44,7 @@ class Method(Generic[Request, Reply]):
     """A typed name for a call. A one-way message has None as its reply type.
 
     `may_shed` marks a site's call on behalf of a client, which a strained node may refuse.
+    Somebody is waiting for such a call, so `call_group` also treats it as urgent.
     """
 
     def __init__(
@@ -59,12 +65,17 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     method: str
     body: msgspec.Raw
     term: Term | None = None
+    # The same on both copies of a call that is sent over two links, and on no other call.
+    twin: int = 0
+    # The neighbour for whom the sender passes this call on.
+    origin: Identity | None = None
 
 
 encode = msgspec.msgpack.Encoder().encode
 _decode_envelope = msgspec.msgpack.Decoder(Envelope).decode
 _decode_error = msgspec.msgpack.Decoder(PackedError).decode
 _decode_seconds = msgspec.msgpack.Decoder(Seconds).decode
+PING, PONG = encode((PROBE, 0, "", None)), encode((ALIVE, 0, "", None))
 MALFORMED = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
@@ -81,8 +92,9 @@ class Call(Generic[Reply]):
         self.timeout_s = timeout_s
         # For a call with effects: none of them may begin later, however late it arrives.
         self.deadline = math.inf
-        self.is_sent = False
-        self.channel: Channel | None = None
+        self.is_sent = self.is_urgent = False
+        self.origin: Identity | None = None
+        self.channels: tuple[Channel, ...] = ()
         self.answer: asyncio.Future[Reply] = loop.create_future()
         # A group call waits on this, for whichever of its attempts ends first.
         self.alert: asyncio.Future[None] | None = None
@@ -93,7 +105,8 @@ class Call(Generic[Reply]):
         return self.next_hop != self.target
 
     def arm_timeout(self) -> None:
-        self._timer = self.answer.get_loop().call_later(self.timeout_s, self.give_up)
+        if not self.answer.done():
+            self._timer = self.answer.get_loop().call_later(self.timeout_s, self.give_up)
 
     def give_up(self, reason: str = "did not answer in time") -> None:
         kind = OutcomeUnknown if self.is_sent else Unavailable
@@ -115,8 +128,8 @@ class Call(Generic[Reply]):
             self._timer.cancel()
         if self.alert and not self.alert.done():
             self.alert.set_result(None)
-        if self.channel:
-            self.channel.calls.pop(self.id, None)
+        for channel in self.channels:
+            channel.calls.pop(self.id, None)
 
 
 class Channel:
@@ -136,44 +149,48 @@ class Channel:
         self.calls: dict[int, Call[Any]] = {}
         self.serving = 0
         self.closed = self.is_set_aside = False
+        # Whether this end dialled it, and whether it has asked since the last check to keep it.
+        self.is_own = self.is_kept = False
         self._clock = clock
         self._on_request, self._on_change = on_request, on_change
         self._heard_at = self._quiet_since = clock.monotonic()
         self._link_clock = LinkClock(link.began_at, self._heard_at)
-        self._probe_at = math.inf
-        self._dead_at = math.inf
+        self._doubt_at = self._probe_at = self._dead_at = math.inf
 
     def start(self) -> None:
         self.link.start(self._receive, self.close)
 
-    def call(self, call: Call[Any]) -> None:
+    def call(self, call: Call[Any], twin: int = 0) -> None:
         now = self._clock.monotonic()
-        term = () if call.deadline == math.inf else (self._link_clock.term_for(call.deadline, now),)
-        frame = encode((CALL, call.id, call.name, call.request, *term))
+        term = None if call.deadline == math.inf else self._link_clock.term_for(call.deadline, now)
+        frame = encode((CALL, call.id, call.name, call.request, term, twin, call.origin))
         if len(frame) > MAX_FRAME_BYTES:
             return call.fail(TooLarge(f"A request of {len(frame)} bytes is too large to send."))
         if self.link.backlog_bytes > MAX_BACKLOG_BYTES:
             return call.fail(Overloaded(f"The link to {call.target} is full. Try again later."))
-        call.channel, call.is_sent = self, True
+        call.channels, call.is_sent = (*call.channels, self), True
         self.calls[call.id] = call
-        patience_s = PROBE_AFTER_S if call.timeout_s <= LONG_WAIT_S else PROBE_LONG_WAIT_AFTER_S
-        self._probe_at = min(self._probe_at, now + patience_s)
+        if call.timeout_s <= LONG_WAIT_S and self._doubt_at == math.inf:
+            self._doubt_at, self._probe_at = now + DOUBT_S, min(self._probe_at, now + PATIENCE_S)
+        elif self._probe_at == math.inf:
+            self._probe_at = now + LONG_WAIT_S / 2
         self.link.send(frame)
 
     def message(self, name: str, body: Any) -> None:
         if self.link.backlog_bytes <= MAX_BACKLOG_BYTES:
             if self._probe_at == math.inf:
-                self._probe_at = self._clock.monotonic() + PROBE_AFTER_S
+                self._probe_at = self._clock.monotonic() + PATIENCE_S
             self.link.send(encode((MESSAGE, 0, name, body)))
 
-    def answer(self, call_id: int, kind: int, body: Any) -> None:
+    def answer(self, call_id: int, kind: int, body: Any) -> bytes:
         frame = encode((kind, call_id, "", body))
         if len(frame) > MAX_FRAME_BYTES:
             error = OutcomeUnknown(f"An answer of {len(frame)} bytes is too large to send.")
             frame = encode((ERROR, call_id, "", PackedError.of(error)))
         if self.link.backlog_bytes > 2 * MAX_BACKLOG_BYTES:
-            return self.close()
+            self.close()
         self.link.send(frame)
+        return frame
 
     def check(self, now: float, excused_s: float) -> None:
         """Probe a link that should have spoken, and close one that is dead or long idle.
@@ -184,29 +201,39 @@ class Channel:
             self._quiet_since = now
         if excused_s and self.is_silent and not self.is_set_aside:
             self._dead_at = min(self._dead_at + excused_s, now + PROBE_TIMEOUT_S)
-        if now >= self._dead_at + SET_ASIDE_FOR_S or now - self._quiet_since > IDLE_CLOSE_S:
+        quiet_s = now - self._quiet_since
+        if now >= self._dead_at + SET_ASIDE_FOR_S or quiet_s > IDLE_CLOSE_S:
             self.close()
-        elif now >= self._dead_at and not self.is_set_aside:
-            self.is_set_aside = True
-            self._end_calls("fell silent before it answered")
-        elif self._dead_at == math.inf and (
+        elif now >= self._dead_at:
+            self.set_aside()
+        elif (
             now >= self._probe_at
-            or (self.calls and now - self._quiet_since >= PROBE_LONG_WAIT_AFTER_S)
+            or (self.calls and quiet_s >= LONG_WAIT_S / 2)
+            or (self.is_kept and quiet_s >= 0.8 * IDLE_CLOSE_S)
         ):
-            self._dead_at = now + PROBE_TIMEOUT_S
-            self.link.send(encode((PING, 0, "", None)))
+            self._probe(now)
+        self.is_kept = False
+
+    def set_aside(self) -> None:
+        if not self.is_set_aside:
+            self.is_set_aside = True
+            self._probe(now := self._clock.monotonic())
+            self._dead_at = now
+            self._end_calls("fell silent before it answered")
 
     @property
     def is_silent(self) -> bool:
         """Whether a probe is waiting for its answer."""
         return self._dead_at != math.inf
 
-    def has_heard_within(self, period_s: float) -> bool:
-        return self._clock.monotonic() - self._heard_at < period_s
+    @property
+    def is_overdue(self) -> bool:
+        """Whether it has said nothing for a while since it was called or probed."""
+        return self._doubt_at != math.inf and self._clock.monotonic() >= self._doubt_at
 
-    def is_probe_due_within(self, margin_s: float) -> bool:
-        """Whether nothing has been heard for nearly as long as it takes to start a probe."""
-        return self._clock.monotonic() + margin_s >= self._probe_at
+    @property
+    def has_just_spoken(self) -> bool:
+        return self._clock.monotonic() - self._heard_at < DOUBT_S / 2
 
     def close(self) -> None:
         if not self.closed:
@@ -214,14 +241,24 @@ class Channel:
             self.link.close()
             self._end_calls("lost its connection before it answered")
 
+    def _probe(self, now: float) -> None:
+        if not self.is_silent:
+            self._dead_at, self._doubt_at = (
+                now + PROBE_TIMEOUT_S,
+                min(self._doubt_at, now + DOUBT_S),
+            )
+            self.link.send(PING)
+
     def _end_calls(self, reason: str) -> None:
         self._on_change(self)
-        for call in list(self.calls.values()):
-            call.give_up(reason)
+        calls, self.calls = self.calls, {}
+        for call in calls.values():
+            if not any(call.id in channel.calls for channel in call.channels):
+                call.give_up(reason)
 
     def _receive(self, frame: bytes) -> None:
         self._heard_at = now = self._clock.monotonic()
-        self._probe_at = self._dead_at = math.inf
+        self._doubt_at = self._probe_at = self._dead_at = math.inf
         if self.is_set_aside:
             self.is_set_aside = False
             self._on_change(self)
@@ -239,8 +276,8 @@ class Channel:
         elif kind == CLOCK:
             with suppress(*MALFORMED):
                 link_clock.hear(_decode_seconds(envelope.body), now)
-        elif kind == PING:
-            self.link.send(encode((PONG, 0, "", None)))
+        elif kind == PROBE:
+            self.link.send(PONG)
         elif kind in (REPLY, ERROR) and (call := self.calls.get(envelope.call_id)):
             try:
                 if kind == REPLY:

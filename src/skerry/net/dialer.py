@@ -1,4 +1,6 @@
-"""Connections to other members: opened on demand, shared both ways, and retried with backoff.
+"""Connections to other members: kept open or opened on demand, and shared both ways.
+
+Each end of a kept pair dials one link, so there are two, and an urgent call is sent over both.
 
 A member that could not be reached is known to be down. Calls to it fail at once, while it is
 dialled again in the background for as long as anybody wants it. A member that is only slow
@@ -6,33 +8,53 @@ must not be made slower by that, so neither its link nor a handshake with it is 
 """
 
 import asyncio
+import enum
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from skerry.net.channel import SET_ASIDE_FOR_S, Call, Channel, Envelope
+from msgspec import Raw
+
+from skerry.net.channel import (
+    MAX_TWIN_BYTES,
+    PATIENCE_S,
+    PROBE_TIMEOUT_S,
+    SET_ASIDE_FOR_S,
+    Call,
+    Channel,
+    Envelope,
+    encode,
+)
 from skerry.net.link import Link, Network
 from skerry.net.topology import Group, Topology
 from skerry.runtime import Runtime
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Overloaded
 
-CONNECT_TIMEOUT_S = 3.0
-CONNECT_STEPS = 3
 MIN_BACKOFF_S = 0.05
-MAX_BACKOFF_S = 1.0
 REDIAL_FOR_S = 20.0
-CHECK_EVERY_S = 1.0
+# Handshakes that nobody waits for. They join 300 sites in a minute, for 3% of a core a site.
+BACKGROUND_DIALS_A_CHECK = 2
 MAX_WAITING_CALLS = 4096
 MAX_WAITING_MESSAGES = 8
 log = logging.getLogger(__name__)
 
 
+class Health(enum.IntEnum):
+    """All that is known of the way to a member. Lower is better."""
+
+    SOUND = 0
+    UNLINKED = 1
+    OVERDUE = 2
+    DOWN = 3
+
+
 @dataclass
 class _Dial:
-    began_at: float
     wanted_at: float
     fault: str = ""
     calls: list[Call[Any]] = field(default_factory=list)
@@ -54,13 +76,17 @@ class Dialer:
         topology: Topology,
         on_request: Callable[[Channel, Envelope, float], None],
     ) -> None:
-        self.open: dict[str, Channel] = {}
-        self.on_opened: list[Callable[[str], None]] = []
+        # The newest link to a member is the likeliest to be alive, and comes first.
+        self.open: dict[str, list[Channel]] = {}
+        self.kept: Callable[[], list[str]] = list
         self.on_lost: list[Callable[[str], None]] = []
         self._runtime, self._network, self._topology = runtime, network, topology
         self._on_request = on_request
         self._channels: dict[Channel, None] = {}
-        self._set_aside: dict[str, Channel] = {}
+        self._set_aside: dict[str, list[Channel]] = {}
+        self._wanted: dict[str, None] = {}
+        self._due_at: dict[str, float] = {}
+        self._last_twin = 0
         self._dials: dict[str, _Dial] = {}
         runtime.gauges["connections"] = lambda: len(self._channels)
         runtime.gauges["lateness_seconds"] = lambda: runtime.strain.late_s
@@ -68,8 +94,10 @@ class Dialer:
         topology.watch(self._expel)
 
     def call(self, call: Call[Any]) -> None:
-        if channel := self.open.get(call.next_hop):
-            return channel.call(call)
+        if channels := self.open.get(call.next_hop):
+            if not (call.is_urgent and self._send_twice(call, channels)):
+                channels[0].call(call)
+            return
         dial = self.dial(call.next_hop)
         if dial.fault:
             call.give_up(dial.fault)
@@ -79,58 +107,72 @@ class Dialer:
             dial.calls.append(call)
 
     def message(self, target: str, name: str, body: Any) -> None:
-        if channel := self.open.get(target):
-            channel.message(name, body)
+        if channels := self.open.get(target):
+            channels[0].message(name, body)
         else:
             self.dial(target).messages.append((name, body))
 
-    def is_sound(self, target: str) -> bool:
-        """Whether there is a connection, and no sign of trouble on it."""
-        channel = self.open.get(target)
-        return channel is not None and not channel.is_silent
+    def health(self, target: str) -> Health:
+        if channels := self.open.get(target):
+            return Health.OVERDUE if channels[0].is_overdue else Health.SOUND
+        dial = self._dials.get(target)
+        return Health.DOWN if dial and dial.fault else Health.UNLINKED
+
+    def has_just_heard(self, target: str) -> bool:
+        return target in self.open and self.open[target][0].has_just_spoken
 
     def is_dialling(self, target: str) -> bool:
         return target in self._dials
 
-    def is_down(self, target: str) -> bool:
-        dial = self._dials.get(target)
-        return dial is not None and bool(dial.fault)
-
-    def is_slow_to_connect(self, target: str, patience_s: float) -> bool:
-        """Or is known to be down."""
-        dial, now = self._dials.get(target), self._runtime.clock.monotonic()
-        return dial is not None and (bool(dial.fault) or now - dial.began_at >= patience_s)
+    def want(self, target: str) -> None:
+        """Dial it in the background, unless it has two links already."""
+        self._wanted[target] = None
 
     def dial(self, target: str) -> _Dial:
         now = self._runtime.clock.monotonic()
         dial = self._dials.get(target)
         if dial is None:
-            dial = self._dials[target] = _Dial(now, now)
+            dial = self._dials[target] = _Dial(now)
             self._runtime.spawn(self._keep_dialling(target, dial), f"dial {target}")
         dial.wanted_at = now
         return dial
 
-    def adopt(self, link: Link) -> None:
+    def adopt(self, link: Link, is_own: bool = False) -> None:
         if not self._topology.admits(link.peer):
             log.warning("refusing %r, which is not in the fleet map", link.peer.name)
             return link.close()
         channel = Channel(link, self._runtime.clock, self._on_request, self._note_change)
-        self._channels[channel] = None
+        channel.is_own, self._channels[channel] = is_own, None
         self._runtime.counts["connections_opened"] += 1
         channel.start()
         if link.peer.role in ("site", "region"):
-            # The newest link is the likeliest to be alive; an older one closes when it falls idle.
             self._use(channel)
 
     def close(self) -> None:
         for channel in list(self._channels):
             channel.close()
 
+    def _send_twice(self, call: Call[Any], channels: list[Channel]) -> bool:
+        is_near = channels[0].peer.site == self._network.identity.site
+        if is_near or self._runtime.strain.was_late_lately:
+            return False
+        if len(channels) == 1:
+            self.want(call.next_hop)
+            return False
+        call.request, pair = Raw(body := encode(call.request)), channels[:2]
+        if len(body) + sum(channel.link.backlog_bytes for channel in pair) > MAX_TWIN_BYTES:
+            return False
+        # Call ids begin again with each process, so they cannot name a pair of copies.
+        self._last_twin = 1 + (self._last_twin or int.from_bytes(self._runtime.secret_bytes(7)))
+        for channel in pair:
+            channel.call(call, self._last_twin)
+        return True
+
     def _use(self, channel: Channel) -> None:
         name = channel.peer.name
-        self.open[name] = channel
-        # Closing it drops the abandoned requests that the kernel would go on sending.
-        if (replaced := self._set_aside.pop(name, channel)) is not channel:
+        self.open[name] = [channel, *self.open.get(name, ())]
+        # Closing them drops the abandoned requests that the kernel would go on sending.
+        for replaced in self._set_aside.pop(name, ()):
             replaced.close()
         if dial := self._dials.pop(name, None):
             dial.end_attempts()
@@ -139,13 +181,11 @@ class Dialer:
             for call in dial.calls:
                 if not call.answer.done():
                     self.call(call)
-        for listener in self.on_opened:
-            listener(name)
 
     async def _keep_dialling(self, target: str, dial: _Dial) -> None:
         """One slow attempt is left to finish, while fresh ones notice a heal in good time."""
         clock = self._runtime.clock
-        backoff = Backoff(self._runtime.random, MIN_BACKOFF_S, MAX_BACKOFF_S)
+        backoff = Backoff(self._runtime.random, MIN_BACKOFF_S, PATIENCE_S)
         try:
             while self._dials.get(target) is dial:
                 if clock.monotonic() - dial.wanted_at > REDIAL_FOR_S and dial.fault:
@@ -156,9 +196,9 @@ class Dialer:
                 attempt = self._runtime.spawn(self._attempt(target, dial), f"connect to {target}")
                 dial.attempts.append(attempt)
                 # In steps, so that a stall of this process uses up only one of them.
-                for _ in range(CONNECT_STEPS):
+                for _ in range(round(PROBE_TIMEOUT_S / PATIENCE_S)):
                     if not attempt.done():
-                        await asyncio.wait([attempt], timeout=CONNECT_TIMEOUT_S / CONNECT_STEPS)
+                        await asyncio.wait([attempt], timeout=PATIENCE_S)
                 if not attempt.done():
                     self._fail(target, dial, "no answer")
                     if not is_patient:
@@ -174,7 +214,7 @@ class Dialer:
         except OSError as error:
             self._fail(target, dial, str(error) or "no answer")
         else:
-            self.adopt(link)
+            self.adopt(link, is_own=True)
 
     def _fail(self, target: str, dial: _Dial, cause: str) -> None:
         if self._dials.get(target) is not dial:
@@ -204,19 +244,40 @@ class Dialer:
         name = channel.peer.name
         if channel.closed:
             del self._channels[channel]
-        if self._set_aside.get(name) is channel:
-            del self._set_aside[name]
+        if channel in (set_aside := self._set_aside.get(name, [])):
+            set_aside.remove(channel)
+            if not set_aside:
+                del self._set_aside[name]
             if not channel.closed:
-                self._runtime.counts["connections_revived"] += 1
-                self._use(channel)
-        elif self.open.get(name) is channel:
-            del self.open[name]
+                self._revive(channel)
+        elif channel in (channels := self.open.get(name, [])):
+            was_first = channel is channels[0]
+            channels.remove(channel)
+            if not channels:
+                del self.open[name]
             if not channel.closed:
-                self._set_aside[name] = channel
-            if channel.is_silent:
+                self._set_aside.setdefault(name, []).append(channel)
+            if was_first:
+                self._lose(name, channel.is_silent)
+
+    def _revive(self, channel: Channel) -> None:
+        """Its twin is probably about to speak too, and is not replaced by this."""
+        self._runtime.counts["connections_revived"] += 1
+        twins = self._set_aside.pop(channel.peer.name, [])
+        self._use(channel)
+        if twins:
+            self._set_aside[channel.peer.name] = twins
+
+    def _lose(self, name: str, is_silent: bool) -> None:
+        if is_silent:
+            # A twin that was not in use has had no chance to show that it is as dead.
+            for twin in reversed(self.open.get(name, [])):
+                if not twin.has_just_spoken:
+                    twin.set_aside()
+            if name not in self.open:
                 self.dial(name).fault = "is unreachable (it fell silent)"
-            for listener in self.on_lost:
-                listener(name)
+        for listener in self.on_lost:
+            listener(name)
 
     def _expel(self, _changed: Group) -> None:
         for channel in list(self._channels):
@@ -226,8 +287,34 @@ class Dialer:
     async def _check_channels(self) -> None:
         now = self._runtime.clock.monotonic
         while True:
-            lost_s = await self._runtime.strain.sleep(now, CHECK_EVERY_S)
+            lost_s = await self._runtime.strain.sleep(now, PATIENCE_S)
             checked_at = now()
             for channel in list(self._channels):
                 # What held this process up may have held up its peer for as long.
                 channel.check(checked_at, excused_s=2 * lost_s)
+            # A process that is short of time makes do with the links that it has.
+            if not self._runtime.strain.was_late_lately:
+                self._dial_in_background(checked_at)
+
+    def _dial_in_background(self, now: float) -> None:
+        wanted, self._wanted = self._wanted, {}
+        missing = [name for name in wanted if len(self.open.get(name, ())) < 2]
+        missing += [name for name in self.kept() if not self._keep_own_link(name)]
+        missing = [name for name in missing if not (name in self._dials or name in self._set_aside)]
+        due = {name: at for name in missing if (at := self._due_at.get(name, -math.inf)) <= now}
+        for name in sorted(due, key=due.__getitem__)[:BACKGROUND_DIALS_A_CHECK]:
+            self._due_at[name] = math.inf
+            self._runtime.spawn(self._attempt_once(name), f"connect to {name}")
+
+    async def _attempt_once(self, target: str) -> None:
+        with suppress(OSError):
+            self.adopt(await self._connect(target), is_own=True)
+        self._due_at[target] = self._runtime.clock.monotonic() + REDIAL_FOR_S / 4
+
+    def _keep_own_link(self, name: str) -> bool:
+        """Inside a site, where hardly a packet is lost, either end's will do."""
+        for channel in self.open.get(name, ()):
+            if channel.is_own or channel.peer.site == self._network.identity.site:
+                channel.is_kept = True
+                return True
+        return False

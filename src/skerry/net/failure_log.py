@@ -23,24 +23,25 @@ class FailureLog:
         self._lines_of: dict[tuple[str, str], Budget] = {}
         self._skipped = 0
 
-    def write(self, group: str, began_s: dict[Call[Any], float], took_s: float) -> None:
+    def write(self, group: str, began_at: dict[Call[Any], float]) -> None:
         """Every attempt has ended by now."""
-        if not began_s:
+        if not began_at:
             return
-        method = next(iter(began_s)).method.name
+        first, first_at = next(iter(began_at.items()))
+        method = first.method.name
         if (group, method) not in self._lines_of:
             self._lines_of[group, method] = Budget(self._clock, 1 / SAME_CALL_EVERY_S, 1)
         if not (self._lines_of[group, method].take() and self._lines.take()):
             self._skipped += 1
             return
-        shown = list(began_s.items())
+        shown = list(began_at.items())
         del shown[MAX_ATTEMPTS_SHOWN // 2 : -MAX_ATTEMPTS_SHOWN // 2]
         fields = {
             "group": group,
             "method": method,
-            "took_ms": round(took_s * 1000),
-            "attempt_count": len(began_s),
-            "attempts": [_describe(call, at_s) for call, at_s in shown],
+            "took_ms": round((self._clock.monotonic() - first_at) * 1000),
+            "attempt_count": len(began_at),
+            "attempts": [_describe(call, at - first_at) for call, at in shown],
             "skipped": self._skipped,
         }
         self._skipped = 0
@@ -48,7 +49,7 @@ class FailureLog:
 
 
 def _describe(call: Call[Any], began_s: float) -> dict[str, Any]:
-    error = call.answer.exception()
+    error = None if call.answer.cancelled() else call.answer.exception()
     return {
         "target": call.target,
         "next_hop": call.next_hop,

@@ -14,7 +14,7 @@ import msgspec
 MAX_DRIFT = 0.002
 # Each hop keeps this share of the time, so that a late refusal still reaches the caller.
 HOP_MARGIN = 0.05
-TELL_EVERY_S = 60.0
+TELL_EVERY_S = 120.0
 # A call that seems to have taken longer than this may have been timed from a delayed count.
 LONGEST_TRIP_S = 0.5
 

@@ -1,17 +1,23 @@
-"""One-way messages to a group, which may be lost, repeated or reordered."""
+"""One-way messages to a group, which may be lost, repeated or reordered.
+
+A post is a call with an empty answer, so it passes dead members and carriers as any call does.
+Only one that is not urgent, over a link that has just been heard from, goes without that receipt.
+"""
 
 import asyncio
-from collections.abc import Callable, Collection
-from functools import partial
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from skerry.net.channel import Call, Method
+from skerry.net.channel import DOUBT_S, Method, encode
+from skerry.net.dialer import REDIAL_FOR_S, Dialer
+from skerry.net.routes import Routes
+from skerry.net.topology import group_of
 from skerry.runtime import Runtime
-from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.runtime.errors import Overloaded, SkerryError
+from skerry.runtime.workers import Workers
 
-RECEIPT_WITHIN_S = 0.9
-WATCH_FOR_S = 20.0
+MAX_WITHOUT_RECEIPT = 4096
 
 
 class Letter(msgspec.Struct, array_like=True, gc=False):
@@ -20,52 +26,65 @@ class Letter(msgspec.Struct, array_like=True, gc=False):
 
 
 POST: Method[Letter, None] = Method("post", Letter, None)
-NO_NEWS = Letter("", msgspec.Raw(b"\xc0"))
+NO_NEWS = Letter("", msgspec.Raw(encode(None)))
 
 
 class Posts:
     def __init__(
         self,
         runtime: Runtime,
-        members_of: Callable[[str], list[str]],
-        start: Callable[[str, Letter, Collection[str]], Call[None]],
+        dialer: Dialer,
+        routes: Routes,
+        deliver: Callable[[str, Letter, str, bool], Awaitable[None]],
     ) -> None:
-        self._runtime, self._members_of, self._start = runtime, members_of, start
-        self.last_sender: dict[tuple[str, str], str] = {}
-        self.silent: set[str] = set()
-        self._watched_until: dict[str, float] = {}
+        """`deliver` takes a group, a letter, the member to prefer, and whether it is urgent."""
+        self._runtime, self._dialer, self._routes, self._deliver = runtime, dialer, routes, deliver
+        self._workers = Workers(lambda work: runtime.spawn(work, "deliver posts"))
+        self._last_sender: dict[tuple[str, str], str] = {}
+        self._without_receipt = 0
+        # For each group that is out of reach, when somebody last cared.
+        self._wanted_at: dict[str, float] = {}
+        self._watches: dict[str, asyncio.Task[None]] = {}
 
-    def send(self, group: str, letter: Letter, copies: int) -> None:
-        last = self.last_sender.get((group, letter.method))
-        members = sorted(self._members_of(group), key=lambda m: (m in self.silent, m != last))
-        carriers: list[str] = []
-        for member in members[:copies]:
-            call = self._start(member, letter, carriers)
-            carriers.append(call.next_hop)
-            call.answer.add_done_callback(partial(self._note, group, member))
+    def send(self, group: str, letter: Letter, is_urgent: bool) -> None:
+        member = self._last_sender.get((group, letter.method), "")
+        if member and member not in self._dialer.open:
+            self._routes.note_detour(member)
+        if not is_urgent and self._dialer.has_just_heard(member):
+            self._dialer.message(member, POST.name, letter)
+        elif self._without_receipt < MAX_WITHOUT_RECEIPT:
+            self._without_receipt += 1
+            self._workers.run(self._send(group, letter, member, is_urgent))
 
-    def _note(self, group: str, member: str, receipt: asyncio.Future[None]) -> None:
-        if self._is_received(member, receipt):
-            return
-        if group not in self._watched_until:
-            self._runtime.spawn(self._watch(group), f"watch {group}")
-        self._watched_until[group] = self._runtime.clock.monotonic() + WATCH_FOR_S
+    def note_arrival(self, sender: str, method: str) -> None:
+        self._last_sender[group_of(sender), method] = sender
 
-    def _is_received(self, member: str, receipt: asyncio.Future[None]) -> bool:
-        if receipt.cancelled() or isinstance(receipt.exception(), Unavailable | OutcomeUnknown):
-            self.silent.add(member)
-        else:
-            self.silent.discard(member)
-        return member not in self.silent
+    def is_out_of_reach(self, group: str) -> bool:
+        if group in self._wanted_at:
+            self._wanted_at[group] = self._runtime.clock.monotonic()
+        return group in self._wanted_at
+
+    async def _send(self, group: str, letter: Letter, member: str, is_urgent: bool) -> None:
+        is_reached = await self._reaches(group, letter, member, is_urgent)
+        self._without_receipt -= 1
+        if not is_reached:
+            self._wanted_at[group] = self._runtime.clock.monotonic()
+            if group not in self._watches:
+                self._watches[group] = self._runtime.spawn(self._watch(group), f"watch {group}")
+
+    async def _reaches(self, group: str, letter: Letter, member: str, is_urgent: bool) -> bool:
+        try:
+            await self._deliver(group, letter, member, is_urgent)
+        except SkerryError as error:
+            if not isinstance(error, Overloaded):
+                return False
+        self._wanted_at.pop(group, None)
+        return True
 
     async def _watch(self, group: str) -> None:
-        while self._runtime.clock.monotonic() < self._watched_until[group]:
-            members = self._members_of(group)
-            for member in members:
-                receipt = self._start(member, NO_NEWS, ()).answer
-                receipt.add_done_callback(partial(self._is_received, member))
-            await asyncio.sleep(RECEIPT_WITHIN_S + 0.1)
-            if self.silent.isdisjoint(members):
-                break
-        self.silent.difference_update(self._members_of(group))
-        del self._watched_until[group]
+        now = self._runtime.clock.monotonic
+        while group in self._wanted_at and now() - self._wanted_at[group] < REDIAL_FOR_S:
+            await asyncio.sleep(DOUBT_S)
+            await self._reaches(group, NO_NEWS, "", False)
+        self._wanted_at.pop(group, None)
+        del self._watches[group]

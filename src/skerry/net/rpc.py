@@ -17,6 +17,7 @@ from skerry.net.channel import (
     CALL,
     ERROR,
     MALFORMED,
+    PATIENCE_S,
     REPLY,
     Call,
     Channel,
@@ -24,13 +25,15 @@ from skerry.net.channel import (
     Method,
     encode,
 )
-from skerry.net.detours import DELIVER, PASS_ON, RELAY, Delivered, Detours, Relayed
-from skerry.net.dialer import Dialer
-from skerry.net.group_call import Rations, call_any
+from skerry.net.dialer import Dialer, Health
+from skerry.net.failure_log import FailureLog
+from skerry.net.group_call import GroupCall
 from skerry.net.link import Network
-from skerry.net.posts import POST, RECEIPT_WITHIN_S, Letter, Posts
-from skerry.net.site_links import LINKS, unread
+from skerry.net.posts import POST, Letter, Posts
+from skerry.net.retries import Retries
+from skerry.net.routes import DELIVER, PASS_ON, RELAY, Delivered, Relayed, Routes, unread
 from skerry.net.topology import Identity, Topology, group_of
+from skerry.net.twins import Twins
 from skerry.runtime import Runtime
 from skerry.runtime.errands import Errand, deadline_within, errand, outlast
 from skerry.runtime.errors import (
@@ -41,6 +44,7 @@ from skerry.runtime.errors import (
     Overloaded,
     PackedError,
     SkerryError,
+    Unavailable,
 )
 from skerry.runtime.workers import Workers
 
@@ -91,18 +95,17 @@ class Rpc:
         self._dialer = Dialer(runtime, network, topology, self._dispatch)
         self._last_answered: dict[tuple[str, str], str] = {}
         self._last_call_id = 0
-        self._direct_methods: set[str] = set()
-        self._rations = Rations(runtime.clock)
+        self._retries, self._failure_log = Retries(runtime.clock), FailureLog(runtime.clock)
+        self._routes = Routes(runtime, self.identity, topology, self._dialer, self._retries)
+        self._twins = Twins()
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
-        self._posts = Posts(runtime, self._members_of, self._start_post)
+        self._posts = Posts(runtime, self._dialer, self._routes, self._deliver_post)
         if any_node(self.identity):
-            self.serve(POST, self._take_post, any_node)
-        self._detours: Detours | None = None
+            self.serve(POST, self._sign_for_post, any_node)
+            self.receive(POST, self._take_post, any_node)
         if self.identity.role == "site":
-            self._detours = Detours(runtime, self.name, topology, self._dialer)
-            self.receive(LINKS, self._detours.links.hear, self.own_group)
             self.serve_promptly(PASS_ON, self._pass_on)
             self.serve(DELIVER, self._deliver, self._own_region)
         elif self.identity.role == "region":
@@ -142,10 +145,6 @@ class Rpc:
     ) -> None:
         self._messages[method.name] = _Handler(method, handler, allow)
 
-    def keep_direct(self, method: Method[Any, Any]) -> None:
-        """Its calls go to few members and cannot afford a detour, so each opens a link at once."""
-        self._direct_methods.add(method.name)
-
     def on_disconnect(self, listener: Callable[[str], None]) -> None:
         """Tell `listener` the name of each member whose connection closes."""
         self._dialer.on_lost.append(listener)
@@ -154,7 +153,7 @@ class Rpc:
         return member == self.name or member in self._dialer.open
 
     def is_down(self, member: str) -> bool:
-        return self._dialer.is_down(member)
+        return self._dialer.health(member) is Health.DOWN
 
     def send(self, member: str, method: Method[Request, None], message: Request) -> None:
         """Send a message that may be lost."""
@@ -165,16 +164,15 @@ class Rpc:
     ) -> None:
         """Send a message to a group. It may be lost, repeated or reordered.
 
-        It goes to the member that last posted this method here, unless that one has fallen silent.
-        An urgent one also goes to a second member, by another way.
+        It goes to the member that last posted this method here if there is a sound link to that
+        one, and otherwise to whichever can be reached soonest. An urgent one is sent twice.
         """
         if self.topology.find(group):
-            self._posts.send(group, Letter(method.name, Raw(encode(message))), 1 + is_urgent)
+            self._posts.send(group, Letter(method.name, Raw(encode(message))), is_urgent)
 
     def is_out_of_reach(self, group: str) -> bool:
-        """Whether most of its members are known to be unreachable from here."""
-        members = self.topology.names_in(group)
-        return 2 * sum(member in self._posts.silent for member in members) > len(members)
+        """Whether posts have found most of its members unreachable from here."""
+        return self._posts.is_out_of_reach(group)
 
     def start(
         self,
@@ -186,8 +184,7 @@ class Rpc:
     ) -> Call[Reply]:
         """Like `call`, for a caller that may give up early. It must `forget` the call."""
         call = self._start(member, method, request, timeout_s, deadline)
-        if not call.answer.done():
-            call.arm_timeout()
+        call.arm_timeout()
         return call
 
     async def call(
@@ -221,34 +218,38 @@ class Rpc:
         `has_effects`, one member's refusal does not speak for another's unanswered attempt;
         the call takes the errand's deadline with it; and OutcomeUnknown comes only after that.
         """
-        members = self._members_of(group) if members is None else members
-        last = self._last_answered.get((group, method.name), "")
-        order = sorted(members, key=lambda name: self._reluctance(name, last))
         clock, deadline = self.runtime.clock, math.inf
         if has_effects:
             deadline = deadline_within(clock, timeout_s)
             timeout_s = deadline - clock.monotonic()
 
-        def attempt(member: str, left_s: float, avoid: Collection[str]) -> Call[Reply]:
-            return self._start(member, method, request, left_s, deadline, avoid)
+        def attempt(member: str, left_s: float, shunned: Collection[str]) -> Call[Reply]:
+            return self._start(member, method, request, left_s, deadline, shunned, method.may_shed)
 
+        order = self._order(group, self._last_answered.get((group, method.name), ""), members)
+        call = GroupCall(self.runtime, self._retries, order, attempt, hedge_after_s)
         try:
-            answerer, reply = await call_any(
-                self.runtime,
-                group,
-                order,
-                attempt,
-                timeout_s,
-                hedge_after_s,
-                has_effects,
-                self._rations,
+            self._last_answered[group, method.name], reply = await call.run(
+                group, timeout_s, has_effects
             )
-        except OutcomeUnknown:
-            if has_effects:
+        except (OutcomeUnknown, Unavailable, Overloaded) as error:
+            self._failure_log.write(group, call.attempts)
+            if has_effects and isinstance(error, OutcomeUnknown):
                 await outlast(clock, deadline)
             raise
-        self._last_answered[group, method.name] = answerer
         return reply
+
+    async def _deliver_post(self, group: str, letter: Letter, first: str, is_urgent: bool) -> None:
+        def attempt(member: str, left_s: float, shunned: Collection[str]) -> Call[None]:
+            return self._start(member, POST, letter, left_s, math.inf, shunned, is_urgent)
+
+        order = self._order(group, first)
+        call = GroupCall(self.runtime, self._retries, order, attempt, PATIENCE_S / 2)
+        await call.run(group, 1.8 * PATIENCE_S, has_effects=False)
+
+    def _order(self, group: str, preferred: str, members: list[str] | None = None) -> list[str]:
+        members = self._members_of(group) if members is None else members
+        return sorted(members, key=lambda name: (self._routes.reluctance(name), name != preferred))
 
     def _members_of(self, group: str) -> list[str]:
         if group not in self._members:
@@ -263,13 +264,6 @@ class Rpc:
     def _own_region(self, peer: Identity) -> bool:
         return regions(peer) and group_of(peer.name) == self.topology.group(self.site).region
 
-    def _reluctance(self, member: str, last_answered: str) -> int:
-        is_ready = member == self.name or self._dialer.is_sound(member)
-        if not is_ready and (member in self._dialer.open or self._dialer.is_down(member)):
-            return 6
-        is_shared = not is_ready and self._detours and self._detours.links.holder_of(member)
-        return (0 if is_ready else 2 if is_shared else 4) + (member != last_answered)
-
     def _start(
         self,
         member: str,
@@ -277,58 +271,72 @@ class Rpc:
         request: Request,
         timeout_s: float,
         deadline: float,
-        avoid: Collection[str] = (),
+        shunned: Collection[str] = (),
+        is_urgent: bool = False,
+        origin: Identity | None = None,
     ) -> Call[Reply]:
         self._last_call_id += 1
         call = Call(self._last_call_id, member, method, request, timeout_s)
-        call.deadline = deadline
+        call.deadline, call.is_urgent, call.origin = deadline, is_urgent, origin
         if member == self.name:
             self._workers.run(self._serve_self(call))
             return call
-        is_cold = member not in self._dialer.open
-        if is_cold and method.name in self._direct_methods:
-            self._dialer.dial(member)
-        if is_cold and self._detours and (hub := self._detours.hub_for(member, avoid)):
-            carrier = PASS_ON if hub.startswith(self._group_prefix) else RELAY
-            call.name, call.next_hop = carrier.name, hub
-            call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s)
+        if (hop := self._routes.next_hop(member, shunned)) != member:
+            carrier = PASS_ON if hop.startswith(self._group_prefix) else RELAY
+            call.name, call.next_hop = carrier.name, hop
+            call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s, is_urgent)
         self._dialer.call(call)
         return call
 
-    def _start_post(self, member: str, letter: Letter, avoid: Collection[str]) -> Call[None]:
-        call = self._start(member, POST, letter, RECEIPT_WITHIN_S, math.inf, avoid)
-        if not call.answer.done():
-            call.arm_timeout()
-        return call
-
-    async def _take_post(self, peer: Identity, letter: Letter) -> None:
-        self._posts.silent.discard(peer.name)
+    def _take_post(self, peer: Identity, letter: Letter) -> None:
         if letter.method in self._messages:
-            self._posts.last_sender[group_of(peer.name), letter.method] = peer.name
+            self._posts.note_arrival(peer.name, letter.method)
             self._take_message(peer, letter.method, letter.body)
+
+    async def _sign_for_post(self, peer: Identity, letter: Letter) -> None:
+        members = self.topology.names_in(self.group)
+        if 2 * sum(map(self.is_down, members)) > len(members):
+            raise Unavailable(f"{self.name} cannot reach most of {self.group}.")
+        self._take_post(peer, letter)
+
+    def _carry(
+        self, call: Relayed, method: Method[Any, Raw], request: Any, origin: Identity | None = None
+    ) -> asyncio.Future[Raw]:
+        timing = call.timeout_s, errand.get().deadline
+        onward = self._start(call.target, method, request, *timing, (), call.is_urgent, origin)
+        onward.arm_timeout()
+        return onward.answer
 
     async def _relay(self, peer: Identity, call: Relayed) -> Raw:
         self.runtime.counts["calls_relayed"] += 1
-        delivery = Delivered(peer, call.method, call.body)
-        return await self.call(
-            call.target, DELIVER, delivery, call.timeout_s, errand.get().deadline
-        )
+        return await self._carry(call, DELIVER, Delivered(peer, call.method, call.body))
 
     def _pass_on(self, neighbour: Identity, call: Relayed) -> asyncio.Future[Raw]:
-        assert self._detours is not None
-        self._detours.links.require(call.target, neighbour.name)
+        """Only over a link of this node's own, so that no call can go in circles."""
+        is_sound = self._dialer.health(call.target) is Health.SOUND
+        if not (is_sound and self._routes.far_site_of(call.target)):
+            raise Unavailable(f"{self.name} has no sound link to {call.target}.")
         self.runtime.counts["calls_passed_on"] += 1
-        method, deadline = unread(call.method), errand.get().deadline
-        return self.start(call.target, method, call.body, call.timeout_s, deadline).answer
+        return self._carry(call, unread(call.method), call.body, neighbour)
 
     async def _deliver(self, _hub: Identity, call: Delivered) -> Any:
         origin = call.origin
         if origin.role != "site" or origin.site == self.site:
             raise Forbidden("A region may only pass on a call from a node of another site.")
+        return await self._answer(self._admitted(origin), call.method, call.body)
+
+    def _caller(self, peer: Identity, origin: Identity | None) -> Identity:
+        if origin is None:
+            return peer
+        if not (peer.role == origin.role == "site" and self.site != origin.site == peer.site):
+            raise Forbidden("A node may only pass on a call from its own site to another.")
+        return self._admitted(origin)
+
+    def _admitted(self, origin: Identity) -> Identity:
         if not self.topology.admits(origin):
             # Two maps differ for a moment after each change, which is no fault of the client's.
             raise Elsewhere(f"{self.name} does not accept the certificate of {origin.name[:100]}.")
-        return await self._answer(origin, call.method, call.body)
+        return origin
 
     async def _serve_self(self, call: Call[Any]) -> None:
         if call.answer.done():
@@ -337,12 +345,17 @@ class Rpc:
         errand.set(Errand(call.deadline))
         try:
             handler = self._handler(self.identity, call.method.name)
-            call.succeed(await self._run(handler, self.identity, call.request))
+            request = call.request
+            if isinstance(request, Raw):
+                request = _request_in(request, handler.method)
+            call.succeed(await self._run(handler, self.identity, request))
         except SkerryError as error:
             call.fail(error)
 
     def _dispatch(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
         if envelope.kind == CALL:
+            if envelope.twin and self._twins.is_second(channel, envelope):
+                return
             channel.serving += 1
             handler = self._calls.get(envelope.method)
             if handler and handler.is_prompt:
@@ -370,10 +383,11 @@ class Rpc:
         errand.set(Errand(deadline))
         try:
             self._admit(channel, deadline)
-            reply = await self._answer(channel.peer, envelope.method, envelope.body)
-            channel.answer(envelope.call_id, REPLY, reply)
+            caller = self._caller(channel.peer, envelope.origin)
+            reply = await self._answer(caller, envelope.method, envelope.body)
+            self._twins.answer(channel, envelope, REPLY, reply)
         except SkerryError as error:
-            channel.answer(envelope.call_id, ERROR, PackedError.of(error.with_traceback(None)))
+            self._twins.answer(channel, envelope, ERROR, PackedError.of(error.with_traceback(None)))
         finally:
             channel.serving -= 1
 
@@ -392,9 +406,9 @@ class Rpc:
     def _send_reply(self, channel: Channel, envelope: Envelope, reply: asyncio.Future[Any]) -> None:
         channel.serving -= 1
         if (error := reply.exception()) is None:
-            return channel.answer(envelope.call_id, REPLY, reply.result())
+            return self._twins.answer(channel, envelope, REPLY, reply.result())
         failure = self._for_caller(error, envelope.method)
-        channel.answer(envelope.call_id, ERROR, PackedError.of(failure))
+        self._twins.answer(channel, envelope, ERROR, PackedError.of(failure))
 
     def _admit(self, channel: Channel, deadline: float) -> None:
         if deadline != math.inf and self.runtime.clock.monotonic() >= deadline:

@@ -73,7 +73,6 @@ class Courier:
         homes.rpc.serve(DELIVER, self._serve, any_node)
         self._copies = 0
         homes.rpc.serve(DELIVER_COPY, self._serve_copy, homes.rpc.own_group)
-        homes.rpc.keep_direct(DELIVER)
 
     def post(self, notes: list[Note]) -> None:
         self._runtime.counts["quota_notes"] += len(notes)

@@ -1,0 +1,112 @@
+"""Chooses the way to a member: a link of this node's own, or one other node that has one.
+
+That carrier is this site's door to the member's site, which costs a hop inside the site, or else a
+member of the target's region. A call waits for a handshake only if neither is answering.
+"""
+
+from collections import Counter
+from collections.abc import Container
+from functools import lru_cache
+from typing import Annotated
+
+import msgspec
+
+from skerry.net.channel import Method
+from skerry.net.dialer import Dialer, Health
+from skerry.net.mesh import Mesh
+from skerry.net.retries import Retries
+from skerry.net.topology import Group, Identity, Topology, group_of
+from skerry.runtime import Runtime
+
+# A member that is wanted this often gets a link of its own, which saves its carrier's work.
+BUSY_CALLS = 8
+BUSY_WITHIN_S = 5.0
+
+
+class Relayed(msgspec.Struct, array_like=True, gc=False):
+    target: str
+    method: str
+    body: msgspec.Raw
+    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=600)]
+    is_urgent: bool = False
+
+
+class Delivered(msgspec.Struct, array_like=True, gc=False):
+    origin: Identity
+    method: str
+    body: msgspec.Raw
+
+
+# To a door, to a region's member, and from that member. Only the second may be shed.
+PASS_ON: Method[Relayed, msgspec.Raw] = Method("pass_on", Relayed, msgspec.Raw)
+RELAY: Method[Relayed, msgspec.Raw] = Method("relay", Relayed, msgspec.Raw, may_shed=True)
+DELIVER: Method[Delivered, msgspec.Raw] = Method("deliver", Delivered, msgspec.Raw)
+
+
+@lru_cache(maxsize=64)
+def unread(name: str) -> Method[msgspec.Raw, msgspec.Raw]:
+    """The method of that name, for a node that only passes its request and reply on."""
+    return Method(name, msgspec.Raw, msgspec.Raw)
+
+
+class Routes:
+    def __init__(
+        self, runtime: Runtime, me: Identity, topology: Topology, dialer: Dialer, retries: Retries
+    ) -> None:
+        self._clock, self._strain = runtime.clock, runtime.strain
+        self._me, self._topology, self._dialer, self._retries = me, topology, dialer, retries
+        self._recent_calls: Counter[str] = Counter()
+        self._counting_until = 0.0
+        if me.role in ("site", "region"):
+            topology.watch(lambda _: self._redraw())
+            self._redraw()
+
+    def reluctance(self, member: str) -> int:
+        """Lower for a member that can be reached sooner."""
+        health = self._dialer.health(member)
+        if health is Health.SOUND or member == self._me.name:
+            return 0
+        if health is Health.UNLINKED and (site := self.far_site_of(member)):
+            return 1 if self._door_to(site, member) else 2
+        return 2 + health
+
+    def next_hop(self, member: str, shunned: Container[str]) -> str:
+        """`shunned` names carriers that have failed this call, or that it may be stuck in."""
+        dialer = self._dialer
+        if member in dialer.open or not (site := self.far_site_of(member)):
+            return member
+        self.note_detour(member)
+        if (door := self._door_to(site, member)) and door not in shunned:
+            return door
+        relays = self._mesh.relays_in(site.region)
+        relays = [name for name in relays if name not in shunned] or relays
+        relay = min(relays, key=dialer.health, default=member)
+        if relay not in shunned and dialer.health(relay) is Health.SOUND:
+            return relay
+        # Everything looks slow to a node that is short of CPU, and handshakes would not help it.
+        if self._strain.late_s and (linked := [name for name in relays if name in dialer.open]):
+            return linked[0]
+        if relay not in dialer.open:
+            dialer.dial(relay)
+        # With no link to a relay, this call is no quicker through one.
+        return member if dialer.is_dialling(member) or self._retries.take() else relay
+
+    def note_detour(self, member: str) -> None:
+        if (now := self._clock.monotonic()) > self._counting_until:
+            self._recent_calls.clear()
+            self._counting_until = now + BUSY_WITHIN_S
+        self._recent_calls[member] += 1
+        if self._recent_calls[member] == BUSY_CALLS:
+            self._dialer.want(member)
+
+    def far_site_of(self, member: str) -> Group | None:
+        site = self._topology.find(group_of(member)) if self._me.role == "site" else None
+        return site if site and site.kind == "site" and site.name != self._me.site else None
+
+    def _door_to(self, site: Group, member: str) -> str | None:
+        ours, theirs = self._mesh.doors_to(site)
+        return ours if theirs == member and self._dialer.health(ours) is Health.SOUND else None
+
+    def _redraw(self) -> None:
+        self._mesh = mesh = Mesh(self._me.name, self._topology)
+        self._dialer.kept = lambda: mesh.peers

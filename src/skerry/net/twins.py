@@ -1,0 +1,44 @@
+"""Serves once a call that was sent over two links, and answers it on both.
+
+TCP takes a round trip and 200 ms to replace a lost packet, so an urgent call is sent twice. Both
+copies go between the same two processes and arrive together, so the second wakes nobody. Only
+calls that are safe to repeat are sent so: forgetting one here costs work, never a right answer.
+"""
+
+from typing import Any
+
+from skerry.net.channel import MAX_TWIN_BYTES, PONG, Channel, Envelope
+
+MAX_UNPAIRED = 1024
+
+
+class Twins:
+    def __init__(self) -> None:
+        # The second copy's link or the answer, whichever came first.
+        self._unpaired: dict[tuple[str, int], Channel | bytes | None] = {}
+
+    def is_second(self, channel: Channel, envelope: Envelope) -> bool:
+        key, unpaired = (channel.peer.name, envelope.twin), self._unpaired
+        if key not in unpaired:
+            if len(unpaired) >= MAX_UNPAIRED:
+                del unpaired[next(iter(unpaired))]
+            unpaired[key] = None
+            return False
+        if isinstance(answer := unpaired[key], bytes):
+            del unpaired[key]
+            channel.link.send(answer)
+        else:
+            unpaired[key] = channel
+        return True
+
+    def answer(self, channel: Channel, envelope: Envelope, kind: int, body: Any) -> None:
+        frame = channel.answer(envelope.call_id, kind, body)
+        if not envelope.twin or (key := (channel.peer.name, envelope.twin)) not in self._unpaired:
+            return
+        if len(frame) > MAX_TWIN_BYTES:
+            frame = PONG  # The other link is owed a sign of life.
+        if isinstance(second := self._unpaired[key], Channel):
+            del self._unpaired[key]
+            second.link.send(frame)
+        else:
+            self._unpaired[key] = frame

@@ -1,0 +1,52 @@
+"""Both ends agree on the links that they keep, and a site keeps as many in a fleet of any size."""
+
+from collections import Counter
+
+import pytest
+
+from skerry.lab.geography import region_centres, site_position
+from skerry.net.mesh import Mesh
+from skerry.net.topology import Group, Member, Topology, group_of
+
+
+def fleet_of(count):
+    def group(name, kind, number, region, size, position):
+        names = [f"{name}/{n}" for n in range(size)]
+        members = (Member(n, name, n, n, kind == "region" and n < names[2]) for n in names)
+        return Group(name, kind, number, region, tuple(members), position=position)
+
+    centres = region_centres(1, count // 30)
+    groups = [group(f"r{n}", "region", n, f"r{n}", 5, at) for n, at in enumerate(centres)]
+    for n in range(count):
+        region = n % len(centres)
+        position = site_position(1, f"s{n}", centres[region])
+        groups.append(group(f"s{n}", "site", n, f"r{region}", 3, position))
+    return Topology(groups)
+
+
+def kept_by_sites(topology, every):
+    nodes = [member.name for site in topology.sites()[::every] for member in site.members]
+    return {name: Mesh(name, topology).peers for name in nodes}
+
+
+def test_every_pair_of_300_sites_is_joined_and_a_sites_nodes_share_the_work():
+    kept = kept_by_sites(fleet_of(300), every=37)
+    joined = Counter(group_of(n) for n, peers in kept.items() for p in peers if p[0] == "s")
+    assert set(joined.values()) == {299 + 3 * 2}
+    assert max(map(len, kept.values())) <= min(map(len, kept.values())) + 1
+
+
+@pytest.mark.parametrize("count", [60, 600])
+def test_both_doors_keep_each_other(count):
+    kept = kept_by_sites(fleet_of(count), every=7)
+    pairs = {(name, peer) for name, peers in kept.items() for peer in peers if peer in kept}
+    assert pairs and pairs == {(peer, name) for name, peer in pairs}
+
+
+def test_a_site_of_1000_costs_no_more_links_than_one_of_300():
+    def links_a_site(count):
+        kept = kept_by_sites(fleet_of(count), every=41)
+        peers = [peer for peers in kept.values() for peer in peers]
+        return 3 * sum(2 if peer[0] == "r" else 1 for peer in peers) / len(kept)
+
+    assert links_a_site(1000) < 1.1 * links_a_site(300)
