@@ -99,6 +99,7 @@ def test_a_group_that_has_lost_its_majority_is_out_of_reach(world, nodes):
     world.run_for(5)
     for name in HOMES[1:]:
         nodes[name].kill()
+        world.run_for(0.1)
         nodes["b/1"].call(nodes["b/1"].program.send, name, NOTE, "a vote")
     for _ in range(4):
         post(nodes["a/1"], "b", "anybody?")

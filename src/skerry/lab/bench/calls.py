@@ -109,7 +109,10 @@ class Calls:
         sent_at = now()
         answer = await self._fleet.call(entry, "GET", f"{SERVERS}/{vm.id}", books.token)
         series = "status at its own site" if entry == vm.site else "status through another site"
-        self._time(series, due, (now() - due) * 1000)
+        self._time(series, due, took_ms := (now() - due) * 1000)
+        if entry != vm.site:
+            beyond_ms = took_ms - self._fleet.round_trip_ms(entry, vm.site)
+            self._time(f"{series}, less its round trip", due, beyond_ms)
         if answer.status not in (200, 404):
             self._failed("status", answer, due)
             return ""
