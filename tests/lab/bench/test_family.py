@@ -2,8 +2,13 @@ from collections import Counter
 
 import pytest
 
+from skerry.lab.bench.calls import OWN_SITE_LAUNCH
 from skerry.lab.bench.family import FULL, KINDS, SECONDS, FamilyLoad, StatedLoad, draw_geography
+from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.headlines import headlines, keep_apart
+from skerry.lab.bench.traced import check_room, trace_workload
 from skerry.lab.bench.traces import peak
+from skerry.runtime.errors import Invalid
 
 POSITIONS = draw_geography(20, 1).positions
 
@@ -56,3 +61,27 @@ def test_the_stated_load_keeps_its_rate_a_site():
     load = StatedLoad(1, 6, seconds=100)
     launches = sum(len(load.tenant(number).launches) for number in range(load.tenant_count))
     assert launches == pytest.approx(6 * 100 * 2000 / 300, rel=0.15)
+
+
+def test_hosts_that_are_too_small_are_refused_with_a_size_that_will_do():
+    def sites(size):
+        return [{"hosts": [dict(zip(("vcpus", "ram_mb", "disk_gb"), size, strict=True))] * 4}] * 5
+
+    workloads = [trace_workload("large", 1, POSITIONS[:5], 60, 1)]
+    with pytest.raises(Invalid, match="--host-size") as refusal:
+        check_room(sites((144, 589824, 4000)), workloads, 60)
+    advised = [int(n) for n in str(refusal.value).split()[-1].rstrip(".").split(",")]
+    check_room(sites(advised), workloads, 60)
+
+
+def test_kinds_side_by_side_keep_their_own_figures():
+    total = Figures()
+    for kind, took_ms in (("roomy", 2), ("tight", 300), ("tight", 300)):
+        part = Figures()
+        part.add(OWN_SITE_LAUNCH, took_ms)
+        keep_apart(part, kind)
+        total.merge(part)
+    rows = headlines(total)
+    assert (rows["roomy"]["launches"], rows["tight"]["launches"]) == (1, 2)
+    assert (rows["roomy"]["p99"], rows["tight"]["p99"]) == pytest.approx((2, 300), rel=0.02)
+    assert rows["tight"]["403 p99"] is None

@@ -24,7 +24,7 @@ from skerry.runtime.errors import Unavailable
 # For each launch. Following a VM to ACTIVE and to its end makes two more status calls.
 STATUS_CALLS, LISTINGS = 7.0, 1.0
 LARGE_PAGE_SHARE = 0.01
-FILL_ATTEMPTS = 5
+FILL_ATTEMPTS = 12
 # A burst's connections are opened this long before it. One process's handshakes would otherwise
 # queue behind each other for 30 ms, and be timed as the fleet's.
 CONNECT_AHEAD_S = 1.0
@@ -36,8 +36,15 @@ _NO_LAUNCH = Launch(NEVER, 0, 0, 0, 0, 0)
 
 class Driver:
     def __init__(
-        self, fleet: Fleet, workload: Workload, tenants: list[Tenant], access: Access, seed: str
+        self,
+        fleet: Fleet,
+        workload: Workload,
+        tenants: list[Tenant],
+        access: Access,
+        seed: str,
+        workloads: int = 1,
     ) -> None:
+        """`workloads` is how many run side by side. They share the calls in flight."""
         self._fleet, self._workload, self._tenants, self._access = fleet, workload, tenants, access
         self._random = Random(seed)
         self._launches = workload.launches(tenants, Random(f"launches {seed}"))
@@ -46,7 +53,7 @@ class Driver:
         self._passing: list[tuple[Books, Vm, float]] = []
         self._running = Running(self._note_error)
         self._share = sum(tenant.share for tenant in tenants)
-        self._lanes = max(8, round(self._share * min(2000, 12 * workload.site_count)))
+        self._lanes = max(8, round(self._share * min(2000, 12 * workload.site_count) / workloads))
         self.advance: Callable[[], None] = lambda: None
         self.calls = Calls(fleet, workload, self._random)
 

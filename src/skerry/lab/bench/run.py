@@ -67,6 +67,7 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
                 own,
                 access,
                 f"{plan.seed} {own[0].number}{own[0].prefix}",
+                len(workloads),
             )
             for workload, own in ours
         ]
