@@ -1,86 +1,107 @@
-"""Runs quota policies on the peak load, in an event model, and prints a table row for each."""
+"""Runs the real quota protocol on the family of loads, in the event model. Times are in ms."""
 
-import multiprocessing
-from functools import cache, partial
+import argparse
+import dataclasses
+import time
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache
+from statistics import mean
 
-import click
-from model import Geography, Run, Tally
-from neighbourhoods import Neighbourhoods
-from policies import POLICIES
+from model import Fleet, Run, Tally
 
-from skerry.lab.bench.workload import Workload, plan_workload
+from skerry.lab.bench.family import KINDS, FamilyLoad, StatedLoad, draw_geography
+from skerry.quota.policy import Policy
 
-SITE_CORES = 40 * 144
-COLUMNS = (
-    *("policy", "wait", "wait on a ledger", "over 42 ms", "p99", "p99.9"),
-    *("tight: wait", "tight: on a ledger", "notes a launch", "in the fill", "cut site has room"),
-)
+PARTS = 24
 
 
 @cache
-def fleet(sites: int, seed: int, regions: int, radius_ms: float) -> tuple[Workload, Geography]:
-    places = (
-        Neighbourhoods(sites, seed, radius_ms) if radius_ms else Geography(sites, seed, regions)
-    )
-    return plan_workload([SITE_CORES] * sites, seed), places
+def load_of(kind: str, seed: int, sites: int, seconds: float):
+    geography = draw_geography(sites, seed)
+    if kind == "stated":
+        return Fleet(geography), StatedLoad(seed, sites, seconds)
+    return Fleet(geography), FamilyLoad(kind, seed, geography.positions, seconds)
 
 
-def run_tenant(name: str, shape: tuple, seconds: float, number: int) -> Tally:
-    (workload, geography), seed = fleet(*shape), shape[1]
-    return Run(geography, POLICIES[name], workload.tenants[number], seed).measure(workload, seconds)
+def run_part(kind: str, seed: int, part: int, policy: Policy, options) -> Tally:
+    fleet, load = load_of(kind, seed, options.sites, options.seconds)
+    total, began = Tally(), time.process_time()
+    for number in range(part, load.tenant_count, PARTS):
+        trace = load.tenant(number)
+        trace.launches[:] = [vm for vm in trace.launches if vm.born_s < options.seconds]
+        total.add(Run(fleet, policy, trace, seed, options.seconds).measure(options.warm_up))
+    total.counts["cpu_us"] = round((time.process_time() - began) * 1e6)
+    return total
 
 
-def row(name: str, everyone: Tally, tight: Tally) -> list[str]:
-    def share(tally: Tally, count: str) -> float:
-        return tally.counts[count] / tally.counts["quota_spends"]
+def figures(tally: Tally) -> dict[str, float]:
+    counts, launches = tally.counts, tally.counts["launches"]
+    waits_s, refusals_s = sorted(tally.waits_s, reverse=True), sorted(tally.refusals_s)
 
-    def wait_ms(slowest: float) -> str:
-        place = int(slowest * everyone.counts["quota_spends"])
-        waits_s = sorted(everyone.waits_s, reverse=True)
-        return f"{1000 * waits_s[place] if place < len(waits_s) else 0:.0f} ms"
+    def tail_ms(share: float) -> float:
+        rank = int(share * launches)
+        return 1000 * waits_s[rank] if rank < len(waits_s) else 0.0
 
-    return [
-        name,
-        *(f"{share(everyone, n):.2%}" for n in ("quota_waits", "quota_far_waits", "slow")),
-        *(wait_ms(slowest) for slowest in (0.01, 0.001)),
-        *(f"{share(tight, n):.1%}" for n in ("quota_waits", "quota_far_waits")),
-        f"{share(everyone, 'notes'):.2f}",
-        f"{everyone.counts['fill_notes'] / everyone.counts['fill_quota_spends']:.2f}",
-        f"{share(everyone, 'cut_fits'):.0%}",
-    ]
+    return {
+        "p99": tail_ms(0.01),
+        "p99.9": tail_ms(0.001),
+        "wait%": 100 * len(waits_s) / launches,
+        ">45%": 100 * sum(wait_s > 0.045 for wait_s in waits_s) / launches,
+        "1site%": 100 * counts["one_site_waits"] / max(1, counts["one_site_launches"]),
+        "notes": counts["notes"] / launches,
+        "urgent": counts["urgent_notes"] / launches,
+        "commits": counts["commits"] / launches,
+        "census%": 100 * counts["quota_censuses"] / launches,
+        "cut4%": 100 * counts["cut_fits"] / (launches + len(refusals_s)),
+        "403s": len(refusals_s),
+        "403p99": 1000 * refusals_s[int(0.99 * len(refusals_s))] if refusals_s else 0,
+        "503s": counts["unavailable"],
+        "cpu_us": counts["cpu_us"] / launches,
+    }
 
 
-@click.command(help=__doc__)
-@click.argument("names", nargs=-1, type=click.Choice(list(POLICIES)))
-@click.option("--sites", default=300)
-@click.option("--regions", default=0, help="By default, one to 20 sites.")
-@click.option("--radius", default=0.0, help="Pools serve the sites this many ms away, not regions.")
-@click.option("--seconds", default=600.0)
-@click.option("--seed", default=1)
-@click.option("--processes", default=4)
-def main(
-    names: tuple[str, ...],
-    sites: int,
-    regions: int,
-    radius: float,
-    seconds: float,
-    seed: int,
-    processes: int,
-) -> None:
-    shape = sites, seed, regions, radius
-    tenants = fleet(*shape)[0].tenants
-    click.echo(f"| {' | '.join(COLUMNS)} |\n|{'---|' * len(COLUMNS)}")
-    with multiprocessing.Pool(processes) as pool:
-        for name in names or POLICIES:
-            everyone, tight = Tally(), Tally()
-            runs = pool.imap(partial(run_tenant, name, shape, seconds), range(len(tenants)))
-            for tenant, tally in zip(tenants, runs, strict=True):
-                everyone.counts.update(tally.counts)
-                everyone.waits_s += tally.waits_s
-                tight.counts.update(tally.counts if tenant.is_tight else ())
-            click.echo(f"| {' | '.join(row(name, everyone, tight))} |")
-            refused = {kind: everyone.counts[kind] for kind in ("refused", "unavailable")}
-            click.echo(f"{everyone.counts['quota_spends']} launches, {refused}", err=True)
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--kinds", nargs="+", default=[*KINDS, "stated"])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1])
+    parser.add_argument("--sites", type=int, default=300)
+    parser.add_argument("--seconds", type=float, default=600)
+    parser.add_argument("--warm-up", type=float, default=60)
+    parser.add_argument("--jobs", type=int, default=None)
+    parser.add_argument("--set", nargs="*", default=[], metavar="SETTING=VALUE")
+    parser.add_argument("--notes", action="store_true", help="break the notes down by type")
+    options = parser.parse_args()
+    changes = (setting.split("=") for setting in options.set)
+    policy = Policy()
+    policy = dataclasses.replace(policy, **{k: type(getattr(policy, k))(v) for k, v in changes})
+    with ProcessPoolExecutor(options.jobs) as pool:
+        runs = {
+            (kind, seed): [
+                pool.submit(run_part, kind, seed, n, policy, options) for n in range(PARTS)
+            ]
+            for seed in options.seeds
+            for kind in options.kinds
+        }
+        family = []
+        for (kind, seed), parts in runs.items():
+            total = Tally()
+            for part in parts:
+                total.add(part.result())
+            row = figures(total)
+            if (kind, seed) == next(iter(runs)):
+                print(f"{'':14}" + "".join(f"{name:>8}" for name in row))
+            show(f"{kind} {seed}", row)
+            family += [row] * (kind in KINDS)
+            for name, count in total.counts.most_common() if options.notes else ():
+                if name.startswith("notes ") and count > total.counts["notes"] / 100:
+                    print(f"    {count / total.counts['launches']:.3f} {name}")
+    if family:
+        show("family's mean", {name: mean(row[name] for row in family) for name in family[0]})
+
+
+def show(label: str, row: dict[str, float]) -> None:
+    cells = (f"{value:8.2f}" if value < 20 else f"{value:8.0f}" for value in row.values())
+    print(f"{label:14}" + "".join(cells), flush=True)
 
 
 if __name__ == "__main__":

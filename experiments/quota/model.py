@@ -1,223 +1,215 @@
-"""An event model of one tenant on the whole fleet, around the real ledger, pool and holder.
+"""An event model of one tenant on the whole fleet, around the real ledger, holders and centre.
 
 Projects share nothing but CPU, which the model takes to be free, so each runs on its own. Stores
 are dictionaries with a commit time, and links have the lab's round trips. A lost packet costs what
-it costs a quiet TCP connection: one retransmission timeout. Resizes are left out.
+it costs a quiet TCP connection, and an urgent note, which is sent twice, must lose both copies.
 """
 
 import heapq
 import itertools
-from collections import Counter
+import math
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 from types import SimpleNamespace
 
-from skerry.lab.bench.workload import RAM_MB_PER_CORE, Tenant, Workload
-from skerry.lab.geography import region_centres, round_trip_ms, site_position
+from skerry.lab.bench.family import Geography
+from skerry.lab.bench.traces import Life, Trace
+from skerry.lab.geography import round_trip_ms
 from skerry.mapper import Postponed
-from skerry.models.quota import Ledger, Loan
+from skerry.models.directory import Project
+from skerry.models.quota import Ledger
 from skerry.models.size import Size
-from skerry.net.topology import Group, Topology, group_of
-from skerry.node.install.inventory import Site
-from skerry.node.install.new_groups import most_central
-from skerry.quota import rights as held
-from skerry.quota.courier import BACKGROUND_DELAY_S
+from skerry.net.topology import Group, Topology
+from skerry.quota.atlas import Atlas
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Ledgers
-from skerry.quota.notes import Notice, is_plain_ask, is_urgent
 from skerry.quota.policy import Policy
-from skerry.quota.pool import Pools
-from skerry.quota.step import Step
-from skerry.quota.tree import Tree, is_pool
+from skerry.quota.rights import read_rights
+from skerry.quota.step import Site, Step
 from skerry.runtime.errors import OverQuota, Refused
 
 PROJECT = "p"
-SITES_PER_REGION = 20
-SITE_COMMIT_S = 0.001
+SITE_COMMIT_S = 0.002
 LOSS = 0.01
 RTO_FLOOR_S = 0.2
-# As in a run of `skerry bench`.
-FILL_S, WARMUP_S = 30.0, 40.0
+# The servers that already run are launched over this time, which ends before the load begins.
+FILL_S, START_S = 25.0, 60.0
 # The launches of a burst are separate requests, which a site takes in turn.
 BURST_GAP_S = 0.0005
-# Leaves the launch itself 8 ms of the 50 that it may take.
-SLOW_S = 0.042
 
 
-class Geography:
-    def __init__(self, site_count: int, seed: int, region_count: int = 0) -> None:
-        self.sites = [f"site-{n + 1:03}" for n in range(site_count)]
-        centres = region_centres(seed, region_count or max(1, round(site_count / SITES_PER_REGION)))
-        self.regions = [f"region-{n + 1:02}" for n in range(len(centres))]
-        groups, self.commit_s = [], {}
-        for number, (region, centre) in enumerate(zip(self.regions, centres, strict=True)):
-            places = [
-                Site(name, region, site_position(seed, name, centre))
-                for n, name in enumerate(self.sites)
-                if n * len(centres) // site_count == number
-            ]
-            hub = most_central(places)
-            sites = [
-                Group(site.name, "site", len(groups) + n, region, (), position=site.position)
-                for n, site in enumerate(sorted(places, key=lambda site: site is not hub))
-            ]
-            leader, *others = (site.position for site in places[-5:])
+class Fleet:
+    def __init__(self, geography: Geography) -> None:
+        self.sites = [f"site-{n + 1:03}" for n in range(len(geography.positions))]
+        places = defaultdict(list)
+        for name, region, at in zip(
+            self.sites, geography.regions, geography.positions, strict=True
+        ):
+            places[f"region-{region + 1:02}"].append((name, at))
+        self.regions, self.groups, self.commit_s = list(places), [], {}
+        for number, (region, sites) in enumerate(places.items()):
+            hub = min(sites, key=lambda site: sum(math.dist(site[1], at) for _, at in sites))
+            for name, at in sorted(sites, key=lambda site: site is not hub):
+                self.groups.append(Group(name, "site", len(self.groups), region, (), position=at))
+            leader, *others = (at for _, at in sites[-5:])
             to_followers = sorted(round_trip_ms(leader, other) for other in others)
             self.commit_s[region] = to_followers[len(others) // 2 - 1] / 1000 + SITE_COMMIT_S
-            groups += [*sites, Group(region, "region", number, region, (), True, leader)]
-        self.groups = groups
-        self._by_name = {group.name: group for group in groups}
-
-    def tree(self, ledger: str) -> Tree:
-        return Tree(Topology(self.groups), lambda _: ledger)
-
-    def is_direct(self, a: Group, b: Group) -> bool:
-        return a.region == b.region
-
-    def hops_s(self, origin: str, destination: str) -> list[float]:
-        """The round trip of each link on the courier's path."""
-        a, b = self._by_name[origin], self._by_name[destination]
-        if a is b:
-            return []
-        relay = self._by_name[a.region if a.kind == "site" else b.region]
-        path = [a, b] if self.is_direct(a, b) else [a, relay, b]
-        return [round_trip_ms(x.position, y.position) / 1000 for x, y in itertools.pairwise(path)]
+            self.groups.append(Group(region, "region", number, region, (), True, leader))
+        self.positions = {group.name: group.position for group in self.groups}
 
 
-class Books:
+class Rows(list):
+    """As much of a query as the protocol uses."""
+
+    def where(self, project_id, era__lt=None):
+        return self if era__lt is None else Rows(row for row in self if row.era < era__lt)
+
+    def keep(self, test):
+        return Rows(filter(test, self))
+
+    def first(self):
+        return self[0] if self else None
+
+    def all(self):
+        return self
+
+
+class Store:
+    """Plays a group's transactions."""
+
     restored_at = 0
 
-    def __init__(self, clock: "Run") -> None:
-        self._clock, self._rows, self._loans = clock, {}, {}
-        self.revision = 1
+    def __init__(self, run: "Run") -> None:
+        self._run, self._tables = run, defaultdict(dict)
+        self.revision, self.has_written = 1, False
 
     @property
     def now_ms(self) -> int:
-        return int(self._clock.now * 1000)
+        return int(self._run.now * 1000)
 
     def get(self, kind, *key):
-        return self._loans.get(key[1]) if kind is Loan else self._rows.get(kind)
+        return self._tables[kind].get(key)
+
+    def row(self, kind, *_key):
+        return b"exists" if kind is Project else None
+
+    def query(self, kind):
+        return Rows(self._tables[kind].values())
 
     def put(self, record):
-        if type(record) is Loan:
-            self._loans[record.holder] = record
-        else:
-            self._rows[type(record)] = record
+        self._tables[type(record)][record.schema.primary.values(record)] = record
+        self.has_written = True
         return record
 
-    def loans(self, _project_id):
-        return self._loans.values()
+    def delete(self, record):
+        self._tables[type(record)].pop(record.schema.primary.values(record), None)
+        self.has_written = True
 
 
 @dataclass
 class Tally:
     counts: Counter = field(default_factory=Counter)
     waits_s: list[float] = field(default_factory=list)
+    """Of the launches that waited. One that got 503 waited for ever."""
+    refusals_s: list[float] = field(default_factory=list)
+
+    def add(self, other: "Tally") -> None:
+        self.counts += other.counts
+        self.waits_s += other.waits_s
+        self.refusals_s += other.refusals_s
 
 
-class _Launch:
+class Launch:
     """Plays the store's part for one launch: runs it, parks it and runs it again."""
 
-    __slots__ = ("at", "done", "has_waited", "life_s", "run", "site", "size")
     patience_s = 7.7
 
-    def __init__(self, run: "Run", site: str, cores: int, life_s: float | None, due: float) -> None:
-        self.run, self.site, self.life_s, self.has_waited = run, site, life_s, False
-        self.size, self.at, self.done = Size(1, cores, cores * RAM_MB_PER_CORE), due, False
+    def __init__(self, run: "Run", vm: Life, due: float, is_counted: bool) -> None:
+        self.run, self.vm, self.due, self.is_counted = run, vm, due, is_counted
+        self.site, self.size = run.fleet.sites[vm.site], Size(1, vm.cores, vm.ram_mb)
+        self.done = self.has_waited = False
 
     def retry(self) -> None:
-        run, holder = self.run, self.run.party(self.site)
+        run, tally = self.run, self.run.tally if self.is_counted else Tally()
         try:
-            holder.spend(run.books(self.site), PROJECT, self.size, 1, 1)
+            run.party(self.site).spend(run.store(self.site), PROJECT, self.size, 1, 1)
         except Postponed as postponed:
             self.has_waited = True
             return postponed.hold(self)
-        except Refused as refusal:
-            run.counts["refused" if isinstance(refusal, OverQuota) else "unavailable"] += 1
+        except OverQuota:
+            tally.refusals_s.append(run.now - self.due)
+        except Refused:
+            tally.counts["launches"] += 1
+            tally.counts["unavailable"] += 1
+            tally.waits_s.append(math.inf)
         else:
+            tally.counts["launches"] += 1
+            if self.has_waited:
+                tally.waits_s.append(run.now - self.due)
             run.used += self.size
             assert run.limit.covers(run.used), "the quota was exceeded"
-            if self.life_s is not None:
-                run.later(self.life_s, partial(run.delete, self.site, self.size))
+            if self.vm.dies_s < run.seconds:
+                run.later(max(0.001, START_S + self.vm.dies_s - run.now), self.delete)
         self.done = True
-        if self.has_waited and self.life_s is not None:
-            run.waits_s.append(run.now - self.at)
+
+    def delete(self) -> None:
+        self.run.used -= self.size
+        self.run.party(self.site).release(self.run.store(self.site), PROJECT, self.size)
 
 
 class Run:
-    def __init__(self, geography: Geography, policy: Policy, tenant: Tenant, seed: int) -> None:
-        self._geography, self._policy, self._tenant = geography, policy, tenant
-        self._random = Random(f"{seed} {tenant.number}")
-        self._ledger = self._random.choice(geography.regions)
-        self._tree = geography.tree(self._ledger)
+    def __init__(self, fleet: Fleet, policy: Policy, trace: Trace, seed: int, seconds: float):
+        self.fleet, self._policy, self._trace, self.seconds = fleet, policy, trace, seconds
+        self._random = Random(f"{seed} {trace.number}")
+        self._ledger = self._random.choice(fleet.regions)
+        self._atlas = Atlas(Topology(fleet.groups), lambda _: self._ledger)
         self._events, self._order = [], itertools.count()
-        self._parties, self._books, self._timers = {}, {}, {}
-        self.now, self.used, self.counts, self.waits_s = 0.0, Size(), Counter(), []
-        cores = tenant.cores_limit
-        self.limit = Size(tenant.instances_limit, cores, cores * RAM_MB_PER_CORE)
-        clock = SimpleNamespace(monotonic=lambda: self.now)
-        self._runtime = SimpleNamespace(counts=self.counts, random=self._random, clock=clock)
+        self._parties, self._stores, self._timers = {}, {}, {}
+        self.now, self.used, self.limit, self.tally = 0.0, Size(), Size(*trace.limits), Tally()
+        self._counts = Counter()
+        self._runtime = SimpleNamespace(
+            counts=self._counts,
+            random=self._random,
+            clock=SimpleNamespace(monotonic=lambda: self.now),
+            report_bug=_fail,
+        )
 
-    def measure(self, workload: Workload, duration_s: float) -> Tally:
-        """Set the limits, launch the base, and then hold the load."""
-        # Apart from the network's randomness, so that every policy meets the same launches.
-        sites, random = self._geography.sites, Random(self._random.random())
-        ledger = Ledger(project_id=PROJECT, limit=self.limit, enforced=self.limit)
-        self.books(self._ledger).put(ledger)
-        self._wake(self._ledger)
-        base = [(random.uniform(5, FILL_S), site, cores) for site, cores in self._tenant.base]
-        for at, site, cores in sorted(base):
-            self._run_until(at)
-            _Launch(self, sites[site], cores, None, at).retry()
-        self._run_until(FILL_S + 2)
-        filling = {f"fill_{name}": count for name, count in self.counts.items()}
-        self._hold(workload, random, WARMUP_S)
-        self.counts.clear()
-        self.waits_s.clear()
-        self._hold(workload, random, duration_s)
-        self._run_until(self.now + 8)
-        self.counts["slow"] = sum(wait_s > SLOW_S for wait_s in self.waits_s)
-        return Tally(self.counts + Counter(filling), self.waits_s)
+    def measure(self, warm_up_s: float) -> Tally:
+        trace, limit = self._trace, self.limit
+        self.store(self._ledger).put(Ledger(project_id=PROJECT, limit=limit, enforced=limit))
+        for n, vm in enumerate(trace.prefill):
+            self._run_until(5 + FILL_S * n / len(trace.prefill))
+            Launch(self, vm, self.now, is_counted=False).retry()
+        self.later(START_S + warm_up_s - self.now, self._counts.clear)
+        for vm in trace.launches:
+            due, is_counted = START_S + vm.born_s, vm.born_s >= warm_up_s
+            self._run_until(max(due, self.now + BURST_GAP_S))
+            launch = Launch(self, vm, due, is_counted)
+            # Whether the site, cut off right now, could take four such launches in a row.
+            idle = read_rights(self.store(launch.site), PROJECT).idle
+            self._counts["cut_fits"] += idle.covers(launch.size * 4)
+            launch.retry()
+        self._run_until(max(self.now, START_S + self.seconds) + 8)
+        self.tally.counts += self._counts
+        if len({vm.site for vm in trace.prefill + trace.launches}) == 1:
+            self.tally.counts["one_site_launches"] = self.tally.counts["launches"]
+            self.tally.counts["one_site_waits"] = len(self.tally.waits_s)
+        return self.tally
 
-    def _hold(self, workload: Workload, random: Random, duration_s: float) -> None:
-        start, sites = self.now, self._geography.sites
-        for launch in workload.launches([self._tenant], random):
-            if launch.at_s > duration_s:
-                break
-            self._run_until(max(start + launch.at_s, self.now + BURST_GAP_S))
-            self._note_what_a_cut_would_refuse(sites[launch.site], launch.cores)
-            due = start + launch.at_s
-            _Launch(self, sites[launch.site], launch.cores, launch.life_s, due).retry()
-        self._run_until(max(start + duration_s, self.now))
-
-    def _note_what_a_cut_would_refuse(self, site: str, cores: int) -> None:
-        """Whether the site, cut off right now, could take four such launches in a row."""
-        idle = held.idle(held.read_rights(self.books(site), PROJECT), 0)
-        self.counts["cut_fits"] += idle.covers(Size(1, cores, cores * RAM_MB_PER_CORE) * 4)
-
-    def books(self, party: str) -> Books:
-        group = group_of(party)
-        return self._books.get(group) or self._books.setdefault(group, Books(self))
+    def store(self, group: str) -> Store:
+        return self._stores.get(group) or self._stores.setdefault(group, Store(self))
 
     def party(self, name: str):
         if name not in self._parties:
-            tree, policy = self._tree, self._policy
-            if name == self._ledger:
-                self._parties[name] = Ledgers(name, tree, policy)
-            elif is_pool(name):
-                self._parties[name] = Pools(name, tree, policy)
-            else:
-                wake_at = partial(self._wake_at, name)
-                self._parties[name] = Holder(name, tree, policy, self._runtime, wake_at)
+            site = Site(name, self._atlas, self._policy, self._runtime, lambda: True)
+            holder = Holder(site, lambda _, at: self._wake_by(name, at))
+            self._parties[name] = Ledgers(name, self._atlas) if name == self._ledger else holder
         return self._parties[name]
 
     def later(self, delay_s: float, action) -> None:
         heapq.heappush(self._events, (self.now + delay_s, next(self._order), action))
-
-    def delete(self, site: str, size: Size) -> None:
-        self.used -= size
-        self.party(site).release(self.books(site), PROJECT, size)
 
     def _run_until(self, at: float) -> None:
         while self._events and self._events[0][0] <= at:
@@ -225,47 +217,56 @@ class Run:
             action()
         self.now = at
 
-    def _wake(self, name: str) -> None:
-        self._step(name, lambda step: self.party(name).wake(step, PROJECT))
-
-    def _wake_at(self, name: str, _project_id: str, at: float | None) -> None:
-        if at is not None and at <= self.now:
-            return self.later(0, partial(self._wake, name))
-        if at is not None and at != self._timers.get(name):
-            self.later(at - self.now + 0.001, partial(self._ring, name, at))
-        self._timers[name] = at
+    def _wake_by(self, name: str, at: float) -> None:
+        if at < self._timers.get(name, math.inf):
+            self._timers[name] = at
+            self.later(
+                0 if at <= self.now else at - self.now + 0.001, partial(self._ring, name, at)
+            )
 
     def _ring(self, name: str, at: float) -> None:
         if self._timers.get(name) == at:
+            del self._timers[name]
             self._wake(name)
 
-    def _receive(self, note) -> None:
-        self._step(note.receiver, lambda step: self.party(note.receiver).receive(step, note))
+    def _wake(self, name: str) -> None:
+        self._step(name, lambda step: self.party(name).wake(step, PROJECT))
+
+    def _receive(self, name: str, sender: str, envelope) -> None:
+        self._step(name, lambda step: self.party(name).receive(step, sender, envelope))
 
     def _step(self, name: str, work) -> None:
-        step = Step(self.books(name), self.now)
+        store = self.store(name)
+        store.revision, store.has_written = store.revision + 1, False
+        step = Step(store, self.now)
         work(step)
-        self.counts["ledger_steps" if name == self._ledger else "site_steps"] += 1
-        for (party, project_id), at in step.wakes.items():
-            self._wake_at(party, project_id, at)
-        for note in step.notes:
-            self._send(note)
+        is_committed = store.has_written or step.must_commit
+        self._counts["steps"] += 1
+        self._counts["commits"] += is_committed
+        for at in step.wakes.values():
+            if at != self._timers.get(name):
+                self._timers.pop(name, None)
+                self._wake_by(name, math.inf if at is None else at)
+        commit_s = self.fleet.commit_s.get(name, SITE_COMMIT_S) * is_committed
+        for receiver, envelope, is_urgent in step.mail:
+            self._send(name, receiver, envelope, is_urgent, commit_s)
         for idle in step.resumes.values():
             self.party(name).resume(PROJECT, idle)
             self._wake(name)
 
-    def _send(self, note) -> None:
-        origin = group_of(note.sender)
-        delay_s = self._geography.commit_s.get(origin, SITE_COMMIT_S)
-        delay_s = 0 if is_plain_ask(note) and is_pool(note.receiver) else delay_s
-        delay_s += 0 if is_urgent(note) else BACKGROUND_DELAY_S
-        is_copied = is_pool(note.receiver) and is_plain_ask(note)
-        is_copied |= is_pool(note.sender) and isinstance(note, Notice) and note.is_awaited
-        # A packet is missed if the other connection loses either its ask or its answer.
-        loss = 2 * LOSS**2 if is_copied else LOSS
-        for round_trip_s in self._geography.hops_s(origin, group_of(note.receiver)):
-            delay_s += round_trip_s / 2
-            while self._random.random() < loss:
-                delay_s += RTO_FLOOR_S + round_trip_s
-        self.counts["notes"] += 1
-        self.later(delay_s, partial(self._receive, note))
+    def _send(self, sender: str, receiver: str, envelope, is_urgent: bool, delay_s: float) -> None:
+        positions = self.fleet.positions
+        round_trip_s = round_trip_ms(positions[sender], positions[receiver]) / 1000
+        delay_s += round_trip_s / 2
+        while self._random.random() < LOSS ** (1 + is_urgent):
+            delay_s += RTO_FLOOR_S + round_trip_s
+        self._counts["notes"] += 1
+        self._counts["urgent_notes"] += is_urgent
+        self._counts[
+            "notes " + "+".join(dict.fromkeys(type(n).__name__ for n in envelope.notes))
+        ] += 1
+        self.later(delay_s, partial(self._receive, receiver, sender, envelope))
+
+
+def _fail(error: BaseException, _doing: str) -> None:
+    raise error

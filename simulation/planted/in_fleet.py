@@ -7,31 +7,37 @@ from msgspec.structs import replace
 from simulation.planted import Bugs
 from skerry.compute import claims
 from skerry.compute.placement import Scheduler
-from skerry.quota import edges
+from skerry.models.quota import NOTHING, Pair
 from skerry.runtime.errors import NoCapacity, NotFound, OverQuota, Unavailable
 
 BUGS = Bugs("fleet")
 plant = BUGS.plant
 
-RECLAIM_AFTER_S = 0.5
+
+@plant("quota.ledger.Books.remind", "no quota is exceeded")
+def reclaim_rights_on_a_timer(remind, books):
+    remind(books)
+    for account in books._accounts():
+        if account.counted_era < books.ledger.era.number:
+            gone = replace(account, counted_era=books.ledger.era.number)
+            books._tx.put(replace(gone, traded=account.burnt - account.minted))
 
 
-@plant("quota.loans.Loans.remind", "no quota is exceeded")
-def reclaim_rights_on_a_timer(remind, loans):
-    remind(loans)
-    poll, now = next(iter(loans.polls), None), loans._step.now
-    if poll and now - poll.began > RECLAIM_AFTER_S:
-        for holder, loan in loans.every().items():
-            if poll.awaits(holder):
-                loans._keep(loan, replace(loan, edge=edges.returning(loan.edge, loan.edge.balance)))
+@plant("quota.ledger.Books._enforce", "no quota is exceeded")
+def enforce_a_lowered_limit_before_the_recall(enforce, books):
+    enforce(books)
+    books.ledger = replace(books.ledger, enforced=books.ledger.limit)
 
 
-@plant("quota.ledger.settled", "no quota is exceeded")
-def enforce_a_lowered_limit_before_the_recall(settled, ledger, restored_at):
-    return settled(replace(ledger, enforced=ledger.limit), restored_at)
+@plant("quota.rights.Purse.take", "no quota is exceeded")
+def take_a_payment_without_noting_it(take, purse, payer, era, pay):
+    amount = take(purse, payer, era, pay)
+    if pair := purse._tx.get(Pair, purse.rights.project_id, era.number, payer):
+        purse._tx.put(replace(pair, received=NOTHING))
+    return amount
 
 
-@plant("quota.holder.ledger_unreachable", "403 means that the quota is used up")
+@plant("quota.turn.unreachable", "403 means that the quota is used up")
 def answer_403_when_the_ledger_is_silent(unreachable, *arguments):
     return OverQuota(unreachable(*arguments).message)
 

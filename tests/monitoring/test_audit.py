@@ -38,7 +38,7 @@ def test_an_admins_change_is_followed_to_its_region(fleet):
     entries = search(fleet, reply.headers["x-openstack-request-id"]).entries
     at_home, at_entry = sorted(entries, key=lambda entry: entry.node)
     assert (at_entry.user, at_entry.detail) == ("admin", {"quota_set": {"cores": 50}})
-    assert (at_home.node[:9], at_home.action) == ("region-01", "quota.set_limits")
+    assert (at_home.node[:9], at_home.action) == ("region-01", "quota.change_limits")
 
 
 def test_an_operators_changes_are_recorded_and_its_questions_are_not(fleet):

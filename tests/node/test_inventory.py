@@ -8,7 +8,7 @@ from skerry.node.install.inventory import Inventory, Machine, Site
 from skerry.node.install.new_groups import plan_additions
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
-from skerry.quota.tree import Tree
+from skerry.quota.atlas import Atlas
 from skerry.runtime.errors import Conflict, Invalid
 
 EXAMPLE = (Path(__file__).parents[2] / "examples" / "inventory.csv").read_text()
@@ -133,4 +133,4 @@ def test_the_most_central_site_of_a_new_region_gets_its_pool():
         for n in (1, 2, 3)
     ]
     groups, _ = plan_additions([], [], Inventory(sites, nodes))
-    assert Tree(Topology(groups), str).pools() == ["mid/pool"]
+    assert [sites[0] for sites in Atlas(Topology(groups), str).regions.values()] == ["mid"]

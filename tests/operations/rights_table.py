@@ -29,7 +29,8 @@ RIGHTS = {
     # Inside one group.
     "raft": PEER,
     "store.forward": PEER,
-    "quota.deliver_copy": PEER,
+    "quota.to_leader": PEER,
+    "quota.is_current": PEER,
     "directory.apply": PEER,
     "compute.advance_route": PEER,
     "compute.note_key": PEER,
@@ -76,7 +77,8 @@ RIGHTS = {
     "monitoring.audit": NODES | OPERATOR | ADMIN,
     "monitoring.group": NODES | OPERATOR | ADMIN,
     "monitoring.survey": NODES | ADMIN,
-    "quota.set_limits": NODES | ADMIN,
+    "quota.change_limits": NODES | ADMIN,
+    "quota.set_reserve": NODES | ADMIN,
     # For a user, within that user's roles.
     "directory.change": NODES | OPERATOR | USER,
     "compute.launch": NODES | USER,
@@ -95,10 +97,8 @@ RIGHTS = {
     "listing.look_up": NODES | USER,
     "listing.site_page": NODES | USER,
     "listing.poll": NODES | USER,
-    "quota.site": NODES | USER,
-    "quota.limits": NODES | USER,
-    "quota.ledger": NODES | USER,
-    "quota.survey": NODES | USER,
+    "quota.read_site": NODES | USER,
+    "quota.read_ledger": NODES | USER,
     # These check the user's password or credential themselves.
     "directory.countersign": NODES,
     "directory.change_password": NODES,
@@ -120,7 +120,7 @@ RIGHTS = {
     "compute.roll_call": NODES,
     "compute.owed_reminders": NODES,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
-    "quota.deliver": NODES,
+    "quota.post": NODES,
     "listing.push": NODES,
     "listing.confirm": NODES,
     "listing.provide": SITES,

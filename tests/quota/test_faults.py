@@ -1,6 +1,8 @@
 import pytest
 
-from skerry.quota.policy import Policy
+from skerry.quota import holder, placement, turn
+from skerry.quota.centre import Centre
+from skerry.quota.habits import Habits
 from tests.quota.probes import FAR, HUB, NEAR, fill, settle_at
 
 
@@ -25,8 +27,11 @@ def test_a_fault_in_the_placement_of_rights_stops_no_replica_and_changes_no_answ
     bugs = []
     for process in fleet.world.processes.values():
         process.runtime.report_bug = lambda error, _: bugs.append(error)
-    for advice in ("launches", "demand", "patience", "site_patience", "victims", "plan"):
-        monkeypatch.setattr(Policy, advice, lambda *_: 1 / 0)
+    advice = [(Habits, name) for name in ("note_draw", "patience_s", "choose_holders")]
+    advice += [(placement, name) for name in ("deal", "set_targets", "transfers", "better_centre")]
+    advice += [(holder, "demand_after_launch"), (turn, "demand_at"), (Centre, "_route")]
+    for owner, name in advice:
+        monkeypatch.setattr(owner, name, lambda *_: 1 / 0)
 
     assert len([tenant.at(NEAR).boot(1, NEAR) for _ in range(2)] + fill(tenant, FAR)) == 6
     fleet.world.run_for(5)

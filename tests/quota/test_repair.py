@@ -5,6 +5,9 @@ import pytest
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory.membership import Memberships
 from skerry.mapper import replace
+from skerry.models.quota import Account, Ledger, Pair, Rights
+from skerry.models.size import Size
+from skerry.quota.rights import Purse
 from skerry.store import restore_replica, restored_revision
 from skerry.store.operations import download_backup
 from tests.quota.probes import (
@@ -106,8 +109,9 @@ def test_guests_that_a_restored_site_forgot_still_count(fleet):
 
 def test_restored_hub_does_not_lend_the_same_rights_twice(fleet):
     tenant = fleet.new_tenant("twice", instances=60, cores=60)
+    remove(tenant, settle_at(tenant, HUB))
     fleet.world.run_for(SETTLE_S)
-    assert idle_cores(tenant, f"{HUB}/pool") > 0
+    assert idle_cores(tenant, HUB) > 0
     backup = back_up(fleet, HUB)
     assert len(fill(tenant, NEAR)) == 60
     restore(fleet, HUB, backup)
@@ -162,3 +166,69 @@ def test_restored_limit_below_what_is_in_use_stops_launches_until_it_fits(fleet)
     assert fill(tenant, NEAR) == fill(tenant, FAR) == []
     remove(tenant, servers[:6])
     assert len(fill(tenant, NEAR)) + len(fill(tenant, FAR)) == 2
+
+
+def test_restored_site_launches_while_a_cut_elsewhere_holds_up_the_recount(fleet):
+    tenant = fleet.new_tenant("hurried", instances=60, cores=60)
+    settle_at(tenant, NEAR), settle_at(tenant, FAR)
+    backup = back_up(fleet, NEAR)
+    fleet.cut("site-009")
+    restore(fleet, NEAR, backup)
+    tenant.at(NEAR).boot(4, NEAR)
+    fleet.heal()
+    fleet.world.run_for(5)
+    assert len(fill(tenant, FAR)) == 60 - 8
+
+
+def test_restored_site_is_not_paid_again_what_it_had_been_paid(fleet):
+    tenant = fleet.new_tenant("repaid", instances=30, cores=30)
+    settle_at(tenant, FAR)
+    backup = back_up(fleet, NEAR)
+    remove(tenant, fill(tenant, NEAR))
+    servers = fill(tenant, FAR)
+    restore(fleet, NEAR, backup)
+    remove(tenant, servers[:3])
+    assert len(fill(tenant, NEAR)) == 3
+
+
+def test_payment_that_is_lost_in_a_cut_is_minted_again(fleet, monkeypatch):
+    tenant = fleet.new_tenant("robbed", instances=30, cores=30)
+    settle_at(tenant, NEAR)
+    with monkeypatch.context() as patch:
+        patch.setattr(Purse, "take", lambda *_: Size())
+        tenant.at(FAR).launch(8, FAR)
+    held = usage(tenant).used.cores
+    assert held + len(fill(tenant, "site-009")) == 30
+
+
+def rows_of(fleet, project_id):
+    return [
+        row
+        for group in fleet.groups
+        for kind in (Rights, Pair, Ledger, Account)
+        for row in fleet.leader(group).program.homes.local.query(kind).where(project_id=project_id)
+    ]
+
+
+def test_a_recount_clears_what_pairs_have_traded(fleet):
+    tenant = fleet.new_tenant("trader", instances=30, cores=30)
+    for site in (NEAR, FAR, HUB):
+        remove(tenant, fill(tenant, site))
+    old = {row.era for row in rows_of(fleet, tenant.project_id) if isinstance(row, Pair)}
+    fleet.admin.set_limits(tenant.project_id, cores=10).expect(200)
+    fleet.world.run_for(SETTLE_S)
+    new = {row.era for row in rows_of(fleet, tenant.project_id) if isinstance(row, Pair)}
+    assert old and not old & new
+
+
+def test_deleted_project_leaves_no_row_once_its_servers_are_gone(fleet):
+    tenant = fleet.new_tenant("ghost", cores=30)
+    servers = settle_at(tenant, NEAR) + settle_at(tenant, FAR)
+    remove(tenant, servers[:3])
+    fleet.cut(NEAR)
+    fleet.admin.delete(f"/identity/v3/projects/{tenant.project_id}").expect(204)
+    fleet.world.run_for(10)
+    fleet.heal()
+    fleet.admin.destroy(servers[3]).expect(204)
+    fleet.world.run_for(15)
+    assert rows_of(fleet, tenant.project_id) == []

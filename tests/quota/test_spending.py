@@ -93,6 +93,7 @@ def test_first_launch_at_a_new_site_borrows_inside_its_region(fleet):
 
 def test_large_tenant_does_not_wait_at_a_new_site(fleet):
     tenant = fleet.new_tenant("giant", instances=-1, cores=-1, ram=-1)
+    tenant.at(NEAR).boot(1, NEAR)
     fleet.world.run_for(SETTLE_S)
     tenant.at(FAR).launch(16, FAR).expect(202)
     assert count(fleet, FAR, "quota_waits") == 0
@@ -130,13 +131,13 @@ def test_cut_site_refuses_as_soon_as_it_finds_its_ledger_out_of_reach(make_fleet
         assert fleet.world.now - began < 3.5
 
 
-def test_slow_poll_is_logged_with_the_holder_that_it_waits_for(fleet, caplog):
+def test_census_is_logged_with_the_holder_that_it_waits_for(fleet, caplog):
     tenant = fleet.new_tenant("logged", cores=30)
     settle_at(tenant, NEAR)
     fleet.leader(NEAR).pause()
     with caplog.at_level("INFO", "skerry.quota"):
         tenant.at(FAR).launch(1, FAR, min_count=30).expect(503)
-    lines = [line for line in caplog.records if line.message == "a quota poll is slow"]
+    lines = [line for line in caplog.records if line.message == "a quota census went unanswered"]
     assert any(line.project_id == tenant.project_id and NEAR in line.awaited for line in lines)
 
 
@@ -165,15 +166,31 @@ def test_rights_at_a_cut_site_are_never_reclaimed_and_refusals_name_it(fleet):
     assert len(fill(tenant, FAR)) == stranded
 
 
-def test_cut_hub_strands_only_its_own_rights(fleet):
+def test_cut_blocks_no_launch_of_a_project_that_has_launched_nothing(fleet):
     tenant = fleet.new_tenant("neighbour", cores=60)
     fleet.world.run_for(SETTLE_S)
     fleet.cut(HUB)
-    fleet.world.run_for(6)
-    launched = len(fill(tenant, NEAR, until=503))
-    stranded = sum(h.used.cores for h in usage(tenant).holdings if h.is_unavailable)
-    assert 0 < stranded < 10
-    assert launched == 60 - stranded
+    assert len(fill(tenant, NEAR)) == 60
+
+
+@pytest.mark.parametrize("cut", [HUB, "site-006", NEAR])
+def test_cut_of_a_site_with_no_server_leaves_over_half_of_the_spare_quota(fleet, cut):
+    tenant = fleet.new_tenant("neighbour", instances=60, cores=60)
+    # Its first site is its centre.
+    remove(tenant, settle_at(tenant, NEAR))
+    settle_at(tenant, "site-009")
+    fleet.cut(cut)
+    tenant.at(FAR).launch(1, FAR, min_count=28).expect(202)
+
+
+def test_cut_centre_does_not_pay_its_rights_away(fleet):
+    tenant = fleet.new_tenant("stranded", cores=40).at(NEAR)
+    servers = settle_at(tenant, NEAR, servers=8)
+    held = idle_cores(tenant, NEAR) + 8
+    fleet.cut(NEAR)
+    remove(tenant, servers)
+    fleet.world.run_for(30)
+    assert len(fill(tenant, NEAR, until=503)) == held
 
 
 def test_site_whose_own_region_is_down_still_reaches_a_ledger_elsewhere(fleet):

@@ -83,11 +83,8 @@ def _show(diagnosis: Diagnosis) -> None:
 
 
 def _show_stranded(diagnosis: Diagnosis) -> None:
-    largest = sorted(diagnosis.stranded, key=lambda s: -s.idle.cores)[:MAX_STRANDED_ROWS]
-    rows = [
-        (s.site + " (pool)" * s.is_in_pool, s.project_id, s.held.cores, s.idle.cores)
-        for s in largest
-    ]
+    largest = sorted(diagnosis.stranded, key=lambda s: -s.held.cores)[:MAX_STRANDED_ROWS]
+    rows = [(s.site, s.project_id, s.held.cores) for s in largest]
     if rows:
-        echo_table(("most stranded at", "project", "cores held", "idle"), rows)
+        echo_table(("most stranded at", "project", "cores held"), rows)
         click.echo()

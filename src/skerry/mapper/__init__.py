@@ -6,9 +6,10 @@ from skerry.mapper.homes import Homes, Procedure, RecordChange
 from skerry.mapper.query import Page, Query, UnindexedQuery
 from skerry.mapper.schema import Record, carried_over, decode_record, encode_record, model
 from skerry.mapper.transaction import Reader, Transaction
-from skerry.store.interface import Parked, Postponed
+from skerry.store.interface import UNCONFIRMED, Parked, Postponed
 
 __all__ = [
+    "UNCONFIRMED",
     "Homes",
     "Page",
     "Parked",

@@ -1,4 +1,6 @@
-"""Who holds a project's quota rights: its ledger, a pool in each region, and the sites."""
+"""Who holds a project's quota rights: its ledger, which mints and burns them, and the sites."""
+
+from enum import IntEnum
 
 import msgspec
 
@@ -11,105 +13,118 @@ UNLIMITED = 2**48
 DEFAULT_LIMIT = Size(instances=1_000, cores=4_000, ram_mb=16_384_000)
 
 
-class Edge(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What has passed between a lender and a holder, as one of the two knows it.
+class Keeps(IntEnum):
+    """Which idle rights a site may keep. It burns the rest, as the project is over its limit."""
 
-    The lender raises `granted` and the holder raises `returned`. No field ever falls.
-    """
+    NOTHING = 0
+    RESERVE = 1
+    ALL = 2
 
-    granted: Size = NOTHING
-    returned: Size = NOTHING
+
+class Era(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The time between two recounts of a project's rights. A payment is good only in its era."""
+
+    number: int = 0
+    keeps: Keeps = Keeps.ALL
+    retired: tuple[str, ...] = ()
+    """The sites that its recount writes off. They must never enter it."""
+
+
+class Appointment(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The project's centre: the site that places its spare rights. The higher stamp is newer."""
+
     stamp: int = 0
-    """Of this end's latest note. Never below the store's revision, so it outruns a backup."""
-    heard: int = 0
-    """The other end's latest stamp."""
-    echoed: int = 0
-    """This end's latest stamp that the other end has heard."""
-
-    @property
-    def balance(self) -> Size:
-        return self.granted - self.returned
+    site: str = ""
 
 
-class Band(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """How many idle rights a holder should have."""
-
-    alarm: Size = NOTHING
-    """Below this it says so at once."""
-    low: Size = NOTHING
-    """Below this it says so if that lasts, and is topped up."""
-    target: Size = NOTHING
-    """What a top-up gives it, and a trim leaves it."""
-
-
-class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A holder's end of an edge, and what the lender last asked of it."""
-
-    edge: Edge = Edge()
-    band: Band = Band()
-    is_draining: bool = False
-    """The project is over its limit, so whatever is freed goes back."""
-    pinned: Size = NOTHING
-    """At a site, on the edge from a pool: the use that counted against it at the last notice."""
-
-
-@model("quota_rights", home="site", key=("project_id",))
+@model("rights", home="site", key=("project_id",))
 class Rights(Record, kw_only=True, frozen=True):
     project_id: str
     used: Size = NOTHING
-    sources: dict[str, Source] = {}  # noqa: RUF012
-    told_idle: Size = NOTHING
-    told_demand: float = 0.0
-    """These two are what the ledger believes."""
-    launches: float = 0.0
-    """A fading count of launches, as of `launched_at_ms`. It only steers the policy."""
+    minted: Size = NOTHING
+    burnt: Size = NOTHING
+    """These two only rise: all that has come from the ledger, and all that has gone back."""
+    traded: Size = NOTHING
+    """What other sites have paid it, less what it has paid them. It may be negative."""
+    inherited: Size = NOTHING
+    """The part of `used` that it holds no rights for, as it came from a restore."""
+    reserve: Size = NOTHING
+    """It pays nothing that would leave it less than this, its use included."""
+    era: Era = Era()
+    traded_before: Size = NOTHING
+    """`traded`, as it entered this era."""
+    declared: Size | None = None
+    """`inherited`, as it first told the ledger in this era."""
+    incarnation: int = 0
+    """The store's latest restore. A restored site is a new holder with an old name."""
+    heard: int = 0
+    """The stamp of the ledger's latest notice."""
+    centre: Appointment = Appointment()
+    has_seen_project: bool = False
+    """In this site's directory. If the project is not there now, it was deleted."""
+    demand: float = 0.0
+    """A fading count of launches, as of `launched_at_ms`. It only steers where rights rest."""
     launched_at_ms: int = 0
-    released_at_ms: int = 0
+
+    @property
+    def idle(self) -> Size:
+        return (self.minted - self.burnt + self.traded + self.inherited).beyond(self.used)
+
+    @property
+    def idle_reserve(self) -> Size:
+        """What the reserve needs beyond the site's use."""
+        return self.reserve.beyond(self.used) if self.era.keeps else NOTHING
 
 
-@model("quota_pool", home="site", key=("project_id",))
-class Pool(Record, kw_only=True, frozen=True):
+@model("rights_pair", home="site", key=("project_id", "era", "peer"))
+class Pair(Record, kw_only=True, frozen=True):
+    """What has passed between this site and one incarnation of another. Both totals only rise."""
+
     project_id: str
-    source: Source = Source()
-    out: Size = NOTHING
-    """The sum of its loans' balances."""
-    dealt: Size = NOTHING
-    """The part of `out` that is the sites' standing shares."""
-    told_idle: Size = NOTHING
-    counted_at: int = 0
-    """The latest restore after which every possible holder has stated its totals."""
+    era: int
+    peer: str
+    incarnation: int = 0
+    paid: Size = NOTHING
+    received: Size = NOTHING
 
 
-@model("quota_ledger", home="region", key=("project_id",), indexes=[("pending",)])
+@model("ledger", home="region", key=("project_id",), indexes=[("is_counting",)])
 class Ledger(Record, kw_only=True, frozen=True):
     project_id: str
     limit: Size = DEFAULT_LIMIT
     enforced: Size = DEFAULT_LIMIT
     """What no site can spend past. Above `limit` while a lowering is pending."""
-    pending: bool | None = None
-    """True while the two differ, and otherwise None, which keeps the row out of the index."""
-    blocked_by: tuple[str, ...] = ()
-    epoch: int = 0
-    """Rises whenever answers to earlier recalls stop proving that the limit holds."""
     out: Size = NOTHING
-    counted_at: int = 0
-    is_draining: bool = False
-    share: Size = NOTHING
-    """What every site is given ahead of any need."""
+    """No less than all that sites hold or have on its way to them."""
+    era: Era = Era()
+    is_counting: bool | None = None
+    """True until this era's recount ends, and otherwise None, which keeps it out of the index."""
+    asks_everybody: bool = False
+    """Somebody has forgotten whom it paid, so the next recount must hear from every site."""
+    counted_era: int = 0
+    """The latest era whose recount has ended."""
+    incarnation: int = 0
+    """The store's latest restore, once a recount has made `out` true again."""
+    centre: Appointment = Appointment()
+    reserves: dict[str, Size] = {}  # noqa: RUF012
 
 
-@model("quota_loan", home="any", key=("project_id", "holder"))
-class Loan(Record, kw_only=True, frozen=True):
-    """A lender's end of an edge. A site's store has its pool's loans, a region's its ledgers'."""
+@model("ledger_account", home="region", key=("project_id", "site"))
+class Account(Record, kw_only=True, frozen=True):
+    """The ledger's copy of a site's totals."""
 
     project_id: str
-    holder: str
-    edge: Edge = Edge()
-    idle: Size = NOTHING
-    """An estimate: the holder's last word, plus what it was granted since."""
-    demand: float = 0.0
-    band: Band = Band()
-    is_draining: bool = False
+    site: str
+    incarnation: int = 0
+    minted: Size = NOTHING
+    burnt: Size = NOTHING
+    counted_era: int = 0
+    traded: Size = NOTHING
+    """As the site entered `counted_era`, with its inherited use."""
+
+    @property
+    def balance(self) -> Size:
+        return self.minted - self.burnt + self.traded
 
 
 @model("quota_restore", home="region", key=("restored_at",))

@@ -1,6 +1,7 @@
 """An amount of quota. Rights are handed out, spent and returned in all three units together."""
 
 import msgspec
+from msgspec.structs import astuple
 
 
 class Size(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -46,3 +47,30 @@ class Size(msgspec.Struct, frozen=True, array_like=True, gc=False):
             min(self.cores, other.cores),
             min(self.ram_mb, other.ram_mb),
         )
+
+    def beyond(self, other: "Size") -> "Size":
+        """How far each unit exceeds the other's."""
+        instances, cores = self.instances - other.instances, self.cores - other.cores
+        ram_mb = self.ram_mb - other.ram_mb
+        return Size(
+            instances if instances > 0 else 0,
+            cores if cores > 0 else 0,
+            ram_mb if ram_mb > 0 else 0,
+        )
+
+    def part(self, share: float) -> "Size":
+        """Rounded down."""
+        return Size(int(self.instances * share), int(self.cores * share), int(self.ram_mb * share))
+
+    def share_of(self, whole: "Size") -> float:
+        """By the unit of which it takes the most."""
+        return max(
+            self.instances / (whole.instances or 0.5),
+            self.cores / (whole.cores or 0.5),
+            self.ram_mb / (whole.ram_mb or 0.5),
+        )
+
+    def times_in(self, whole: "Size", most: int) -> int:
+        """How many of this fit in the whole."""
+        units = zip(astuple(whole), astuple(self), strict=True)
+        return max(0, min([most, *(held // each for held, each in units if each > 0)]))

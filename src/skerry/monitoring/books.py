@@ -1,16 +1,15 @@
-"""Going through a lender's quota books, a page at a time, for the doctor."""
+"""Going through a group's quota books, a page at a time, for the doctor."""
 
 from msgspec import Struct
 
 from skerry.mapper import Homes, Procedure, Reader
-from skerry.models.quota import NOTHING, Ledger, Loan, Pool
+from skerry.models.quota import NOTHING, Account, Ledger, Pair, Rights
 from skerry.models.size import Size
 from skerry.monitoring.troubles import Trouble
 from skerry.net.rpc import operators
-from skerry.net.topology import group_of
-from skerry.quota.tree import is_pool
+from skerry.quota.ledger import uncounted_sites
 
-# A page holds up the lender's event loop for a few milliseconds.
+# A page holds up the group's event loop for a few milliseconds.
 ROWS_A_PAGE = 2000
 
 
@@ -20,50 +19,58 @@ class Inspection(Struct, frozen=True):
 
 
 class Stranded(Struct, frozen=True):
-    """Rights at a silent site, which no other site can use. `idle` is its lender's estimate."""
+    """Rights that went to a silent site, less those that came back. No other site can use them."""
 
     site: str
     project_id: str
     held: Size
-    idle: Size
-    is_in_pool: bool
 
 
-class Inspected(Struct, frozen=True):
+class Inspected(Struct):
     troubles: list[Trouble]
     stranded: list[Stranded]
-    next_after: str | None
+    next_after: str | None = None
 
 
 INSPECT = Procedure[Inspection, Inspected]("monitoring.books", Inspection, Inspected)
 
 
 def serve_books(homes: Homes) -> None:
-    kind = Ledger if homes.rpc.identity.role == "region" else Pool
-    homes.serve_read(INSPECT, lambda reader, asked: _inspect(reader, kind, asked), operators)
+    inspect = _inspect_ledgers if homes.rpc.identity.role == "region" else _inspect_pairs
+    homes.serve_read(INSPECT, inspect, operators)
 
 
-def _inspect(reader: Reader, kind: type[Ledger] | type[Pool], asked: Inspection) -> Inspected:
-    troubles, stranded, rows = [], [], 0
-    for lender in reader.query(kind).where(project_id__gt=asked.after_project):
-        assert isinstance(lender, Ledger | Pool)
-        project_id = lender.project_id
-        loans = reader.query(Loan).where(project_id=project_id).all()
-        if (lent := sum((loan.edge.balance for loan in loans), NOTHING)) != lender.out:
-            message = f"Its {kind.__name__.lower()} has {lender.out} out, in loans of {lent}."
-            troubles.append(Trouble("critical", "quota_books", project_id, message))
-        if isinstance(lender, Ledger) and lender.pending:
-            waits_for = ", ".join(lender.blocked_by) or "its holders"
+def _inspect_ledgers(reader: Reader, asked: Inspection) -> Inspected:
+    page, rows = Inspected([], []), 0
+    for ledger in reader.query(Ledger).where(project_id__gt=asked.after_project):
+        project_id = ledger.project_id
+        accounts = reader.query(Account).where(project_id=project_id).all()
+        counted = sum((account.balance for account in accounts), NOTHING)
+        if counted != ledger.out and not (ledger.is_counting or ledger.asks_everybody):
+            message = f"Its ledger has {ledger.out} out, in accounts of {counted}."
+            page.troubles.append(Trouble("critical", "quota_books", project_id, message))
+        if ledger.enforced != ledger.limit:
+            waits_for = ", ".join(uncounted_sites(reader, ledger)) or "its holders"
             message = f"A lowered limit is not enforced yet: it waits for {waits_for}."
-            troubles.append(Trouble("warning", "pending_limit", project_id, message))
-        for loan in loans:
-            site, held = group_of(loan.holder), loan.edge.balance
-            if site in asked.silent_sites and held:
-                idle, in_pool = loan.idle.at_most(held), is_pool(loan.holder)
-                # What a pool has lent on is not stranded with it.
-                stranded.append(
-                    Stranded(site, project_id, idle if in_pool else held, idle, in_pool)
-                )
-        if (rows := rows + 1 + len(loans)) >= ROWS_A_PAGE:
-            return Inspected(troubles, stranded, project_id)
-    return Inspected(troubles, stranded, None)
+            page.troubles.append(Trouble("warning", "pending_limit", project_id, message))
+        page.stranded += [
+            Stranded(account.site, project_id, account.balance)
+            for account in accounts
+            if account.site in asked.silent_sites
+        ]
+        if (rows := rows + 1 + len(accounts)) >= ROWS_A_PAGE:
+            page.next_after = project_id
+            break
+    return page
+
+
+def _inspect_pairs(reader: Reader, asked: Inspection) -> Inspected:
+    page, rows = Inspected([], []), 0
+    for rights in reader.query(Rights).where(project_id__gt=asked.after_project):
+        for site in sorted(asked.silent_sites):
+            if pair := reader.get(Pair, rights.project_id, rights.era.number, site):
+                page.stranded.append(Stranded(site, rights.project_id, pair.paid - pair.received))
+        if (rows := rows + 1 + len(asked.silent_sites)) >= ROWS_A_PAGE:
+            page.next_after = rights.project_id
+            break
+    return page

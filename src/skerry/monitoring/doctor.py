@@ -8,15 +8,13 @@ from functools import partial
 from msgspec import Struct
 
 from skerry.compute.host_admin import HostAdmin
-from skerry.directory import project_region
 from skerry.listing.protocol import SUMMARIES
 from skerry.mapper import Homes, replace
 from skerry.models.quota import NOTHING
 from skerry.monitoring.books import INSPECT, Inspection, Stranded
 from skerry.monitoring.reports import Ask, ask_group
 from skerry.monitoring.troubles import Trouble, group_troubles, is_stale, stale_listing
-from skerry.net.topology import Group, group_of
-from skerry.quota.tree import Tree
+from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError, Unavailable
 
 GROUPS_AT_ONCE = 128
@@ -49,7 +47,7 @@ class _Examination:
         self._homes, self._groups, self._progress = homes, groups, progress
         self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
         self._troubles: list[Trouble] = []
-        self._stranded: dict[tuple[str, str, bool], Stranded] = {}
+        self._stranded: dict[tuple[str, str], Stranded] = {}
         # The groups from which the rest of the fleet can get no decision now.
         self._silent: set[str] = set()
         self._replicas = self._hosts = self._cross_checked = 0
@@ -64,13 +62,16 @@ class _Examination:
         wanted = {group.name for group in serving}
         await self._for_each(regions, partial(self._read_index, wanted), "its listing index")
         self._find_cut_sites()
-        lenders = {group.name: group for group in (*regions, *serving, *self._hubs_of_silent())}
-        await self._for_each(lenders.values(), self._inspect_books, "its quota books")
+        # Any site may have paid a silent one.
+        others = self._homes.topology.sites() if self._silent else []
+        payers = {g.name: g for g in (*regions, *others) if g.name not in self._silent}
+        await self._for_each(payers.values(), self._inspect_books, "its quota books")
         if cross_check:
             sites = [group for group in serving if group.kind == "site"]
             self._progress(f"Comparing claims, quota and guests at {len(sites)} sites")
             await self._for_each(sites, self._cross_check, "its claims and guests")
-        stranded = sorted(self._stranded.values(), key=lambda s: (s.site, -s.held.cores))
+        stranded = [s for s in self._stranded.values() if s.held.at_least(NOTHING)]
+        stranded.sort(key=lambda s: (s.site, -s.held.cores))
         troubles = [*self._troubles, *self._stale.values(), *_sum_up(stranded)]
         troubles.sort(key=lambda t: (t.severity, t.subject, t.kind, t.message))
         counts = (len(self._groups), self._replicas, self._hosts, self._cross_checked)
@@ -84,13 +85,6 @@ class _Examination:
                 self._troubles.remove(deaf)
                 self._troubles.append(Trouble("critical", "cut_off", deaf.subject, message))
                 self._silent.add(deaf.subject)
-
-    def _hubs_of_silent(self) -> list[Group]:
-        """A silent site may have borrowed from its region's pool."""
-        topology = self._homes.topology
-        tree = Tree(topology, partial(project_region, topology))
-        hubs = {group_of(pool) for name in self._silent if (pool := tree.pool_near(name))}
-        return [topology.group(hub) for hub in sorted(hubs - self._silent)]
 
     async def _for_each(
         self, groups: Iterable[Group], check: Callable[[Group], Awaitable[None]], what: str
@@ -144,12 +138,9 @@ class _Examination:
             page = await self._homes.read(lender.name, INSPECT, asked, TIMEOUT_S)
             self._troubles += page.troubles
             for rights in page.stranded:
-                # A site may have borrowed from both the ledger and its region's pool.
-                key = (rights.site, rights.project_id, rights.is_in_pool)
-                if other := self._stranded.get(key):
-                    held, idle = rights.held + other.held, rights.idle + other.idle
-                    rights = replace(rights, held=held, idle=idle)
-                self._stranded[key] = rights
+                key = rights.site, rights.project_id
+                held = self._stranded[key].held if key in self._stranded else NOTHING
+                self._stranded[key] = replace(rights, held=held + rights.held)
             after = page.next_after
 
     async def _cross_check(self, site: Group) -> None:
@@ -169,10 +160,10 @@ def _sum_up(stranded: list[Stranded]) -> list[Trouble]:
         by_site[rights.site].append(rights)
     troubles = []
     for site, rows in by_site.items():
-        held, idle = sum((r.held for r in rows), NOTHING), sum((r.idle for r in rows), NOTHING)
+        held = sum((row.held for row in rows), NOTHING)
         projects = len({row.project_id for row in rows})
         message = (
-            f"It holds rights to {held.cores} cores, about {idle.cores} of them idle, "
+            f"It holds rights to about {held.cores} cores, in use or idle, "
             f"for {projects} project{'s' * (projects != 1)}."
         )
         troubles.append(Trouble("warning", "stranded_rights", site, message))

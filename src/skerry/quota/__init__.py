@@ -1,4 +1,4 @@
-"""Escrow quota: a ledger hands rights to pools and sites, and a site spends only what it holds."""
+"""Escrow quota: a ledger mints rights, sites trade them, and a site spends only what it holds."""
 
 from skerry.quota.region import RegionQuota
 from skerry.quota.site import SiteQuota

@@ -1,197 +1,184 @@
-"""Runs a group's parties at its leader: each step is a transaction, and notes follow the commit.
+"""Runs a group's side of the protocol at its leader, and carries its notes.
 
-Parties are made anew for each spell of leadership, so a deposed leader's memory decides nothing.
-Only an ask of a pool may leave before its commit, and then it carries an edge that is committed.
+Each step is a transaction, and its notes follow the commit. A step that writes nothing and sends
+only advice needs none. The party is made anew for each spell of leadership, so a deposed leader's
+memory decides nothing.
 """
 
 import asyncio
-import logging
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import TypeVar
+from typing import Generic, TypeVar
 
-from skerry.mapper import Homes, Record, Transaction, replace
-from skerry.models.quota import Loan, Rights
-from skerry.quota.courier import Courier
-from skerry.quota.holder import Holder
-from skerry.quota.notes import Note, is_plain_ask, is_well_formed
-from skerry.quota.rights import source_of
+from skerry.mapper import UNCONFIRMED, Homes, RecordChange, Transaction
+from skerry.models.directory import Project
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Identity, group_of
+from skerry.quota import upgrade
+from skerry.quota.notes import Envelope
 from skerry.quota.step import Party, Step
-from skerry.quota.tree import Tree, is_pool
-from skerry.runtime.budget import Budget
-from skerry.runtime.errors import Overloaded
 
-R = TypeVar("R", bound=Record)
-Work = Callable[[Step], None]
+P = TypeVar("P", bound=Party)
 OVERLOAD_RETRY_S = 0.1
-LOG_LINES_PER_S, MAX_LOG_BURST = 1.0, 10
-log = logging.getLogger(__name__)
+
+# An id, by which a second copy is dropped, and the envelope.
+Post = tuple[int, Envelope]
+POST: Method[Post, None] = Method("quota.post", Post, None)
+TO_LEADER: Method[tuple[str, Post], None] = Method("quota.to_leader", tuple[str, Post], None)
+POSTS_REMEMBERED = 4096
 
 
-class _TransactionBooks:
-    def __init__(self, tx: Transaction) -> None:
-        self._tx = tx
-        self.revision, self.restored_at, self.now_ms = tx.revision, tx.restored_at, tx.now_ms
+class Desk(Generic[P]):
+    def __init__(self, homes: Homes, make_party: Callable[[], P]) -> None:
+        self._homes, self._runtime, self._make_party = homes, homes.runtime, make_party
+        self._party: P | None = None
+        self._timers: dict[str, tuple[float, asyncio.TimerHandle]] = {}
+        self._due: dict[str, None] = {}
+        self._inbox: list[tuple[str, Envelope]] = []
+        self._seen: dict[int, None] = {}
+        self._is_turn_due = self._is_upgraded = False
+        upgrade.serve_version(homes)
+        homes.rpc.receive(POST, self._receive, any_node)
+        homes.rpc.receive(TO_LEADER, lambda _, passed: self._take(*passed), homes.rpc.own_group)
+        homes.watch(Project, self._note_deletions)
 
-    def get(self, kind: type[R], *key: str | int) -> R | None:
-        return self._tx.get(kind, *key)
-
-    def put(self, record: R) -> R:
-        return self._tx.put(record)
-
-    def loans(self, project_id: str) -> Iterable[Loan]:
-        return self._tx.query(Loan).where(project_id=project_id).all()
-
-
-class Desk:
-    def __init__(
-        self,
-        homes: Homes,
-        tree: Tree,
-        make_parties: Callable[[], list[Party]],
-        may_hear: Callable[[Note], bool] = lambda _: True,
-    ) -> None:
-        self._may_hear = may_hear
-        self._homes, self._tree, self._make_parties = homes, tree, make_parties
-        self._parties: dict[str, Party] = {}
-        self._timers: dict[tuple[str, str], asyncio.TimerHandle] = {}
-        self._due: dict[tuple[str, str], None] = {}
-        self._inbox: list[Note] = []
-        self._failed: list[Note] = []
-        self._turn: asyncio.Future[bool] | None = None
-        self._log_lines = Budget(homes.runtime.clock, LOG_LINES_PER_S, MAX_LOG_BURST)
-        self._courier = Courier(homes, tree, self._receive, self._undelivered)
-
-    def party(self, name: str) -> Party:
+    @property
+    def party(self) -> P:
         """Also right after an election, when a transaction may run before `lead` has started."""
-        if not self._parties:
-            self._parties = {party.name: party for party in self._make_parties()}
-        return self._parties[name]
+        if self._party is None:
+            self._party = self._make_party()
+        return self._party
 
-    async def lead(self, neighbours: Callable[[], list[str]]) -> None:
+    def is_upgraded(self, tx: Transaction) -> bool:
+        self._is_upgraded = self._is_upgraded or upgrade.is_upgraded(self._homes.local)
+        return self._is_upgraded or upgrade.is_upgraded(tx)
+
+    async def lead(self, take_up: Callable[[], Awaitable[None]]) -> None:
+        """`take_up` finds whatever an earlier leader left unfinished."""
         try:
-            await self._courier.keep_warm(neighbours)
+            await upgrade.run(self._homes)
+            await take_up()
+            await asyncio.Event().wait()
         finally:
-            for timer in self._timers.values():
+            for _, timer in self._timers.values():
                 timer.cancel()
-            self._parties, self._timers, self._due = {}, {}, {}
+            self._party, self._timers, self._due, self._inbox = None, {}, {}, []
 
-    def nudge(self, party: str, project_id: str) -> None:
-        """Wake a party once the running transaction is over, along with any others."""
-        self._due[party, project_id] = None
-        self._next_turn()
-
-    def wake_at(self, party: str, project_id: str, at: float | None) -> None:
-        if timer := self._timers.pop((party, project_id), None):
-            timer.cancel()
-        if at is None:
-            return
-        delay_s = at - self._homes.runtime.clock.monotonic()
+    def wake_by(self, project_id: str, at: float = -math.inf) -> None:
+        """No later than that, and not before the running transaction is over."""
+        delay_s = at - self._runtime.clock.monotonic()
         if delay_s <= 0:
-            return self.nudge(party, project_id)
-        # Event loops round to a millisecond, and an early wake would cost a transaction.
-        loop = asyncio.get_running_loop()
-        self._timers[party, project_id] = loop.call_later(
-            delay_s + 0.001, self.nudge, party, project_id
-        )
+            self._due[project_id] = None
+            return self._next_turn()
+        if (timer := self._timers.get(project_id)) is None or at < timer[0]:
+            if timer:
+                timer[1].cancel()
+            # Event loops round to a millisecond, and an early wake would be wasted.
+            ring = asyncio.get_running_loop().call_later(delay_s + 0.001, self._ring, project_id)
+            self._timers[project_id] = at, ring
 
-    def _receive(self, notes: list[Note]) -> asyncio.Future[bool]:
-        self._inbox += notes
-        return self._next_turn()
+    def follow_up(self, step: Step) -> None:
+        """For a step that ends a transaction which other code commits."""
 
-    def _next_turn(self) -> asyncio.Future[bool]:
-        """All that comes up in one turn of the event loop shares one transaction."""
-        if self._turn is None:
-            loop = asyncio.get_running_loop()
-            self._turn = loop.create_future()
-            loop.call_soon(self._take_turn, self._turn)
-        return self._turn
+        def post(commit: asyncio.Future[None]) -> None:
+            if not commit.cancelled() and commit.exception() is None:
+                self._post(step)
 
-    def _take_turn(self, turn: asyncio.Future[bool]) -> None:
-        notes, failed, due = self._inbox, self._failed, list(self._due)
-        self._turn, self._inbox, self._failed, self._due = None, [], [], {}
+        def confirm() -> None:
+            # Under the same leader, an entry that commits proves that all before it have.
+            if self._party is party:
+                self._homes.write_now(lambda _: None).add_done_callback(post)
 
-        def work(step: Step) -> None:
-            self._hand_over(notes, step)
-            for note in failed:
-                self.party(note.sender).undelivered(step, note)
-            self._wake([key for key in due if key not in step.wakes], step)
+        party = self.party
+        for project_id, at in step.wakes.items():
+            self._set_timer(project_id, at)
+        if step.mail:
+            asyncio.get_running_loop().call_soon(confirm)
 
-        commit = self._start(work)
-        commit.add_done_callback(lambda _: turn.set_result(_has_succeeded(commit)))
-        if commit.done() and isinstance(commit.exception(), Overloaded):
-            # Nothing else would wake them.
-            for key in due:
-                self.wake_at(*key, self._homes.runtime.clock.monotonic() + OVERLOAD_RETRY_S)
+    def _ring(self, project_id: str) -> None:
+        del self._timers[project_id]
+        self.wake_by(project_id)
 
-    def _wake(self, due: list[tuple[str, str]], step: Step) -> None:
-        for party, project_id in due:
-            self.party(party).wake(step, project_id)
+    def _set_timer(self, project_id: str, at: float | None) -> None:
+        timer = self._timers.get(project_id)
+        if timer and timer[0] != at:
+            self._timers.pop(project_id)[1].cancel()
+        if at is not None:
+            self.wake_by(project_id, at)
 
-    def _undelivered(self, notes: list[Note]) -> None:
-        self._failed += notes
-        self._next_turn()
+    def _note_deletions(self, changes: list[RecordChange[Project]] | None) -> None:
+        for change in changes if changes and self._homes.is_leader else ():
+            if change.stored.after is None and (project := change.before):
+                self.wake_by(project.id)
 
-    def _hand_over(self, notes: list[Note], step: Step) -> None:
-        for note in notes:
-            if self._is_acceptable(note):
-                self.party(note.receiver).receive(step, note)
-            else:
-                self._homes.runtime.counts["quota_notes_dropped"] += 1
+    def _receive(self, peer: Identity, post: Post) -> None:
+        homes = self._homes
+        if homes.is_leader:
+            self._take(group_of(peer.name), post)
+        elif (leader := homes.leader) and leader != homes.rpc.name:
+            homes.rpc.send(leader, TO_LEADER, (group_of(peer.name), post))
 
-    def _is_acceptable(self, note: Note) -> bool:
-        return is_well_formed(note) and self._tree.has_edge_for(note) and self._may_hear(note)
+    def _take(self, sender: str, post: Post) -> None:
+        post_id, envelope = post
+        if self._homes.is_leader and post_id not in self._seen:
+            self._seen[post_id] = None
+            if len(self._seen) > POSTS_REMEMBERED:
+                self._seen = dict.fromkeys(list(self._seen)[POSTS_REMEMBERED // 2 :])
+            self._inbox.append((sender, envelope))
+            self._next_turn()
 
-    def _start(self, work: Work) -> asyncio.Future[Step]:
+    def _next_turn(self) -> None:
+        """All that comes up in one turn of the event loop shares one commit."""
+        if not self._is_turn_due:
+            self._is_turn_due = True
+            asyncio.get_running_loop().call_soon(self._take_turn)
+
+    def _take_turn(self) -> None:
+        inbox, due = self._inbox, list(self._due)
+        self._is_turn_due, self._inbox, self._due = False, [], {}
+        for sender, envelope in inbox:
+            self._run(envelope.project_id, partial(self._hear, sender, envelope))
+        for project_id in due:
+            self._wake(project_id)
+
+    def _hear(self, sender: str, envelope: Envelope, step: Step) -> None:
+        self.party.receive(step, sender, envelope)
+
+    def _wake(self, project_id: str) -> None:
+        self._run(project_id, lambda step: self.party.wake(step, project_id))
+
+    def _run(self, project_id: str, work: Callable[[Step], None]) -> None:
         """Run a step, then the launches that it frees, with nothing else in between."""
         steps: list[Step] = []
 
-        def transaction(tx: Transaction) -> Step:
-            runtime = self._homes.runtime
-            now, is_late = runtime.clock.monotonic(), runtime.strain.was_late_lately
-            step = Step(_TransactionBooks(tx), now, is_late)
-            try:
-                work(step)
-            except Exception as error:
-                # The parties' memory may now be ahead of the books.
-                runtime.crash(error)
-                raise
+        def transaction(tx: Transaction) -> object:
+            if not self.is_upgraded(tx):
+                return UNCONFIRMED
+            step = Step(tx, self._runtime.clock.monotonic())
+            work(step)
             steps.append(step)
-            return step
+            return None if step.must_commit else UNCONFIRMED
 
-        def committed(commit: asyncio.Future[Step]) -> None:
-            if _has_succeeded(commit):
-                self._courier.post(commit.result().notes)
+        def finish(commit: asyncio.Future[object]) -> None:
+            if not commit.cancelled() and commit.exception() is None and steps:
+                self._post(steps[0])
 
         commit = self._homes.write_now(transaction)
-        commit.add_done_callback(committed)
-        for step in steps:
-            step.notes = [note for note in step.notes if not self._leaves_early(note)]
-            for key, at in step.wakes.items():
-                self.wake_at(*key, at)
-            for poll in step.slow_polls:
-                if self._log_lines.take():
-                    log.info("a quota poll is slow", extra=poll._asdict())
-            if step.resumes:
-                holder = self.party(self._homes.group)
-                assert isinstance(holder, Holder)
-                for project_id, idle in step.resumes.items():
-                    holder.resume(project_id, idle)
-                due = [(holder.name, project_id) for project_id in step.resumes]
-                commit = self._start(partial(self._wake, due))
-        return commit
+        commit.add_done_callback(finish)
+        if not steps:
+            if self._homes.is_leader and commit.done() and commit.exception():
+                # The store is busy or handing over, and nothing else would wake this project.
+                self.wake_by(project_id, self._runtime.clock.monotonic() + OVERLOAD_RETRY_S)
+            return
+        for woken, at in steps[0].wakes.items():
+            self._set_timer(woken, at)
+        for resumed, idle in steps[0].resumes.items():
+            self.party.resume(resumed, idle)
+            self._wake(resumed)
 
-    def _leaves_early(self, note: Note) -> bool:
-        """Send an ask now, if it has no new totals. A stamp must wait: a new leader may lose it."""
-        if not (is_pool(note.receiver) and is_plain_ask(note)):
-            return False
-        committed = self._homes.local.get(Rights, note.project_id)
-        edge = source_of(committed or Rights(project_id=note.project_id), note.receiver).edge
-        if replace(note.edge, stamp=edge.stamp) != edge:
-            return False
-        self._courier.post([replace(note, edge=edge)])
-        return True
-
-
-def _has_succeeded(commit: asyncio.Future[Step]) -> bool:
-    return not commit.cancelled() and commit.exception() is None
+    def _post(self, step: Step) -> None:
+        for group, envelope, is_urgent in step.mail:
+            self._runtime.counts["quota_notes"] += 1
+            post = self._runtime.random.getrandbits(63), envelope
+            self._homes.rpc.post(group, POST, post, is_urgent=is_urgent)

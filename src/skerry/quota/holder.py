@@ -1,278 +1,154 @@
-"""A site's side of the protocol: spending rights, and waiting for more.
+"""A site's side of the protocol: spending rights, asking for more, and paying those who ask.
 
-A launch that finds too few rights is parked. The site asks its region's pool and then the ledger,
-once for all that wait. Parked launches run again right after the transaction that applies a
-notice, and before the site gives anything back, so a recall never takes a grant from under them.
+A launch that finds too few rights is parked. The site asks the nearest holders, who commit locally
+and pay it directly; what they cannot pay goes on to the project's centre. Parked launches run again
+right after the transaction that brings their rights, so nothing takes a payment from under them.
 """
 
 import math
 from collections.abc import Callable
 from functools import partial
 
-from skerry.mapper import Parked, Postponed, replace
-from skerry.models.quota import NOTHING, Band, Rights, Source
+from skerry.mapper import Parked, Postponed, Transaction, replace
+from skerry.models.directory import Project
+from skerry.models.quota import Rights
 from skerry.models.size import Size
-from skerry.quota import edges
-from skerry.quota import rights as held
-from skerry.quota.drift import Drifts
-from skerry.quota.notes import MAX_WAITING, Note, Notice, Report, Want
-from skerry.quota.policy import Policy
-from skerry.quota.review import Chores, pool_to_repay, review
-from skerry.quota.step import Books, Step
-from skerry.quota.tree import Tree, is_pool
-from skerry.quota.waiting import (
-    BURST_GAP_MS,
-    POOL_PATIENCE_S,
-    Line,
-    Waiter,
-    ledger_unreachable,
-    refusal_for,
-)
-from skerry.runtime import Runtime
+from skerry.quota.habits import demand_after_launch
+from skerry.quota.notes import Envelope
+from skerry.quota.rights import Purse
+from skerry.quota.step import Site, Step, only_advice
+from skerry.quota.turn import Memory, Turn
+from skerry.quota.waiting import Line, Waiter
 from skerry.runtime.errors import Overloaded
 
+MAX_WAITING = 2048
 _NOW = -math.inf
-_NO_BAND = Band()
 
 
 class Holder:
-    def __init__(
-        self,
-        name: str,
-        tree: Tree,
-        policy: Policy,
-        runtime: Runtime,
-        wake_at: Callable[[str, float | None], None],
-    ) -> None:
-        """`wake_at` is like `Step.wakes`, for use inside the transactions of other services."""
-        self.name = name
-        self._tree, self._policy, self._runtime, self._wake_at = tree, policy, runtime, wake_at
-        self._drifts = Drifts()
-        self._lines: dict[str, Line] = {}
-        self._chores: dict[str, Chores] = {}
+    def __init__(self, site: Site, wake_by: Callable[[str, float], None]) -> None:
+        """`wake_by` is for use inside the transactions of other services."""
+        self._site, self._runtime, self._wake_by = site, site.runtime, wake_by
+        self._memories: dict[str, Memory] = {}
         self._running: Waiter | None = None
         self._is_parked_again = False
 
-    def spend(self, books: Books, project_id: str, unit: Size, least: int, most: int) -> int:
+    def spend(self, tx: Transaction, project_id: str, unit: Size, least: int, most: int) -> int:
         """Charge a launch inside its transaction, and return how many units it gets."""
-        rights = held.read_rights(books, project_id)
-        idle, waiter = held.idle(rights, books.restored_at), self._running
-        count = max(least, min(most, waiter.want.most)) if waiter else most
+        purse, waiter, policy = Purse(tx, project_id), self._running, self._site.policy
+        rights, memory = purse.rights, self._memory_of(project_id)
+        idle, demand = rights.idle, rights.demand
+        count = max(least, min(most, waiter.most)) if waiter else most
+        size = unit if count == 1 else unit * count
         if waiter is None:
             self._runtime.counts["quota_spends"] += 1
-        if not idle.covers(unit * count):
-            want = Want(0, unit, least, count)
+            self._note_draw(memory, size, 1)
+        if not idle.covers(size):
             if waiter is None or waiter.refusal is None:
-                is_burst = 0 <= books.now_ms - rights.launched_at_ms <= BURST_GAP_MS
-                raise self._postponed(project_id, want, is_burst)
-            if (count := want.count_within(idle)) < least:
+                raise self._postponed(project_id, unit, least, count)
+            if (count := unit.times_in(idle, count)) < least:
                 raise waiter.refusal
-        size, now_ms = unit * count, books.now_ms
-        launches = self._policy.launches(rights, now_ms) + count
-        rights = replace(rights, used=rights.used + size, launches=launches, launched_at_ms=now_ms)
-        books.put(rights)
-        self._watch(rights, books.restored_at)
+            size = unit * count
+        with only_advice(self._runtime):
+            demand = demand_after_launch(rights, tx.now_ms, policy)
+        purse.rights = replace(
+            rights, used=rights.used + size, demand=demand, launched_at_ms=tx.now_ms
+        )
+        self._finish(purse, memory)
         return count
 
-    def release(self, books: Books, project_id: str, size: Size) -> None:
-        rights, restored_at = held.read_rights(books, project_id), books.restored_at
-        rights = replace(rights, used=edges.beyond(rights.used, size), released_at_ms=books.now_ms)
-        draining = [lender for lender, source in rights.sources.items() if source.is_draining]
-        for lender in draining:
-            # In this very transaction, or the next launch could spend past a lowered limit.
-            rights = held.give_back(rights, restored_at, lender)
-            self._chores_of(project_id).to_tell[lender] = None
-        books.put(rights)
-        if draining:
-            self._wake_at(project_id, _NOW)
-        else:
-            self._watch(rights, restored_at)
+    def release(self, tx: Transaction, project_id: str, size: Size) -> None:
+        purse, memory = Purse(tx, project_id), self._memory_of(project_id)
+        purse.release(size)
+        self._note_draw(memory, size, -1)
+        self._finish(purse, memory)
+        if not purse.rights.used and tx.row(Project, project_id) is None:
+            self._wake_by(project_id, _NOW)
 
-    def charge(self, books: Books, project_id: str, size: Size) -> None:
-        rights = held.read_rights(books, project_id)
-        books.put(replace(rights, used=rights.used + size))
-        self._wake_at(project_id, _NOW)
+    def charge(self, tx: Transaction, project_id: str, size: Size) -> None:
+        purse = Purse(tx, project_id)
+        purse.inherit(size)
+        self._finish(purse, self._memory_of(project_id))
 
-    def receive(self, step: Step, note: Note) -> None:
-        if not isinstance(note, Notice):
-            return
-        project_id = note.project_id
-        rights = held.read_rights(step.books, project_id)
-        rights = held.pinned(rights, step.books.restored_at)
-        before = held.source_of(rights, note.sender)
-        if edge := edges.merged(before.edge, note.edge):
-            chores = self._chores_of(project_id)
-            chores.notices[note.sender] = note
-            if not is_pool(note.sender):
-                chores.granted += edge.granted - before.edge.granted
-            source = Source(edge, note.band, note.is_draining, before.pinned)
-            rights = held.with_source(rights, note.sender, source)
-            for pool in note.closed:
-                # A site that knows of the retirement drops that pool's notes without this record.
-                if pool in rights.sources or not self._tree.is_retired(pool):
-                    void = Source(edges.closed(held.source_of(rights, pool).edge))
-                    rights = held.with_source(rights, pool, void)
-            step.books.put(rights)
-        if line := self._lines.get(project_id):
-            self._hear_verdicts(line, note)
-        self.wake(step, project_id)
-
-    def undelivered(self, step: Step, note: Note) -> None:
-        line = self._lines.get(note.project_id)
-        if line is None or not isinstance(note, Report) or not note.wants:
-            return
-        if is_pool(note.receiver):
-            line.turn_to(self._tree.ledger_of(note.project_id))
-        else:
-            for want in note.each_want():
-                if waiter := line.waiters.get(want.ticket):
-                    waiter.refusal = ledger_unreachable(note.project_id, self.name, note.receiver)
-        self.wake(step, note.project_id)
+    def receive(self, step: Step, sender: str, envelope: Envelope) -> None:
+        project_id, site = envelope.project_id, self._site
+        is_party = site.atlas.is_site(sender) or sender == site.atlas.ledger_of(project_id)
+        if is_party and site.name not in envelope.era.retired and self._may_exist(step, project_id):
+            turn = Turn(site, step, project_id, self._memory_of(project_id))
+            turn.receive(sender, envelope)
+            turn.close()
 
     def wake(self, step: Step, project_id: str) -> None:
-        rights = held.read_rights(step.books, project_id)
-        line = self._tend(project_id, step.now)
-        step.wakes[self.name, project_id] = None
-        if line:
-            idle = held.idle(rights, step.books.restored_at)
-            if any(waiter.can_run(idle) for waiter in line.waiters.values()):
-                step.resumes[project_id] = idle
-                return
-        chores = self._chores.pop(project_id, None) or Chores()
-        if line:
-            self._plan_ask(step, rights, line, chores)
-        else:
-            chores.is_drifting = (
-                self._drifts.take_if_due(project_id, step.now) and not chores.notices
-            )
-        rights = review(step, self.name, rights, chores, self._tree, self._policy)
-        if line is None:
-            patience_s = self._patience(rights, step.books.restored_at)
-            # Having just spoken, it waits for an answer or for the next launch or delete.
-            self._drifts.note(project_id, None if chores.is_drifting else patience_s, step.now)
-            step.wakes[self.name, project_id] = self._drifts.due(project_id)
+        memory = self._memory_of(project_id)
+        if memory.line or self._may_exist(step, project_id):
+            return Turn(self._site, step, project_id, memory).close()
+        del self._memories[project_id]
+        step.wakes[project_id] = None
+        if not (purse := Purse(step.tx, project_id)).rights.used:
+            purse.forget()
 
     def resume(self, project_id: str, idle: Size) -> None:
-        """Run the launches that can now be decided. Call it outside a transaction, then `wake`."""
-        line = self._lines.get(project_id)
+        line = self._memory_of(project_id).line
         if line is None:
             return
-        for waiter in line.in_turn():
-            if not waiter.can_run(idle):
-                continue
-            self._running, self._is_parked_again = waiter, False
-            try:
-                if not waiter.parked.done:
-                    waiter.parked.retry()
-            finally:
-                self._running = None
-            if not self._is_parked_again:
-                del line.waiters[waiter.want.ticket]
-                size = NOTHING if waiter.refusal else waiter.want.size
-                idle, line.served = edges.beyond(idle, size), line.served + size
+        still_waiting = []
+        for waiter in list(line.waiters):
+            self._running, self._is_parked_again = waiter, True
+            if waiter.refusal or idle.covers(waiter.size):
+                idle = idle - waiter.size if idle.covers(waiter.size) else idle
+                self._is_parked_again = False
+                waiter.parked.retry()
+            if self._is_parked_again:
+                still_waiting.append(waiter)
+        self._running = None
+        line.keep(still_waiting)
 
-    def _watch(self, rights: Rights, restored_at: int) -> None:
+    def _may_exist(self, step: Step, project_id: str) -> bool:
+        """A new project may launch here before its record comes. A late note revives no old one."""
+        if step.tx.row(Project, project_id):
+            return True
+        if rights := step.tx.get(Rights, project_id):
+            return not rights.has_seen_project
+        return project_id in self._memories and self._memories[project_id].line is not None
+
+    def _memory_of(self, project_id: str) -> Memory:
+        return self._memories.get(project_id) or self._memories.setdefault(project_id, Memory())
+
+    def _note_draw(self, memory: Memory, size: Size, sign: int) -> None:
+        with only_advice(self._runtime):
+            now = self._runtime.clock.monotonic()
+            memory.habits.note_draw(size, sign, now, self._site.policy)
+
+    def _finish(self, purse: Purse, memory: Memory) -> None:
         """After a launch or a delete, see to it that whoever should hear of it does."""
-        project_id = rights.project_id
-        if project_id in self._lines:
-            if self._running is None:
-                self._wake_at(project_id, _NOW)
+        purse.save()
+        rights = purse.rights
+        if purse.owes_statement:
+            memory.state_at = _NOW
+        if self._running:
             return
-        patience_s = self._patience(rights, restored_at)
-        if self._drifts.note(project_id, patience_s, self._runtime.clock.monotonic()):
-            self._wake_at(project_id, self._drifts.due(project_id))
+        if memory.line or purse.owes_statement:
+            return self._wake_by(rights.project_id, _NOW)
+        now = self._runtime.clock.monotonic()
+        if (report_at := memory.watch(self._site, rights, now)) < math.inf:
+            self._wake_by(rights.project_id, report_at)
 
-    def _patience(self, rights: Rights, restored_at: int) -> float | None:
-        idle, band, direct = held.idle_by_lender(rights, restored_at), _NO_BAND, NOTHING
-        for lender, source in rights.sources.items():
-            if not is_pool(lender):
-                band, direct = source.band, idle[lender]
-        patience_s = self._policy.site_patience(rights, direct, band)
-        if patience_s != 0 and pool_to_repay(rights, idle):
-            return self._policy.repay_patience_s
-        return patience_s
-
-    def _postponed(self, project_id: str, want: Want, is_burst: bool) -> Exception:
-        line = self._lines.get(project_id)
+    def _postponed(self, project_id: str, unit: Size, least: int, most: int) -> Exception:
+        line = self._memory_of(project_id).line
         if self._running is None and line and len(line.waiters) >= MAX_WAITING:
             return Overloaded(
                 f"{MAX_WAITING} launches of project {project_id} are already waiting for quota "
-                f"at {self.name}. Nothing was done. Try again in a second."
+                f"at {self._site.name}. Nothing was done. Try again in a second."
             )
-        return Postponed(partial(self._park, project_id, want, is_burst))
+        return Postponed(partial(self._park, project_id, unit, least, most))
 
-    def _park(self, project_id: str, want: Want, is_burst: bool, parked: Parked) -> None:
+    def _park(self, project_id: str, unit: Size, least: int, most: int, parked: Parked) -> None:
         if waiter := self._running:
-            waiter.want, waiter.parked = replace(want, ticket=waiter.want.ticket), parked
-            self._is_parked_again = True
+            waiter.unit, waiter.least, waiter.most, self._is_parked_again = unit, least, most, True
             return
-        now = self._runtime.clock.monotonic()
-        if project_id not in self._lines:
-            pool = self._tree.pool_near(self.name) if self._policy.uses_pools else None
-            # Random, so that a verdict meant for an earlier leader's launch cannot hit one here.
-            first_ticket = self._runtime.random.getrandbits(61)
-            lender = pool or self._tree.ledger_of(project_id)
-            self._lines[project_id] = Line(lender, first_ticket, now)
-        line = self._lines[project_id]
-        if is_burst or line.waiters:
-            line.note_burst()
-        ticket, line.next_ticket = line.next_ticket, line.next_ticket + 1
-        waiter = Waiter(replace(want, ticket=ticket), parked, now)
-        line.waiters[ticket] = waiter
+        memory = self._memory_of(project_id)
+        line = memory.line = memory.line or Line.begin(self._runtime.random)
+        line.add(unit, least, most, parked, self._runtime.clock.monotonic())
+        memory.habits.has_missed = True
         self._runtime.counts["quota_waits"] += 1
-        self._wake_at(project_id, _NOW)
-
-    def _hear_verdicts(self, line: Line, notice: Notice) -> None:
-        if notice.is_short:
-            line.turn_to(self._tree.ledger_of(notice.project_id))
-        for verdict in notice.verdicts:
-            if waiter := line.waiters.get(verdict.ticket):
-                if verdict.count:
-                    waiter.want = replace(waiter.want, most=verdict.count)
-                else:
-                    waiter.refusal = refusal_for(verdict, waiter.want, notice.project_id)
-
-    def _tend(self, project_id: str, now: float) -> Line | None:
-        """The project's line, rid of launches that the store has ended, or None if it is empty."""
-        line = self._lines.get(project_id)
-        if line is None:
-            return None
-        ledger = self._tree.ledger_of(project_id)
-        for ticket, waiter in list(line.waiters.items()):
-            if waiter.parked.done:
-                del line.waiters[ticket]
-            elif now >= waiter.gives_up_at and waiter.refusal is None:
-                waiter.refusal = ledger_unreachable(project_id, self.name, ledger)
-        if not line.waiters:
-            del self._lines[project_id]
-            return None
-        if now >= line.since + POOL_PATIENCE_S:
-            line.turn_to(ledger)
-        return line
-
-    def _plan_ask(self, step: Step, rights: Rights, line: Line, chores: Chores) -> None:
-        is_far, restored_at = not is_pool(line.lender), step.books.restored_at
-        idle, chores.wanted_from = held.idle(rights, restored_at), line.lender
-        if is_far:
-            chores.wants, chores.expects = line.wants, line.served if line.is_stream else NOTHING
-        else:
-            pooled = held.idle_by_lender(rights, restored_at).get(line.lender, NOTHING)
-            chores.wants = line.lacks(edges.beyond(idle, pooled))
-            chores.expects = line.rest_of_burst() if line.is_burst else NOTHING
-        is_foreseen = not is_far and line.asked_ahead.covers(line.served + line.size)
-        basis = line.asked_with if is_foreseen else (chores.wants, chores.expects, idle)
-        is_recalled = any(notice.is_recall for notice in chores.notices.values())
-        if is_recalled or step.now >= line.next_ask_at(basis):
-            line.asked_at, line.asked_with, line.asks = step.now, basis, line.asks + 1
-            chores.to_tell[line.lender] = None
-            if chores.expects:
-                line.asked_ahead = line.served + line.size + chores.expects
-        for waiter in line.waiters.values() if is_far else ():
-            self._runtime.counts["quota_far_waits"] += not waiter.is_far
-            waiter.is_far = True
-        due = min(line.next_ask_at(basis), *(w.gives_up_at for w in line.waiters.values()))
-        due = due if is_far else min(due, line.since + POOL_PATIENCE_S)
-        step.wakes[self.name, rights.project_id] = due
-
-    def _chores_of(self, project_id: str) -> Chores:
-        return self._chores.setdefault(project_id, Chores())
+        self._wake_by(project_id, _NOW)

@@ -1,150 +1,182 @@
-"""The two messages of the escrow protocol.
+"""The messages of the quota protocol. Any of them may be lost, repeated or overtaken.
 
-Each carries its sender's totals and is sent only after they are committed, so a note may be lost,
-repeated or overtaken without making or losing a right.
+Those that move or count rights carry totals, and leave only after a commit. The rest are advice:
+they leave at once, and a wrong one can cost time but no right.
 """
 
-from collections.abc import Iterator
-
 import msgspec
-from msgspec.structs import astuple
 
-from skerry.models.quota import NOTHING, UNLIMITED, Band, Edge
+from skerry.models.quota import NOTHING, Appointment, Era
 from skerry.models.size import Size
 
-MAX_COUNT = 2**20
-MAX_WAITING = 2048
 # Leaves room to add, within MessagePack's 64 bits.
-_LARGEST = Size(2**62, 2**62, 2**62)
+_LARGEST = Size(2**60, 2**60, 2**60)
 
 
-class Want(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A waiting launch: between `least` and `most` times `unit`."""
-
-    ticket: int
-    unit: Size
-    least: int = 1
-    most: int = 1
-    copies: int = 1
-    """On the wire, a run of like launches with consecutive tickets is one want."""
-
-    @property
-    def size(self) -> Size:
-        return self.unit * self.most
-
-    def count_within(self, rights: Size) -> int:
-        units = zip(astuple(rights), astuple(self.unit), strict=True)
-        return min([self.most, *(held // each for held, each in units if each > 0)])
+class _Note(msgspec.Struct, array_like=True, gc=False, tag=True):
+    pass
 
 
-class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Why a want is not met in full.
+class Ask(_Note):
+    """Pay `site`. Whoever cannot pay all of `need` passes the rest on to the centre."""
 
-    With a `count`, that many were granted. Without, it is refused: because the `silent` sites did
-    not answer, or, if there are none, because only `free` of `limit` is left in the whole fleet.
-    """
+    site: str
+    incarnation: int
+    amount: Size
+    need: Size = NOTHING
+    ticket: int = 0
+    """The newest launch that was waiting at the site."""
+    order: int = 0
+    """Set if the centre has booked this payment."""
+    hops: int = 0
+    is_blind: bool = False
+    """The site knew of no holder, so its hub may try those that it knows."""
+    is_hedged: bool = False
+    """The site has asked the centre too."""
+    is_stuck: bool = False
+    """An earlier ask came to nothing, so only a census can settle this one."""
+    is_forced: bool = False
+    """Pay even from what is kept for launches that are still short themselves."""
 
-    ticket: int
-    count: int
-    silent: tuple[str, ...]
-    free: Size
+
+class Pay(_Note):
+    total: Size
+    payer_incarnation: int
+    payee_incarnation: int
+    order: int = 0
+    booked: Size = NOTHING
+
+
+class Report(_Note):
+    """A site's position, for the centre."""
+
+    site: str
+    incarnation: int
+    spare: Size
+    """Its idle rights, less what it keeps for its reserve and its launches. It may be negative."""
+    used: Size
+    demand: float
+    draws: list[Size]
+    orders: list[int]
+    """The booked payments, to it or from it, that are new in these figures."""
+
+
+class Hints(_Note):
+    """The nearest sites that are meant to have spare rights, and how many."""
+
+    holders: list[tuple[str, Size]]
+    wants_report: bool = False
+
+
+class Count(_Note):
+    """A census: state your use, and pay the centre up to `recall`."""
+
+    census: int
+    incarnation: int
+    recall: Size
+
+
+class Counted(_Note):
+    census: int
+    used: Size
+    idle: Size
+    wants: list[Size]
+    """What its waiting launches need, oldest first."""
+
+
+class Standing(_Note):
+    """The ledger's word to the centre. It answers a census, unless that is 0."""
+
+    census: int
     limit: Size
+    free: Size
+    reserves: dict[str, Size]
+    sites: list[str]
 
 
-class _Note(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Verdict(_Note):
+    """What a census found, for the launches up to `ticket`, which all arrived before it began."""
+
+    ticket: int
+    limit: Size | None
+    """None if the ledger did not answer."""
+    elsewhere: Size
+    """At least this much was used or reserved at other sites."""
+    reserves: list[str]
+    silent: list[str]
+    is_hopeless: bool = False
+    """Every other site has been asked, and the silent ones are known to be out of reach."""
+
+
+class Notice(_Note):
+    """The ledger's copy of a site's account."""
+
+    stamp: int
+    incarnation: int
+    minted: Size
+    burnt: Size
+    reserve: Size
+    counted_era: int
+    """The latest era whose recount has ended."""
+    is_counted: bool
+    """Whether the ledger has the site's count for the present era, or needs none."""
+    has_counted_site: bool
+    """Whether the present era's recount has ended, with this site's count in it."""
+    order: int = 0
+    booked: Size = NOTHING
+
+
+class Statement(_Note):
+    """A site's totals, for the ledger."""
+
+    incarnation: int
+    minted: Size
+    burnt: Size
+    count: Size | None
+    """Its trades before this era, with its inherited use. None while that use is unknown."""
+    payees: list[str]
+    """Whom it paid in earlier eras, since the last recount that ended."""
+    has_declared: bool
+    """It is waiting to hear that the inherited use in its count was included."""
+    needs_recount: bool
+    """It has inherited more since it counted."""
+
+
+class Recount(_Note):
+    """Rights seem to be missing, or pairs have piled up."""
+
+
+class Appoint(_Note):
+    """Make this site the centre, in place of the one on the envelope."""
+
+    site: str
+
+
+Note = (
+    Ask
+    | Pay
+    | Report
+    | Hints
+    | Count
+    | Counted
+    | Standing
+    | Verdict
+    | Notice
+    | Statement
+    | Recount
+    | Appoint
+)
+BINDING = (Pay, Counted, Standing, Verdict, Notice, Statement)
+
+
+class Envelope(msgspec.Struct, array_like=True, gc=False):
+    """Notes about one project, with the era and the centre that their sender knows."""
+
     project_id: str
-    sender: str
-    receiver: str
-    edge: Edge
+    era: Era
+    centre: Appointment
+    notes: list[Note]
 
 
-class Report(_Note, frozen=True, tag=0):
-    """From a holder to its lender. It replaces every earlier report."""
-
-    idle: Size = NOTHING
-    owed: Size = NOTHING
-    """Use that no rights cover, as after a restore. The lender must cover it."""
-    wants: tuple[Want, ...] = ()
-    demand: float = 0.0
-    is_drifting: bool = False
-    """Its idle rights have left their band, so it asks for a top-up, a trim or a new band."""
-    is_unsure: bool = False
-    """The holder was restored, and needs the lender's totals before it can do anything."""
-    answers: int = 0
-    """The stamp of a recall, after which the holder gave back all that was idle."""
-    silent: tuple[str, ...] = ()
-    """The sites that kept a pool from answering in full."""
-    expects: Size = NOTHING
-    """Launches keep coming, and will probably want this much more. A hint."""
-    repaid: dict[str, Size] = {}
-    """With a site's answer: all that it has returned, by lender."""
-    borrowers: dict[str, tuple[Size, Size]] = {}
-    """With a pool's answer: what each site in its debt has returned to it, and to the ledger."""
-
-    def each_want(self) -> Iterator[Want]:
-        for run in self.wants:
-            for ticket in range(run.ticket, run.ticket + run.copies):
-                yield Want(ticket, run.unit, run.least, run.most)
-
-
-class Notice(_Note, frozen=True, tag=1):
-    """From a lender to a holder."""
-
-    band: Band = Band()
-    share: Size | None = None
-    """For a pool: what each of its sites should hold ahead of any need."""
-    is_trim: bool = False
-    """Give back what is idle beyond the band's target."""
-    is_recall: bool = False
-    """Give back all that is idle, and say so."""
-    is_draining: bool = False
-    is_short: bool = False
-    """The pool cannot meet every want."""
-    is_awaited: bool = False
-    """It answers a want."""
-    verdicts: tuple[Verdict, ...] = ()
-    closed: tuple[str, ...] = ()
-    """Pools at retired sites. What they lent is void, and is owed to the ledger instead."""
-
-
-Note = Report | Notice
-
-
-def is_urgent(note: Note) -> bool:
-    """Whether a launch or an operator may be waiting for it."""
-    if isinstance(note, Report):
-        return bool(note.wants or note.answers or note.is_unsure or note.owed)
-    return note.is_recall or note.is_short or note.is_awaited
-
-
-def is_plain_ask(note: Note) -> bool:
-    """Whether it asks for rights, and has no other news for the lender than its totals."""
-    if not isinstance(note, Report):
-        return False
-    return bool(note.wants) and not (note.answers or note.is_unsure or note.is_drifting)
-
-
-def is_replaceable(note: Note) -> bool:
-    """Whether a later note on its edge says all that this one does."""
-    if isinstance(note, Report):
-        return not (note.answers or note.is_drifting)
-    return not (note.verdicts or note.is_short or note.is_trim or note.share)
-
-
-def is_well_formed(note: Note) -> bool:
-    edge = note.edge
-    sizes = [edge.returned, edge.balance]
-    if isinstance(note, Notice):
-        sizes += [*astuple(note.band), note.share or NOTHING]
-    else:
-        sizes += [note.idle, note.owed, note.expects, *(want.unit for want in note.wants)]
-        if not 0 <= note.demand <= UNLIMITED:
-            return False
-        if sum(abs(want.copies) for want in note.wants) > MAX_WAITING:
-            return False
-        if not all(0 <= want.ticket <= _LARGEST.cores for want in note.wants):
-            return False
-        if not all(0 < want.least <= want.most <= MAX_COUNT for want in note.wants):
-            return False
-    is_in_range = all(size.covers(NOTHING) and _LARGEST.covers(size) for size in sizes)
-    return is_in_range and 0 <= edge.stamp <= _LARGEST.cores
+def are_totals(*sizes: Size) -> bool:
+    return all(_LARGEST.covers(size) and size.covers(NOTHING) for size in sizes)

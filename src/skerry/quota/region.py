@@ -1,37 +1,28 @@
-"""The quota service of a region's node: its ledgers, and changes of limit."""
+"""The quota service of a region's node: its ledgers, and changes of limits and reserves."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
 from msgspec.structs import astuple
 
 from skerry.directory import Tokens, project_region
-from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.directory import Project
-from skerry.models.quota import UNLIMITED, Ledger, NoticedRestore
+from skerry.models.quota import NOTHING, UNLIMITED, Ledger, NoticedRestore
 from skerry.models.size import Size
 from skerry.net.rpc import any_node
-from skerry.net.topology import Identity
+from skerry.quota import upgrade
+from skerry.quota.atlas import Atlas
 from skerry.quota.desk import Desk
-from skerry.quota.ledger import Ledgers, read_ledger, settled
-from skerry.quota.policy import Policy, guarded
-from skerry.quota.tree import Tree
-from skerry.quota.usage import (
-    READ_LEDGER,
-    READ_LIMITS,
-    SURVEY,
-    Holding,
-    Inquiry,
-    Limits,
-    Usage,
-    ledger_usage,
-    survey_region,
-)
-from skerry.runtime.errors import Invalid, NotFound, SkerryError
+from skerry.quota.ledger import Books, Ledgers, read_ledger
+from skerry.quota.step import Step
+from skerry.quota.usage import READ_LEDGER, Inquiry, LedgerView, Limits, ledger_view
+from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 
 MAX_LIMIT = 2**31 - 1
-# After a restore every ledger polls every site, so a new leader takes them one at a time.
+# After a restore every ledger asks every site, so a new leader takes them one at a time.
 RECOUNT_GAP_S_PER_SITE = 0.001
 
 
@@ -56,72 +47,99 @@ class LimitChange(msgspec.Struct, frozen=True, array_like=True):
         return Size(*(old if new is None else UNLIMITED if new < 0 else new for old, new in pairs))
 
 
-SET_LIMITS: Procedure[LimitChange, Limits] = Procedure("quota.set_limits", LimitChange, Limits)
+class ReserveChange(msgspec.Struct, frozen=True, array_like=True):
+    token: str
+    project_id: str
+    site: str
+    reserve: Size
+
+
+SET_LIMITS: Procedure[LimitChange, Limits] = Procedure("quota.change_limits", LimitChange, Limits)
+SET_RESERVE: Procedure[ReserveChange, None] = Procedure("quota.set_reserve", ReserveChange, None)
 
 
 class RegionQuota:
-    def __init__(self, homes: Homes, tokens: Tokens, policy: Policy | None = None) -> None:
+    def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._tokens = homes, tokens
-        self._tree = tree = Tree(homes.topology, partial(project_region, homes.topology))
-        advice = guarded(policy or Policy(), homes.runtime)
-        self._desk = Desk(homes, tree, lambda: [Ledgers(homes.group, tree, advice)])
+        self._atlas = atlas = Atlas(homes.topology, partial(project_region, homes.topology))
+        self._desk = Desk(homes, lambda: Ledgers(homes.group, atlas))
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
-        homes.serve_read(READ_LIMITS, self._read_limits, any_node)
+        homes.serve_write(SET_RESERVE, self._set_reserve, any_node)
         homes.serve_read(READ_LEDGER, self._read_ledger, any_node)
-        homes.rpc.serve(SURVEY, self._survey, any_node)
-        homes.while_leading(self._lead)
+        homes.while_leading(partial(self._desk.lead, self._take_up))
 
-    async def _lead(self) -> None:
-        regions = self._homes.topology.regions
-        await asyncio.gather(
-            self._desk.lead(lambda: [region.name for region in regions()]), self._take_up_pending()
-        )
-
-    async def _take_up_pending(self) -> None:
+    async def _take_up(self) -> None:
         homes = self._homes
-        try:
-            pending = await homes.write_now(self._pending_projects)
-        except SkerryError:
-            return  # Deposed already; the next leader does it.
-        for project_id in pending:
-            self._desk.nudge(homes.group, project_id)
+        while True:
+            try:
+                unfinished = await homes.write_now(self._unfinished)
+                break
+            except SkerryError:
+                await asyncio.sleep(upgrade.ASK_EVERY_S)
+        for project_id in unfinished:
+            self._desk.wake_by(project_id)
             await asyncio.sleep(RECOUNT_GAP_S_PER_SITE * len(homes.topology.sites()))
 
-    def _pending_projects(self, tx: Transaction) -> list[str]:
+    def _unfinished(self, tx: Transaction) -> list[str]:
         if tx.restored_at and tx.get(NoticedRestore, tx.restored_at) is None:
-            # A limit may have been raised since the backup, so none is known to be enforced.
             for project in tx.query(Project).all():
-                if self._tree.ledger_of(project.id) == self._homes.group:
-                    ledger = read_ledger(tx, project.id)
-                    if ledger.counted_at < tx.restored_at:
-                        unknown = Size(UNLIMITED, UNLIMITED, UNLIMITED)
-                        tx.put(settled(replace(ledger, enforced=unknown), tx.restored_at))
+                if self._atlas.ledger_of(project.id) == self._homes.group:
+                    tx.put(read_ledger(tx, project.id))
             tx.put(NoticedRestore(restored_at=tx.restored_at))
-        return [ledger.project_id for ledger in tx.query(Ledger).where(pending=True)]
+        return [
+            ledger.project_id
+            for ledger in tx.query(Ledger)
+            if ledger.is_counting
+            or ledger.enforced != ledger.limit
+            or ledger.incarnation < tx.restored_at
+            or not ledger.limit.covers(ledger.out)
+            or tx.row(Project, ledger.project_id) is None
+        ]
 
     def _set_limits(self, tx: Transaction, change: LimitChange) -> Limits:
         self._tokens.check(change.token).require("admin")
-        ledger = self._ledger(tx, change.project_id)
-        limit = change.applied_to(ledger.limit)
-        ledger = replace(ledger, limit=limit, epoch=ledger.epoch + 1, blocked_by=())
-        ledger = tx.put(settled(ledger, tx.restored_at))
-        self._desk.nudge(self._homes.group, ledger.project_id)
-        return Limits.of(ledger)
 
-    def _read_limits(self, reader: Reader, inquiry: Inquiry) -> Limits:
+        def edit(books: Books) -> None:
+            books.set_limit(change.applied_to(books.ledger.limit))
+
+        return Limits.of(self._change(tx, change.project_id, edit))
+
+    def _set_reserve(self, tx: Transaction, change: ReserveChange) -> None:
+        self._tokens.check(change.token).require("admin")
+        if not self._atlas.is_site(change.site):
+            raise NotFound(f"There is no site {change.site[:100]!r}.")
+        if not (change.reserve.covers(NOTHING) and max(astuple(change.reserve)) <= MAX_LIMIT):
+            raise Invalid(f"Each part of a reserve must be from 0 to {MAX_LIMIT}.")
+        self._change(
+            tx,
+            change.project_id,
+            lambda b: b.set_reserve(change.site, change.reserve),
+        )
+
+    def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
+        self._require_project(tx, project_id)
+        if not self._desk.is_upgraded(tx):
+            raise upgrade.not_upgraded(self._homes.group)
+        step = Step(tx, self._homes.runtime.clock.monotonic())
+        books = Books(step, self._atlas, project_id)
+        edit(books)
+        live = (size for site, size in books.ledger.reserves.items() if self._atlas.is_site(site))
+        if not books.ledger.limit.covers(reserved := sum(live, NOTHING)):
+            raise Conflict(
+                f"The project's reserves would come to {reserved.instances} instances, "
+                f"{reserved.cores} cores and {reserved.ram_mb} MB, which is more than its limit. "
+                "Nothing was changed. Shrink a reserve, or raise the limit."
+            )
+        books.close()
+        self._desk.follow_up(step)
+        return books.ledger
+
+    def _read_ledger(self, reader: Reader, inquiry: Inquiry) -> LedgerView:
         self._tokens.check(inquiry.token).require("reader", inquiry.project_id)
-        return Limits.of(self._ledger(reader, inquiry.project_id))
+        self._require_project(reader, inquiry.project_id)
+        return ledger_view(reader, inquiry.project_id)
 
-    def _read_ledger(self, reader: Reader, inquiry: Inquiry) -> Usage:
-        self._tokens.check(inquiry.token).require("reader", inquiry.project_id)
-        return ledger_usage(reader, self._ledger(reader, inquiry.project_id))
-
-    async def _survey(self, _peer: Identity, inquiry: Inquiry) -> list[Holding]:
-        self._tokens.check(inquiry.token).require("reader", inquiry.project_id)
-        return await survey_region(self._homes, self._tree, inquiry)
-
-    def _ledger(self, reader: Reader, project_id: str) -> Ledger:
-        is_homed_here = self._tree.ledger_of(project_id) == self._homes.group
+    def _require_project(self, reader: Reader, project_id: str) -> None:
+        is_homed_here = self._atlas.ledger_of(project_id) == self._homes.group
         if not is_homed_here or reader.get(Project, project_id) is None:
             raise NotFound(f"There is no project {project_id[:100]!r}.")
-        return read_ledger(reader, project_id)

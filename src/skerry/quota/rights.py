@@ -1,101 +1,174 @@
-"""A site's rights to one project's quota.
+"""A site's rights to one project's quota: the rules that keep the limit, at the site's end.
 
-A launch commits only if `used` stays within the balances that the site is sure of. Each right in
-use counts against one edge, and an edge gets back only its own idle rights, except at the ledger's
-recall. Otherwise a site would repay its pool with the ledger's rights, and ask for those again.
+A site spends and pays only idle rights, and a payment is debited before it is sent. So trades make
+no rights, though they can lose some. To find those, the ledger begins a new era and recounts: each
+site states what it had traded as it entered, and from then on refuses the old era's payments.
+
+A restored site has forgotten what it paid, so it keeps no rights and no pairs. Its servers are
+`inherited`: they need no rights, and free none, until a recount has included them.
 """
 
-from skerry.mapper import replace
-from skerry.models.quota import NOTHING, Rights, Source
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.directory import Project
+from skerry.models.quota import NOTHING, Appointment, Era, Keeps, Pair, Rights
 from skerry.models.size import Size
-from skerry.quota import edges
-from skerry.quota.step import Books
-from skerry.quota.tree import is_pool
-
-_NO_SOURCE = Source()
+from skerry.quota import upgrade
+from skerry.quota.notes import Notice, Pay, Statement, are_totals
 
 
-def read_rights(books: Books, project_id: str) -> Rights:
-    return books.get(Rights, project_id) or Rights(project_id=project_id)
+def read_rights(reader: Reader, project_id: str) -> Rights:
+    return _after_restores(reader, _stored(reader, project_id))
 
 
-def source_of(rights: Rights, lender: str) -> Source:
-    return rights.sources.get(lender, _NO_SOURCE)
+def _stored(reader: Reader, project_id: str) -> Rights:
+    return reader.get(Rights, project_id) or upgrade.former_rights(reader, project_id)
 
 
-def with_source(rights: Rights, lender: str, source: Source) -> Rights:
-    return replace(rights, sources={**rights.sources, lender: source})
-
-
-def idle(rights: Rights, restored_at: int) -> Size:
-    return edges.beyond(_held(rights, restored_at), rights.used)
-
-
-def idle_by_lender(rights: Rights, restored_at: int) -> dict[str, Size]:
-    """Pinned use stays on the pool's edge; the rest takes the ledger's rights first."""
-    found, unplaced = {}, rights.used
-    for lender, source in rights.sources.items():
-        free = _balance(source, restored_at)
-        if source.pinned:
-            pinned = source.pinned.at_most(free).at_most(unplaced)
-            free, unplaced = free - pinned, unplaced - pinned
-        found[lender] = free
-    for lender in sorted(found, key=is_pool):
-        placed = unplaced.at_most(found[lender])
-        found[lender], unplaced = found[lender] - placed, unplaced - placed
-    return found
-
-
-def pinned(rights: Rights, restored_at: int) -> Rights:
-    """Record which use is on the pool's edge, before a change of balances could move it."""
-    for lender, free in idle_by_lender(rights, restored_at).items():
-        if is_pool(lender):
-            source = rights.sources[lender]
-            in_use = _balance(source, restored_at) - free
-            rights = with_source(rights, lender, replace(source, pinned=in_use))
-    return rights
-
-
-def is_sure(rights: Rights, restored_at: int) -> bool:
-    """Whether it is sure of every edge over which it remembers a grant."""
-    granting = (source.edge for source in rights.sources.values() if source.edge.granted)
-    return all(edges.is_sure(edge, restored_at) for edge in granting)
-
-
-def owed(rights: Rights, restored_at: int) -> Size:
-    if not is_sure(rights, restored_at):
-        return NOTHING
-    return edges.beyond(rights.used, _held(rights, restored_at))
-
-
-def give_back(rights: Rights, restored_at: int, lender: str, keep: Size = NOTHING) -> Rights:
-    amount = edges.beyond(idle_by_lender(rights, restored_at)[lender], keep)
-    return _returning(rights, lender, amount)
-
-
-def give_back_all(rights: Rights, restored_at: int, lender: str) -> Rights:
-    """Return as much as is idle on any edge, by moving use onto the others.
-
-    A site answers its pool and the ledger at different moments. What a delete frees on the pool's
-    edge between the two would otherwise count as used, and a launch could get a false 403.
-    """
-    balance = _balance(rights.sources[lender], restored_at)
-    return _returning(rights, lender, idle(rights, restored_at).at_most(balance))
-
-
-def _returning(rights: Rights, lender: str, amount: Size) -> Rights:
-    if not amount:
+def _after_restores(reader: Reader, rights: Rights) -> Rights:
+    if rights.incarnation == reader.restored_at:
         return rights
-    source = rights.sources[lender]
-    return with_source(rights, lender, replace(source, edge=edges.returning(source.edge, amount)))
+    return Rights(
+        project_id=rights.project_id,
+        used=rights.used,
+        inherited=rights.used,
+        era=rights.era,
+        incarnation=reader.restored_at,
+        centre=rights.centre,
+        has_seen_project=rights.has_seen_project,
+    )
 
 
-def _balance(source: Source, restored_at: int) -> Size:
-    return source.edge.balance if edges.is_sure(source.edge, restored_at) else NOTHING
+class Purse:
+    """One project's rights, inside one transaction. Nothing is kept until `save`."""
 
+    __slots__ = ("_saved", "_tx", "owes_statement", "rights")
 
-def _held(rights: Rights, restored_at: int) -> Size:
-    total = NOTHING
-    for source in rights.sources.values():
-        total += _balance(source, restored_at)
-    return total
+    def __init__(self, tx: Transaction, project_id: str) -> None:
+        self._tx, self._saved = tx, _stored(tx, project_id)
+        self.rights = _after_restores(tx, self._saved)
+        self.owes_statement = self.rights is not self._saved
+        if self.owes_statement:
+            self._drop_pairs()
+            self.save()
+
+    def save(self) -> None:
+        if (rights := self.rights) is not self._saved:
+            if not rights.has_seen_project and self._tx.row(Project, rights.project_id):
+                rights = replace(rights, has_seen_project=True)
+            self._saved = self.rights = self._tx.put(rights)
+
+    def forget(self) -> None:
+        self._drop_pairs()
+        self._tx.delete(self.rights)
+
+    def release(self, size: Size) -> None:
+        rights = self.rights
+        self.rights = replace(
+            rights, used=rights.used.beyond(size), inherited=rights.inherited.beyond(size)
+        )
+        self._drain()
+
+    def inherit(self, size: Size) -> None:
+        rights = self.rights
+        self.rights = replace(rights, used=rights.used + size, inherited=rights.inherited + size)
+        self.owes_statement = True
+
+    def follow(self, era: Era, centre: Appointment) -> None:
+        rights = self.rights
+        if centre.stamp > rights.centre.stamp:
+            rights = self.rights = replace(rights, centre=centre)
+        if era.number > rights.era.number:
+            self.rights = replace(rights, era=era, traded_before=rights.traded, declared=None)
+            self._drain()
+
+    def pay(self, payee: str, incarnation: int, amount: Size) -> Pay | None:
+        pair, rights = self._pair(payee, incarnation), self.rights
+        if pair is None:
+            return None
+        if amount := amount.at_least(NOTHING).at_most(rights.idle.beyond(rights.idle_reserve)):
+            pair = self._tx.put(replace(pair, paid=pair.paid + amount))
+            self.rights = replace(rights, traded=rights.traded - amount)
+        return Pay(pair.paid, rights.incarnation, incarnation)
+
+    def take(self, payer: str, era: Era, pay: Pay) -> Size:
+        """Returns what was new in the payment."""
+        rights = self.rights
+        is_mine = (era.number, pay.payee_incarnation) == (rights.era.number, rights.incarnation)
+        pair = self._pair(payer, pay.payer_incarnation) if is_mine else None
+        if pair is None or not are_totals(pay.total, rights.idle + pay.total):
+            return NOTHING
+        if amount := pay.total.beyond(pair.received):
+            self._tx.put(replace(pair, received=pair.received + amount))
+            self.rights = replace(rights, traded=rights.traded + amount)
+            self._drain()
+        return amount
+
+    def burn(self, amount: Size) -> None:
+        rights = self.rights
+        if amount := amount.at_least(NOTHING).at_most(rights.idle.beyond(rights.idle_reserve)):
+            self.rights, self.owes_statement = replace(rights, burnt=rights.burnt + amount), True
+
+    def hear(self, era: Era, notice: Notice) -> Size:
+        """Returns what was newly minted."""
+        rights = self.rights
+        if era != rights.era or notice.incarnation != rights.incarnation:
+            self.owes_statement = True
+            return NOTHING
+        amount = notice.minted.beyond(rights.minted)
+        if notice.stamp > rights.heard:
+            rights = replace(rights, heard=notice.stamp, reserve=notice.reserve)
+            self._drop_pairs(before_era=notice.counted_era)
+        if amount:
+            rights = replace(rights, minted=rights.minted + amount)
+        if notice.has_counted_site and (declared := rights.declared):
+            rights = replace(
+                rights,
+                traded=rights.traded + declared,
+                inherited=rights.inherited.beyond(declared),
+                declared=NOTHING,
+            )
+        self.rights = rights
+        self.owes_statement |= not (notice.is_counted and notice.burnt.covers(rights.burnt))
+        self._drain()
+        return amount
+
+    def statement(self, knows_its_use: bool) -> Statement:
+        rights, count = self.rights, None
+        if knows_its_use and rights.declared is None:
+            rights = self.rights = replace(rights, declared=rights.inherited)
+        if rights.declared is not None:
+            count = rights.traded_before + rights.declared
+        earlier = self._tx.query(Pair).where(
+            project_id=rights.project_id, era__lt=rights.era.number
+        )
+        return Statement(
+            rights.incarnation,
+            rights.minted,
+            rights.burnt,
+            count,
+            payees=list(dict.fromkeys(pair.peer for pair in earlier if pair.paid)),
+            has_declared=bool(rights.declared),
+            needs_recount=knows_its_use
+            and not (rights.declared or NOTHING).covers(rights.inherited),
+        )
+
+    def peers(self) -> list[str]:
+        return [pair.peer for pair in self._tx.query(Pair).where(project_id=self.rights.project_id)]
+
+    def _drain(self) -> None:
+        """In this very transaction, or the next launch could spend past a lowered limit."""
+        if self.rights.era.keeps is not Keeps.ALL:
+            self.burn(self.rights.idle)
+
+    def _pair(self, peer: str, incarnation: int) -> Pair | None:
+        """None if the peer has been restored since that incarnation."""
+        project_id, era = self.rights.project_id, self.rights.era.number
+        pair = self._tx.get(Pair, project_id, era, peer)
+        if pair is None or pair.incarnation < incarnation:
+            return Pair(project_id=project_id, era=era, peer=peer, incarnation=incarnation)
+        return pair if pair.incarnation == incarnation else None
+
+    def _drop_pairs(self, before_era: int = 2**63 - 1) -> None:
+        pairs = self._tx.query(Pair).where(project_id=self.rights.project_id, era__lt=before_era)
+        for pair in pairs.all():
+            self._tx.delete(pair)

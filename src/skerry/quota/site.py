@@ -1,59 +1,58 @@
 """The quota service of a site's node: what transactions spend, and what the API asks."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
+from typing import TypeVar
 
 from skerry.directory import Caller, Tokens, project_region
-from skerry.mapper import Homes, Reader, Transaction, replace
-from skerry.models.quota import DEFAULT_LIMIT, Rights
+from skerry.mapper import Homes, Reader, Transaction
+from skerry.models.directory import Project
+from skerry.models.quota import DEFAULT_LIMIT, NOTHING, Rights
 from skerry.models.size import Size
 from skerry.net.rpc import any_node
-from skerry.net.topology import group_of
+from skerry.quota import upgrade
+from skerry.quota.atlas import Atlas
 from skerry.quota.desk import Desk
 from skerry.quota.holder import Holder
-from skerry.quota.policy import Policy, guarded
-from skerry.quota.pool import Pools
-from skerry.quota.region import SET_LIMITS, LimitChange
-from skerry.quota.step import Party
-from skerry.quota.tree import Tree, pool_at
+from skerry.quota.policy import Policy
+from skerry.quota.region import SET_LIMITS, SET_RESERVE, LimitChange, ReserveChange
+from skerry.quota.rights import read_rights
+from skerry.quota.step import Site
 from skerry.quota.usage import (
     READ_LEDGER,
-    READ_LIMITS,
     READ_SITE,
+    Holding,
     Inquiry,
+    LedgerView,
     Limits,
     Usage,
-    site_statement,
-    survey_fleet,
+    site_view,
+    survey,
 )
 from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import OutcomeUnknown, SkerryError
 
-ENFORCE_CHECK_S = 0.1
-# Leaves time for a survey of the holders, within the API's ten seconds.
+T = TypeVar("T")
+
+CHECK_EVERY_S = 0.1
+# Leaves time for a survey of the holders.
 LEDGER_TIMEOUT_S = 3.0
+ROWS_A_TURN = 100
 
 
 class SiteQuota:
     def __init__(
-        self,
-        homes: Homes,
-        tokens: Tokens,
-        policy: Policy | None = None,
-        knows_its_use: Callable[[], bool] = lambda: True,
+        self, homes: Homes, tokens: Tokens, knows_its_use: Callable[[], bool] = lambda: True
     ) -> None:
-        self._homes, self._policy = homes, guarded(policy or Policy(), homes.runtime)
-        self._tree = Tree(homes.topology, partial(project_region, homes.topology))
-        # Deaf to its lenders, a restored site stays unsure of its rights, and so returns none.
-        self._desk = Desk(
-            homes,
-            self._tree,
-            self._make_parties,
-            lambda note: note.receiver != homes.group or knows_its_use(),
-        )
-        homes.serve_read(READ_SITE, partial(site_statement, tokens, homes.group), any_node)
-        homes.while_leading(partial(self._desk.lead, self._neighbours))
+        self._homes = homes
+        ledger_of = partial(project_region, homes.topology)
+        self._atlas = Atlas(homes.topology, ledger_of, homes.rpc.is_out_of_reach)
+        site = Site(homes.group, self._atlas, Policy(), homes.runtime, knows_its_use)
+        self._desk: Desk[Holder] = Desk(homes, lambda: Holder(site, self._desk.wake_by))
+        homes.serve_read(READ_SITE, partial(site_view, tokens, homes.group), any_node)
+        homes.while_leading(partial(self._desk.lead, self._take_up))
 
     def spend(self, tx: Transaction, project_id: str, size: Size) -> None:
         """Charge the project, once in a transaction.
@@ -62,38 +61,53 @@ class SiteQuota:
         OverQuota or Unavailable.
         """
         if size:
-            self._holder.spend(tx, project_id, size, 1, 1)
+            self.spend_up_to(tx, project_id, size, 1, 1)
 
     def spend_up_to(
         self, tx: Transaction, project_id: str, unit: Size, min_count: int, max_count: int
     ) -> int:
         """Like `spend`, for as many units as the quota has room for."""
-        return self._holder.spend(tx, project_id, unit, min_count, max_count)
+        if self._desk.is_upgraded(tx):
+            return self._desk.party.spend(tx, project_id, unit, min_count, max_count)
+        if not read_rights(tx, project_id).idle.covers(unit * max_count):
+            raise upgrade.not_upgraded(self._homes.group)
+        upgrade.change_former_use(tx, project_id, unit * max_count)
+        return max_count
 
     def release(self, tx: Transaction, project_id: str, size: Size) -> None:
-        if size:
-            self._holder.release(tx, project_id, size)
+        if not self._desk.is_upgraded(tx):
+            upgrade.change_former_use(tx, project_id, NOTHING - size)
+        elif size:
+            self._desk.party.release(tx, project_id, size)
 
     def charge(self, tx: Transaction, project_id: str, size: Size) -> None:
         """Record use that exists already, such as a guest found after a restore. Never refuses."""
-        self._holder.charge(tx, project_id, size)
+        if self._desk.is_upgraded(tx):
+            self._desk.party.charge(tx, project_id, size)
+        else:
+            upgrade.change_former_use(tx, project_id, size)
 
     def used(self, reader: Reader) -> dict[str, Size]:
         """What each project is charged at this site."""
-        return {rights.project_id: rights.used for rights in reader.query(Rights) if rights.used}
+        former = {rights.project_id: rights.used for rights in reader.query(upgrade.FormerRights)}
+        used = former | {rights.project_id: rights.used for rights in reader.query(Rights)}
+        return {project_id: size for project_id, size in used.items() if size}
+
+    async def ledger(self, caller: Caller, project_id: str) -> LedgerView:
+        caller.require("reader", project_id)
+        region, inquiry = self._atlas.ledger_of(project_id), Inquiry(caller.token, project_id)
+        return await self._homes.read(region, READ_LEDGER, inquiry, LEDGER_TIMEOUT_S)
 
     async def limits(self, caller: Caller, project_id: str) -> Limits:
-        caller.require("reader", project_id)
-        inquiry = Inquiry(caller.token, project_id)
-        return await self._homes.read(self._tree.ledger_of(project_id), READ_LIMITS, inquiry)
+        return (await self.ledger(caller, project_id)).limits
+
+    async def holding(self, caller: Caller, project_id: str, site: str) -> Holding:
+        return (await self._homes.read(site, READ_SITE, Inquiry(caller.token, project_id))).holding
 
     async def show(self, caller: Caller, project_id: str) -> Usage:
         """The limits, and what each holder uses and has idle. It asks every one of them."""
-        caller.require("reader", project_id)
-        region, inquiry = self._tree.ledger_of(project_id), Inquiry(caller.token, project_id)
-        usage = await self._homes.read(region, READ_LEDGER, inquiry, LEDGER_TIMEOUT_S)
-        inquiry = replace(inquiry, estimates=usage.holdings)
-        return replace(usage, holdings=await survey_fleet(self._homes, self._tree, inquiry))
+        ledger = await self.ledger(caller, project_id)
+        return await survey(self._homes, self._atlas, Inquiry(caller.token, project_id), ledger)
 
     async def set_limits(
         self,
@@ -110,18 +124,11 @@ class SiteQuota:
         caller.require("admin")
         change = LimitChange(caller.token, project_id, instances, cores, ram_mb)
         change.applied_to(DEFAULT_LIMIT)
-        homes, region = self._homes, self._tree.ledger_of(project_id)
-        deadline = deadline_within(homes.runtime.clock)
-        limits = await homes.write(region, SET_LIMITS, change)
-        while limits.is_pending and not limits.blocked_by:
-            await asyncio.sleep(ENFORCE_CHECK_S)
-            if (left_s := deadline - homes.runtime.clock.monotonic()) <= 0:
-                break
-            try:
-                inquiry = Inquiry(caller.token, project_id)
-                limits = await homes.read(region, READ_LIMITS, inquiry, left_s)
-            except SkerryError:
-                break
+        region = self._atlas.ledger_of(project_id)
+        limits = await self._homes.write(region, SET_LIMITS, change)
+        if limits.is_pending:
+            read = partial(self.limits, caller, project_id)
+            limits = await self._await(read, lambda found: not found.is_pending) or limits
         if limits.is_pending:
             sites = limits.blocked_by or (region,)
             raise OutcomeUnknown(
@@ -132,17 +139,46 @@ class SiteQuota:
             )
         return limits
 
-    @property
-    def _holder(self) -> Holder:
-        holder = self._desk.party(self._homes.group)
-        assert isinstance(holder, Holder)
-        return holder
+    async def set_reserve(self, caller: Caller, project_id: str, site: str, reserve: Size) -> None:
+        """Return once the site holds that much, and keeps it. No reserve is one of nothing."""
+        caller.require("admin")
+        change = ReserveChange(caller.token, project_id, site, reserve)
+        await self._homes.write(self._atlas.ledger_of(project_id), SET_RESERVE, change)
 
-    def _make_parties(self) -> list[Party]:
-        site, tree, policy = self._homes.group, self._tree, self._policy
-        holder = Holder(site, tree, policy, self._homes.runtime, partial(self._desk.wake_at, site))
-        return [holder, Pools(pool_at(site), tree, policy)]
+        def is_held(holding: Holding) -> bool:
+            return holding.reserve == reserve and (holding.used + holding.idle).covers(reserve)
 
-    def _neighbours(self) -> list[str]:
-        pool = self._tree.pool_near(self._homes.group)
-        return [self._tree.region_of(self._homes.group), *([group_of(pool)] if pool else [])]
+        holding = await self._await(partial(self.holding, caller, project_id, site), is_held)
+        if holding is None or not is_held(holding):
+            cause = "the rest of the quota is in use or out of reach" if holding else "it is silent"
+            raise OutcomeUnknown(
+                f"The reserve is recorded, but {site} does not hold it yet, as {cause}. It takes "
+                "effect by itself once that changes.",
+                sites=[site],
+            )
+
+    async def _await(
+        self, read: Callable[[], Awaitable[T]], is_done: Callable[[T], bool]
+    ) -> T | None:
+        """The last reading before it was done, or the time ran out."""
+        clock, found = self._homes.runtime.clock, None
+        deadline = deadline_within(clock)
+        while clock.monotonic() + CHECK_EVERY_S < deadline and not (found and is_done(found)):
+            await asyncio.sleep(CHECK_EVERY_S)
+            with suppress(SkerryError):
+                found = await read()
+        return found
+
+    async def _take_up(self) -> None:
+        """Find the rights of deleted projects, a restore's inherited use, and unfilled reserves."""
+        homes, after = self._homes, ""
+        while (
+            rows := homes.local.query(Rights).where(project_id__gt=after).limit(ROWS_A_TURN).all()
+        ):
+            for rights in rows:
+                is_restored = rights.incarnation != homes.local.restored_at or rights.inherited
+                is_short = not rights.idle.covers(rights.idle_reserve)
+                if is_restored or is_short or homes.local.row(Project, rights.project_id) is None:
+                    self._desk.wake_by(rights.project_id)
+            after = rows[-1].project_id
+            await asyncio.sleep(CHECK_EVERY_S)

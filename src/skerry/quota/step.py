@@ -4,66 +4,58 @@ Parties do no I/O and read no clock. Whoever drives them commits the step's writ
 sends its notes.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol, TypeVar
+from typing import Protocol
 
-from skerry.mapper import Record
-from skerry.models.quota import Loan
+from skerry.mapper import Transaction
 from skerry.models.size import Size
-from skerry.quota.notes import Note
-
-R = TypeVar("R", bound=Record)
-
-
-class Books(Protocol):
-    """The part of a transaction that the protocol uses."""
-
-    @property
-    def revision(self) -> int: ...
-
-    @property
-    def restored_at(self) -> int: ...
-
-    @property
-    def now_ms(self) -> int: ...
-
-    def get(self, kind: type[R], *key: str | int) -> R | None: ...
-
-    def put(self, record: R) -> R: ...
+from skerry.quota.atlas import Atlas
+from skerry.quota.notes import Envelope
+from skerry.quota.policy import Policy
+from skerry.runtime import Runtime
 
 
-class LoanBooks(Books, Protocol):
-    def loans(self, project_id: str) -> Iterable[Loan]: ...
+@dataclass(frozen=True, slots=True)
+class Site:
+    """What every part of a site's side is given."""
 
-
-class SlowPoll(NamedTuple):
-    project_id: str
-    lender: str
-    took_ms: int
-    awaited: list[str]
+    name: str
+    atlas: Atlas
+    policy: Policy
+    runtime: Runtime
+    knows_its_use: Callable[[], bool]
+    """False after a restore, until every host has said which guests it runs."""
 
 
 @dataclass(slots=True)
 class Step:
-    books: LoanBooks
+    tx: Transaction
     now: float
-    is_short_of_cpu: bool = False
-    notes: list[Note] = field(default_factory=list)
-    wakes: dict[tuple[str, str], float | None] = field(default_factory=dict)
-    """When to wake a party about a project, if at all. It replaces any time given earlier."""
+    mail: list[tuple[str, Envelope, bool]] = field(default_factory=list)
+    """For each envelope, its group, and whether a launch or an operator is waiting for it."""
+    wakes: dict[str, float | None] = field(default_factory=dict)
+    """When to wake the party about a project, if at all. It replaces any time given earlier."""
     resumes: dict[str, Size] = field(default_factory=dict)
-    """Projects whose waiting launches must run again before anything else, with the idle rights."""
-    slow_polls: list[SlowPoll] = field(default_factory=list)
-    """For the log."""
+    """Projects whose waiting launches must run again at once, with their idle rights."""
+    must_commit: bool = False
+    """Its notes rest on what it read, even if it wrote nothing."""
 
 
 class Party(Protocol):
-    name: str
-
-    def receive(self, step: Step, note: Note) -> None: ...
-
-    def undelivered(self, step: Step, note: Note) -> None:
-        """One of its own notes met a group that is out of reach."""
+    def receive(self, step: Step, sender: str, envelope: Envelope) -> None: ...
 
     def wake(self, step: Step, project_id: str) -> None: ...
+
+    def resume(self, project_id: str, idle: Size) -> None:
+        """Called outside any transaction, and followed by `wake`."""
+
+
+@contextmanager
+def only_advice(runtime: Runtime) -> Iterator[None]:
+    """A fault in deciding where rights rest is logged, and costs time at most."""
+    try:
+        yield
+    except Exception as error:
+        runtime.report_bug(error, "the placement of quota rights")

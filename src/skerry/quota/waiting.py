@@ -1,155 +1,126 @@
 """Launches that wait for rights, and the words in which they are refused."""
 
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, field
+from random import Random
 
 from msgspec.structs import astuple
 
-from skerry.mapper import Parked, replace
+from skerry.mapper import Parked
 from skerry.models.quota import NOTHING, UNLIMITED
 from skerry.models.size import Size
-from skerry.quota.edges import beyond
-from skerry.quota.ladder import LARGEST_BURST
-from skerry.quota.notes import Verdict, Want
-from skerry.quota.tree import is_pool
+from skerry.quota.notes import Verdict
 from skerry.runtime.errors import OverQuota, Refused, Unavailable
 
 _UNITS = ("instances", "cores", "ram")
-MAX_RUNS = 64
-# The rest of a burst rides on one more ask, and a flood on a few: the gap doubles with each.
-FIRST_ASK_GAP_S = 0.004
-LONGEST_ASK_GAP_S = 0.064
-# More than any round trip inside a region, and less than TCP takes to replace a lost packet.
-POOL_PATIENCE_S = 0.1
-# A ledger that changed its leader has forgotten the wants.
-RESEND_S = 0.5
-# Launches of one project that reach a site this close together are taken for a burst.
-BURST_GAP_MS = 8
+# A launch gives up this long before the store would end it, whose refusal could name no cause.
 LAST_WORD_S = 0.1
+MAX_SITES_NAMED = 10
 
 
 @dataclass(slots=True)
 class Waiter:
-    want: Want
+    """A launch of between `least` and `most` times `unit`."""
+
+    ticket: int
+    unit: Size
+    least: int
+    most: int
     parked: Parked
-    since: float
-    is_far: bool = False
+    gives_up_at: float
     refusal: Refused | None = None
     """Its answer, unless the site has rights for it when it next runs."""
 
     @property
-    def gives_up_at(self) -> float:
-        """Before the store ends it, whose refusal could not name the cause."""
-        return self.since + self.parked.patience_s - LAST_WORD_S
-
-    def can_run(self, idle: Size) -> bool:
-        return self.refusal is not None or idle.covers(self.want.size)
+    def size(self) -> Size:
+        return self.unit if self.most == 1 else self.unit * self.most
 
 
 @dataclass(slots=True)
 class Line:
-    """One project's waiting launches at one site, oldest first, and whom the site is asking."""
+    """One project's waiting launches at one site, oldest first, and what the site has asked for."""
 
-    lender: str
-    next_ticket: int
-    began: float
-    waiters: dict[int, Waiter] = field(default_factory=dict)
-    served: Size = NOTHING
-    """Since the line was last empty."""
-    asks: int = 0
-    asked_at: float = -math.inf
-    asked_with: object = None
-    """What the last ask was based on. When that changes, the lender's sums are out of date."""
-    is_burst: bool = False
-    asked_ahead: Size = NOTHING
-    """All that the pool was asked to make room for, since the line began."""
+    first_ticket: int
+    last_ticket: int
+    waiters: list[Waiter] = field(default_factory=list)
+    size: Size = NOTHING
+    """Of all the waiters."""
+    promised: Size = NOTHING
+    """Asked for, and yet to come."""
+    ask_again_at: float = math.inf
+    failures: int = 0
+    """Asks that came to nothing."""
+    doubts_centre: bool = False
+    """It has not been heard since an ask failed."""
+    silent: list[str] = field(default_factory=list)
 
-    def turn_to(self, lender: str) -> None:
-        if lender != self.lender:
-            self.lender, self.asked_at, self.asked_with = lender, -math.inf, None
+    @classmethod
+    def begin(cls, random: Random) -> "Line":
+        # Random, so that a verdict meant for an earlier line cannot hit a launch in this one.
+        ticket = random.getrandbits(61) + 1
+        return cls(ticket, ticket)
 
-    def note_burst(self) -> None:
-        if not self.is_burst and is_pool(self.lender):
-            self.is_burst, self.asked_at = True, -math.inf
+    def add(self, unit: Size, least: int, most: int, parked: Parked, now: float) -> None:
+        self.last_ticket += 1
+        gives_up_at = now + parked.patience_s - LAST_WORD_S
+        self.waiters.append(Waiter(self.last_ticket, unit, least, most, parked, gives_up_at))
+        self.size += self.waiters[-1].size
 
-    @property
-    def since(self) -> float:
-        return next(iter(self.waiters.values())).since
+    def keep(self, waiters: list[Waiter]) -> None:
+        self.waiters, self.size = waiters, sum((waiter.size for waiter in waiters), NOTHING)
 
-    @property
-    def is_stream(self) -> bool:
-        """Whether launches keep arriving, where a burst comes all at once."""
-        return self.since > self.began + POOL_PATIENCE_S
+    def sort_out(self, idle: Size) -> tuple[list[Waiter], Size]:
+        """Those that cannot run with these rights, and the rights that the others leave."""
+        short = []
+        for waiter in self.waiters:
+            if idle.covers(size := waiter.size):
+                idle -= size
+            elif waiter.refusal is None:
+                short.append(waiter)
+        return short, idle
 
-    @property
-    def wants(self) -> tuple[Want, ...]:
-        return _in_runs(waiter.want for waiter in self.waiters.values())
-
-    @property
-    def size(self) -> Size:
-        return sum((waiter.want.size for waiter in self.waiters.values()), NOTHING)
-
-    def in_turn(self) -> list[Waiter]:
-        """The ledger grants in order of arrival. What a pool has goes furthest on the smallest."""
-        return sorted(self.waiters.values(), key=lambda w: -1 if w.is_far else w.want.size.cores)
-
-    def lacks(self, at_hand: Size) -> tuple[Want, ...]:
-        """The wants in turn, less the idle rights that the site has from other lenders."""
-        wants = []
-        for waiter in self.in_turn():
-            want = waiter.want
-            wants.append(Want(want.ticket, beyond(want.size, at_hand)) if at_hand else want)
-            at_hand = beyond(at_hand, want.size)
-        return _in_runs(wants)
-
-    def rest_of_burst(self) -> Size:
-        """A generous guess, as what a pool lends in vain is back in seconds."""
-        size, cores = self.size, 4 * LARGEST_BURST
-        return Size(LARGEST_BURST, cores, cores * size.ram_mb // max(1, size.cores))
-
-    def next_ask_at(self, basis: object) -> float:
-        gap_s = min(FIRST_ASK_GAP_S * 2 ** min(self.asks - 1, 8), LONGEST_ASK_GAP_S)
-        return self.asked_at + (RESEND_S if basis == self.asked_with else gap_s)
+    def judge(self, verdict: Verdict, used: Size, project_id: str) -> None:
+        if not self.first_ticket <= verdict.ticket <= self.last_ticket:
+            return
+        self.silent, limit, taken = verdict.silent, verdict.limit, verdict.elsewhere + used
+        for waiter in self.waiters:
+            if waiter.ticket > verdict.ticket:
+                break
+            if limit is not None and not limit.covers(taken + waiter.unit * waiter.least):
+                asked = waiter.unit * waiter.least
+                waiter.refusal = _over_quota(asked, taken, limit, verdict.reserves)
+            elif verdict.is_hopeless:
+                waiter.refusal = unreachable(project_id, verdict.silent)
+            elif limit is not None:
+                waiter.most = waiter.unit.times_in(limit - taken, waiter.most)
+        self.keep(self.waiters)
 
 
-def _in_runs(wants: Iterable[Want]) -> tuple[Want, ...]:
-    runs: list[tuple[Want, int]] = []
-    for want in wants:
-        if runs and want == replace(runs[-1][0], ticket=runs[-1][0].ticket + runs[-1][1]):
-            runs[-1] = runs[-1][0], runs[-1][1] + 1
-        elif len(runs) < MAX_RUNS:
-            runs.append((want, 1))
-        else:
-            break
-    return tuple(replace(want, copies=copies) for want, copies in runs)
-
-
-def refusal_for(verdict: Verdict, want: Want, project_id: str) -> Refused:
-    if verdict.silent:
-        sites = ", ".join(verdict.silent)
-        return Unavailable(
-            f"Cannot check the quota of project {project_id}: the rest of it may be held by "
-            f"{sites}, which cannot be reached. Nothing was done. Try again later, or raise the "
-            "limit.",
-            sites=list(verdict.silent),
-        )
-    sizes = (want.unit * want.least, verdict.free, verdict.limit)
+def _over_quota(asked: Size, taken: Size, limit: Size, reserves: list[str]) -> Refused:
     short = [
-        (unit, f"{unit}: requested {asked}, but only {free} of {limit} are free")
-        for unit, asked, free, limit in zip(_UNITS, *map(astuple, sizes), strict=True)
-        if asked > free and limit < UNLIMITED
+        (unit, f"{unit}: requested {wanted}, but only {max(0, most - gone)} of {most} are free")
+        for unit, wanted, gone, most in zip(
+            _UNITS, *map(astuple, (asked, taken, limit)), strict=True
+        )
+        if wanted + gone > most and most < UNLIMITED
     ]
+    reserved = f" Part of it is kept by the reserve at {_named(reserves)}." if reserves else ""
     return OverQuota(
-        f"Quota exceeded for {'; '.join(text for _, text in short)}. Nothing was done. "
+        f"Quota exceeded for {'; '.join(text for _, text in short)}.{reserved} Nothing was done. "
         "Delete or shrink a server, or ask an admin to raise the limit.",
         units=[unit for unit, _ in short],
     )
 
 
-def ledger_unreachable(project_id: str, site: str, ledger: str) -> Refused:
+def unreachable(project_id: str, groups: list[str]) -> Refused:
     return Unavailable(
-        f"Cannot check the quota of project {project_id}: {site} holds too few of its rights, and "
-        f"its ledger in {ledger} did not answer in time. Nothing was done. Try again later.",
-        sites=[ledger],
+        f"Cannot check the quota of project {project_id}: this site holds too few of its rights, "
+        f"and {_named(groups)} did not answer. Nothing was done. Try again later. An admin can "
+        "raise the limit, or reserve part of it for this site.",
+        sites=groups,
     )
+
+
+def _named(groups: list[str]) -> str:
+    more = len(groups) - MAX_SITES_NAMED
+    return ", ".join(groups[:MAX_SITES_NAMED]) + f" and {more} more" * (more > 0)

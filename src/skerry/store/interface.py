@@ -16,6 +16,9 @@ from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
 
 T = TypeVar("T")
+# What `write_now`'s transaction may return if nothing rests on what it read. If it also wrote
+# nothing, it ends at once, and costs no commit.
+UNCONFIRMED = object()
 
 
 class View(Protocol):

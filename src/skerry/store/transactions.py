@@ -23,7 +23,7 @@ from skerry.runtime.errors import (
     TooLarge,
     Unavailable,
 )
-from skerry.store.interface import Heavy, Postponed, Writes
+from skerry.store.interface import UNCONFIRMED, Heavy, Postponed, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import Effect, Machine, encode_effect
 from skerry.store.outcomes import Outcome
@@ -211,6 +211,9 @@ class Transactions:
             tx.abort()
         finally:
             self._is_running = False
+        if result is UNCONFIRMED and not tx.writes:
+            self._close(request)
+            return request.settle(result)
         if isinstance(error, Postponed | Heavy):
             if request in self._parked or len(self._parked) < MAX_PARKED:
                 return self._park(request, error)

@@ -18,7 +18,7 @@ from skerry.monitoring.overview import GROUP_TIMEOUT_S, Overviews, Standing, hos
 from skerry.monitoring.reports import Ask, NodeReport, Room, ask_group
 from skerry.monitoring.troubles import group_troubles
 from skerry.net.topology import Group
-from skerry.quota.usage import READ_SITE, Holding, Inquiry
+from skerry.quota.usage import Holding
 from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
 ROOT = "/fleet/v1"
@@ -83,10 +83,12 @@ class FleetRoutes:
             if wants_every_site(request):
                 raise
             # A cut site can still say what it holds, which is all that it can spend.
-            inquiry = Inquiry(caller.token, project_id)
-            here = await self._homes.read(self._homes.site, READ_SITE, inquiry, GROUP_TIMEOUT_S)
+            here = await self._services.quota.holding(caller, project_id, self._homes.site)
             others = (s.name for s in self._homes.topology.sites() if s.name != self._homes.site)
-            own = {"fault": error.message, "holdings": _holdings(here.own)}
+            own = {
+                "fault": error.message,
+                "holdings": _holdings([here] if here.used or here.idle else []),
+            }
             return aged_response(request, own, Freshness(unavailable_sites=tuple(others)))
         if usage.unavailable and wants_every_site(request):
             raise Unavailable(f"Cannot count the use at {', '.join(usage.unavailable)}.")
@@ -113,7 +115,10 @@ def _standing(standing: Standing) -> dict[str, Any]:
 
 
 def _holdings(holdings: list[Holding]) -> list[dict[str, Any]]:
-    return [asdict(h) | {"used": asdict(h.used), "idle": asdict(h.idle)} for h in holdings]
+    return [
+        asdict(h) | {part: asdict(getattr(h, part)) for part in ("used", "idle", "reserve")}
+        for h in holdings
+    ]
 
 
 def _room(room: Room | None) -> dict[str, Any] | None:

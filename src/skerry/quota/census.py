@@ -1,0 +1,186 @@
+"""The centre's last resort for a short site: it reads every holder's use, and gathers what is idle.
+
+A refusal needs only a lower bound on use, so a site that is silent or unknown cannot make it false.
+Every figure in it is read after the launch arrived: the site asked after that, a census speaks only
+for asks that came before it began, and each holder answers after a commit.
+
+Gathered rights go to whole launches, in the order in which their sites asked. So two half-funded
+sites cannot take from each other for ever.
+"""
+
+import logging
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from skerry.mapper import replace
+from skerry.models.quota import NOTHING
+from skerry.models.size import Size
+from skerry.quota.notes import Ask, Count, Counted, Note, Recount, Standing, Verdict
+from skerry.quota.picture import ONE_OF_EACH, Picture
+
+Send = Callable[[str, Note, bool], None]
+
+# Longer than the farthest round trip and a region's commit.
+PATIENCE_S = 0.8
+GAP_S = 0.08
+GAP_S_PER_SITE = 0.001
+MAX_OPEN = 3
+# After so many in a row that find room but not the rights, it asks every site, and then recounts.
+WIDE_AFTER, RECOUNT_AFTER = 2, 3
+log = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Asker:
+    ask: Ask
+    wants: list[Size] = field(default_factory=list)
+    idle: Size = NOTHING
+
+
+@dataclass(slots=True)
+class _Round:
+    number: int
+    began: float
+    tickets: dict[str, int]
+    awaited: dict[str, None]
+    is_wide: bool
+    used: dict[str, Size] = field(default_factory=dict)
+    standing: Standing | None = None
+    has_paid: bool = False
+
+
+class Census:
+    def __init__(self, picture: Picture, first_number: int) -> None:
+        self._picture, self._atlas, self._number = picture, picture.atlas, first_number
+        self._askers: dict[str, _Asker] = {}
+        self._uncounted: dict[str, int] = {}
+        self._rounds: list[_Round] = []
+        self._next_at = -math.inf
+        self._failures = 0
+        self._has_asked_everybody = False
+
+    @property
+    def is_under_way(self) -> bool:
+        return bool(self._rounds or self._uncounted)
+
+    @property
+    def due(self) -> float:
+        may_begin = self._uncounted and len(self._rounds) < MAX_OPEN
+        ends_at = self._rounds[0].began + PATIENCE_S if self._rounds else math.inf
+        return min(ends_at, self._next_at if may_begin else math.inf)
+
+    def enrol(self, ask: Ask) -> None:
+        asker = self._askers.setdefault(ask.site, _Asker(ask))
+        is_repeat = ask.site in self._uncounted and ask is not asker.ask and not ask.is_stuck
+        asker.ask = replace(ask, need=ask.need + asker.ask.need) if is_repeat else ask
+        self._uncounted[ask.site] = (
+            max(ask.ticket, self._uncounted.get(ask.site, 0)) if is_repeat else ask.ticket
+        )
+
+    def hear(self, sender: str, answer: Counted | Standing) -> None:
+        """A later reading serves the earlier rounds too."""
+        if not self._rounds or not self._rounds[0].number <= answer.census <= self._number:
+            return
+        for round_ in self._rounds:
+            if round_.number <= answer.census:
+                round_.awaited.pop(sender, None)
+                if isinstance(answer, Standing):
+                    round_.standing = answer
+                else:
+                    round_.used[sender] = answer.used
+        if isinstance(answer, Counted) and (answer.wants or sender in self._askers):
+            incarnation = self._picture.entry(sender).incarnation
+            ask = Ask(sender, incarnation, NOTHING)
+            asker = self._askers.setdefault(sender, _Asker(ask))
+            asker.wants, asker.idle = answer.wants, answer.idle
+
+    def wake(self, now: float, pool: Size, send: Send) -> None:
+        """`pool` is what the centre's own site could pay."""
+        if self._rounds:
+            self._fund(pool, now, send)
+        while self._rounds and self._is_over(self._rounds[0], now):
+            self._conclude(self._rounds.pop(0), send)
+        if self._uncounted and len(self._rounds) < MAX_OPEN and now >= self._next_at:
+            self._begin(now, send)
+
+    def _begin(self, now: float, send: Send) -> None:
+        picture = self._picture
+        is_wide = self._failures >= WIDE_AFTER and not self._has_asked_everybody
+        self._has_asked_everybody |= is_wide
+        sites = self._atlas.sites() if is_wide else picture.possible_holders()
+        awaited = dict.fromkeys([*sites, *self._uncounted, picture.ledger, picture.centre])
+        needs = [self._askers[site].ask.need + self._askers[site].idle for site in self._uncounted]
+        # A project at its limit is refused without moving any rights.
+        room = picture.room()
+        has_room = self._failures or room is None or room.covers(ONE_OF_EACH)
+        wants = (want for asker in self._askers.values() for want in asker.wants)
+        recall = sum(needs, NOTHING).at_least(sum(wants, NOTHING)) if has_room else NOTHING
+        self._number += 1
+        self._rounds.append(_Round(self._number, now, self._uncounted, awaited, is_wide))
+        self._uncounted, self._next_at = {}, now + max(GAP_S, GAP_S_PER_SITE * len(awaited))
+        picture.runtime.counts["quota_censuses"] += 1
+        count = Count(self._number, picture.entry(picture.centre).incarnation, recall)
+        for group in awaited:
+            send(group, count, True)
+
+    def _is_over(self, round_: _Round, now: float) -> bool:
+        is_late = now >= round_.began + PATIENCE_S
+        return is_late or all(map(self._atlas.is_out_of_reach, round_.awaited))
+
+    def _fund(self, pool: Size, now: float, send: Send) -> None:
+        for site, asker in self._askers.items():
+            if site == self._picture.centre:
+                continue
+            amount, unmet = NOTHING, []
+            for want in asker.wants:
+                if pool.covers(lacking := want.beyond(asker.idle)):
+                    pool, amount = pool - lacking, amount + lacking
+                    asker.idle = asker.idle.beyond(want)
+                else:
+                    unmet.append(want)
+            asker.wants = unmet
+            if amount:
+                ask = Ask(site, asker.ask.incarnation, amount, ticket=1, is_forced=True)
+                send(self._picture.centre, self._picture.book(self._picture.centre, ask, now), True)
+                for round_ in self._rounds:
+                    round_.has_paid = True
+
+    def _conclude(self, round_: _Round, send: Send) -> None:
+        picture, standing = self._picture, round_.standing
+        silent = [group for group in round_.awaited if not self._atlas.is_retired(group)]
+        picture.note_silence(silent)
+        if silent and self._failures == WIDE_AFTER:
+            extra = {"project_id": picture.project_id, "awaited": silent}
+            log.info("a quota census went unanswered", extra=extra)
+        reserves = standing.reserves if standing else {}
+        taken = round_.used | {
+            site: size.at_least(round_.used.get(site, NOTHING))
+            for site, size in reserves.items()
+            if not self._atlas.is_retired(site)
+        }
+        total, is_short = sum(taken.values(), NOTHING), False
+        is_hopeless = bool(silent) and self._failures > WIDE_AFTER
+        is_hopeless = is_hopeless and all(map(self._atlas.is_out_of_reach, silent))
+        for site, asker in list(self._askers.items()):
+            elsewhere, used = total - taken.get(site, NOTHING), round_.used.get(site, NOTHING)
+            room = standing.limit - elsewhere - used if standing else None
+            is_short |= any(room is None or room.covers(want) for want in asker.wants)
+            is_counted_later = site in self._uncounted or any(
+                site in r.tickets for r in self._rounds
+            )
+            if site in round_.tickets or not is_counted_later:
+                kept = [
+                    name
+                    for name in reserves
+                    if name != site and taken.get(name) != round_.used.get(name)
+                ]
+                limit = standing.limit if standing else None
+                ticket = round_.tickets.get(site, 0)
+                send(site, Verdict(ticket, limit, elsewhere, kept, silent, is_hopeless), True)
+            if not is_counted_later:
+                del self._askers[site]
+        self._failures = self._failures + 1 if is_short and not round_.has_paid else 0
+        if self._failures >= RECOUNT_AFTER and not silent:
+            self._failures, self._has_asked_everybody = 0, False
+            send(picture.ledger, Recount(), True)

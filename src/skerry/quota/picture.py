@@ -1,0 +1,122 @@
+"""What a project's centre believes about who holds its spare rights. It may be wrong or lost."""
+
+import math
+from dataclasses import dataclass, field
+
+from skerry.mapper import replace
+from skerry.models.quota import NOTHING
+from skerry.models.size import Size
+from skerry.quota.notes import Ask, Report, Standing
+from skerry.quota.step import Site
+
+# A booked payment that no report has shown by then was lost, or is in the next one anyway.
+BOOKING_S = 1.0
+# What an unlimited project is taken to have spare. Totals only rise, so they must rise slowly.
+MOST_SPARE = Size(instances=2**20, cores=2**23, ram_mb=2**35)
+ONE_OF_EACH = Size(1, 1, 1)
+
+
+@dataclass(slots=True)
+class Entry:
+    name: str
+    is_known: bool = False
+    """It has reported, and not fallen silent since. Only then are rights moved to or from it."""
+    incarnation: int = 0
+    spare: Size = NOTHING
+    used: Size = NOTHING
+    demand: float = 0.0
+    """As of `heard_at`."""
+    share: float = 0.0
+    target: Size = NOTHING
+    heard_at: float = -math.inf
+    hinted_at: float = -math.inf
+    bookings: dict[int, tuple[Size, float]] = field(default_factory=dict)
+    may_hold: bool = False
+
+
+class Picture:
+    def __init__(self, site: Site, project_id: str) -> None:
+        self.project_id, self.centre, self.ledger = (
+            project_id,
+            site.name,
+            site.atlas.ledger_of(project_id),
+        )
+        self.atlas, self.policy, self.runtime = site.atlas, site.policy, site.runtime
+        self.entries: dict[str, Entry] = {}
+        self.limit: Size | None = None
+        self.draws: list[Size] = []
+        self.spare = NOTHING
+        """Of all the entries."""
+        self.orders = 0
+        self._draws_seen = 0
+        self._first_order = site.runtime.random.getrandbits(30) + 1
+
+    def entry(self, name: str) -> Entry:
+        return self.entries.get(name) or self.entries.setdefault(name, Entry(name))
+
+    def hear(self, report: Report, now: float) -> Entry:
+        entry = self.entry(report.site)
+        spare = report.spare
+        for order, (change, booked_at) in list(entry.bookings.items()):
+            if order in report.orders or now > booked_at + BOOKING_S:
+                del entry.bookings[order]
+            else:
+                spare += change
+        self._set_spare(entry, spare)
+        entry.is_known, entry.incarnation, entry.used = True, report.incarnation, report.used
+        entry.may_hold = bool(report.used or report.spare or entry.bookings)
+        entry.demand, entry.heard_at = report.demand, now
+        for draw in report.draws:
+            self._sample(draw)
+        return entry
+
+    def hear_ledger(self, standing: Standing, now: float) -> None:
+        entry, self.limit = self.entry(self.ledger), standing.limit
+        at_sites = self.spare - entry.spare
+        entry.is_known, entry.heard_at = True, now
+        self._set_spare(entry, standing.free.at_most(MOST_SPARE.beyond(at_sites)))
+
+    def book(self, payer: str, ask: Ask, now: float) -> Ask:
+        """The ask, as an order to that payer."""
+        self.orders += 1
+        order = self._first_order + self.orders
+        for name, change in ((payer, NOTHING - ask.amount), (ask.site, ask.amount)):
+            entry = self.entry(name)
+            if len(entry.bookings) > self.policy.hints_kept:
+                entry.bookings = {n: b for n, b in entry.bookings.items() if b[1] > now - BOOKING_S}
+            entry.bookings[order], entry.may_hold = (change, now), True
+            self._set_spare(entry, entry.spare + change)
+        return replace(ask, order=order)
+
+    def note_silence(self, names: list[str]) -> None:
+        for entry in map(self.entry, names):
+            self._set_spare(entry, NOTHING)
+            entry.is_known, entry.target = False, NOTHING
+
+    def known(self) -> list[Entry]:
+        """The sites that rights can be moved to or from."""
+        atlas = self.atlas
+        return [e for e in self.entries.values() if e.is_known and atlas.is_site(e.name)]
+
+    def possible_holders(self) -> list[str]:
+        entries = self.entries.values()
+        return [e.name for e in entries if (e.may_hold or e.target) and self.atlas.is_site(e.name)]
+
+    def room(self) -> Size | None:
+        """The limit, less the use that it knows of."""
+        used = sum((entry.used for entry in self.entries.values()), NOTHING)
+        return None if self.limit is None else self.limit - used
+
+    def _set_spare(self, entry: Entry, spare: Size) -> None:
+        self.spare += spare - entry.spare
+        entry.spare = spare
+
+    def _sample(self, draw: Size) -> None:
+        """Old draws give way to new ones, so the sample follows the project."""
+        self._draws_seen += 1
+        if len(self.draws) < self.policy.draws_kept:
+            self.draws.append(draw)
+        elif (n := self.runtime.random.randrange(min(self._draws_seen, 4 * len(self.draws)))) < len(
+            self.draws
+        ):
+            self.draws[n] = draw

@@ -1,0 +1,357 @@
+"""One step on one project at one site: the notes that it hears, and those that it then sends."""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+from skerry.mapper import replace
+from skerry.models.quota import NOTHING, Era, Keeps, Rights
+from skerry.models.size import Size
+from skerry.quota.centre import Centre
+from skerry.quota.habits import Habits, demand_at
+from skerry.quota.notes import (
+    BINDING,
+    Appoint,
+    Ask,
+    Count,
+    Counted,
+    Envelope,
+    Hints,
+    Note,
+    Notice,
+    Pay,
+    Report,
+    Standing,
+    Verdict,
+    are_totals,
+)
+from skerry.quota.rights import Purse
+from skerry.quota.step import Site, Step, only_advice
+from skerry.quota.waiting import Line, unreachable
+
+# Longer than an ask takes by way of a holder, the centre and another holder.
+ASK_AGAIN_S = 0.5
+# For a reserve that cannot be filled, and for inherited use that the ledger has yet to count.
+SLOW_RETRY_S = 3.0
+MAX_HOPS = 8
+MAX_WANTS = 256
+
+
+@dataclass(slots=True)
+class Memory:
+    """What a site's leader remembers of one project. All of it may be lost."""
+
+    habits: Habits = field(default_factory=Habits)
+    line: Line | None = None
+    centre: Centre | None = None
+    state_at: float = math.inf
+    """When the ledger is next owed a statement."""
+
+    def watch(self, site: Site, rights: Rights, now: float) -> float:
+        """When the centre is next owed a report."""
+        habits = self.habits
+        with only_advice(site.runtime):
+            patience_s = habits.patience_s(rights.idle - rights.idle_reserve, site.policy)
+            is_due = patience_s < math.inf and self.line is None
+            habits.report_at = min(habits.report_at, now + patience_s) if is_due else math.inf
+        return habits.report_at
+
+
+class Turn:
+    def __init__(self, site: Site, step: Step, project_id: str, memory: Memory) -> None:
+        self._site, self._atlas, self._step, self._memory = site, site.atlas, step, memory
+        self._project_id, self._ledger = project_id, site.atlas.ledger_of(project_id)
+        self._purse = Purse(step.tx, project_id)
+        self._mail: dict[str, list[Note]] = {}
+        self._urgent: set[str] = set()
+        self._own_mail: deque[Note] = deque()
+        self._owes_report = False
+        if (line := memory.line) and any(waiter.parked.done for waiter in line.waiters):
+            line.keep([waiter for waiter in line.waiters if not waiter.parked.done])
+
+    @property
+    def _centre_name(self) -> str:
+        """The ledger stands in for a centre that is unknown, or is no more."""
+        name = self._purse.rights.centre.site
+        return name if self._atlas.is_site(name) else self._ledger
+
+    def receive(self, sender: str, envelope: Envelope) -> None:
+        self._purse.follow(envelope.era, envelope.centre)
+        if self._memory.line and sender == self._centre_name:
+            self._memory.line.doubts_centre = False
+        for note in envelope.notes:
+            self._hear(sender, envelope.era, note)
+
+    def close(self) -> None:
+        step, memory, purse, site = self._step, self._memory, self._purse, self._site
+        is_resuming = self._deliberate()
+        rights = purse.rights
+        if (
+            purse.owes_statement
+            or step.now >= memory.state_at
+            or (rights.inherited and memory.state_at == math.inf)
+        ):
+            self._send(self._ledger, purse.statement(site.knows_its_use()), purse.owes_statement)
+            memory.state_at = step.now + SLOW_RETRY_S if rights.inherited else math.inf
+        purse.save()
+        for group, notes in self._mail.items():
+            envelope = Envelope(self._project_id, rights.era, rights.centre, notes)
+            step.mail.append((group, envelope, group in self._urgent))
+            step.must_commit |= any(isinstance(note, BINDING) for note in notes)
+        if is_resuming:
+            step.resumes[self._project_id] = rights.idle
+        line, centre = memory.line, memory.centre
+        due = min(
+            memory.state_at,
+            memory.watch(site, rights, step.now),
+            centre.due if centre else math.inf,
+            line.ask_again_at if line else math.inf,
+            min(waiter.gives_up_at for waiter in line.waiters)
+            if line and line.waiters
+            else math.inf,
+        )
+        step.wakes[self._project_id] = due if due < math.inf else None
+
+    def _deliberate(self) -> bool:
+        """Act until this site and its centre have no more to say. True if launches can run."""
+        memory, has_woken_centre = self._memory, False
+        while True:
+            while self._own_mail:
+                self._hear(self._site.name, self._purse.rights.era, self._own_mail.popleft())
+            is_resuming = self._tend_line()
+            if self._owes_report or self._step.now >= memory.habits.report_at:
+                self._report()
+            if not (self._own_mail or has_woken_centre) and (centre := self._centre()):
+                has_woken_centre = True
+                centre.wake(
+                    self._step.now,
+                    self._unneeded().beyond(self._purse.rights.idle_reserve),
+                    self._send,
+                )
+            if not self._own_mail:
+                return is_resuming
+
+    def _hear(self, sender: str, era: Era, note: Note) -> None:
+        purse, line = self._purse, self._memory.line
+        is_ledger = sender == self._ledger
+        match note:
+            case Ask() if note.hops and not note.order:
+                self._pass_to_centre(note)
+            case Ask():
+                self._serve(note)
+            case Pay() if not is_ledger:
+                self._be_paid(purse.take(sender, era, note), note)
+            case Notice() if is_ledger and are_totals(note.minted, note.reserve):
+                self._be_paid(purse.hear(era, note), note)
+            case Hints():
+                holders = [hint for hint in note.holders if self._atlas.is_site(hint[0])]
+                if holders or not note.wants_report:
+                    self._memory.habits.hints = holders or None
+                self._owes_report |= note.wants_report
+            case Count() if not is_ledger:
+                self._be_counted(sender, note)
+            case Verdict() if line:
+                line.judge(note, purse.rights.used, self._project_id)
+                line.promised, line.failures = NOTHING, line.failures + 1
+                if not line.waiters:
+                    line.promised = purse.rights.idle_reserve
+                    line.ask_again_at = self._step.now + SLOW_RETRY_S
+            case Report() | Counted() | Standing():
+                if centre := self._centre():
+                    centre.hear(sender, note, self._step.now, self._send)
+                elif isinstance(note, Report) and note.site == sender:
+                    self._send(self._centre_name, note)
+
+    def _centre(self) -> Centre | None:
+        """If this site is the centre. It has just heard where this site stands."""
+        memory, site, now = self._memory, self._site, self._step.now
+        if self._centre_name != site.name:
+            if former := memory.centre:
+                memory.centre = None
+                former.hand_over(self._centre_name, now, self._send)
+            return None
+        if memory.centre is None:
+            memory.centre = Centre(site, self._project_id)
+            memory.centre.greet([self._ledger, *self._purse.peers()], now, self._send)
+        memory.centre.hear(site.name, self._take_report(), now, self._send)
+        return memory.centre
+
+    def _send(self, group: str, note: Note, is_urgent: bool = False) -> None:
+        if group == self._site.name:
+            self._step.must_commit |= isinstance(note, Counted)
+            self._own_mail.append(note)
+        else:
+            self._mail.setdefault(group, []).append(note)
+            if is_urgent:
+                self._urgent.add(group)
+
+    def _spare(self) -> Size:
+        rights, line = self._purse.rights, self._memory.line
+        return rights.idle - (
+            rights.idle_reserve.at_least(line.size) if line else rights.idle_reserve
+        )
+
+    def _unneeded(self) -> Size:
+        """The idle rights that no waiting launch can run with."""
+        idle, line = self._purse.rights.idle, self._memory.line
+        return line.sort_out(idle)[1] if line else idle
+
+    def _take_report(self) -> Report:
+        rights, habits, demand = self._purse.rights, self._memory.habits, 0.0
+        with only_advice(self._site.runtime):
+            demand = demand_at(rights, self._step.tx.now_ms, self._site.policy)
+        report = Report(
+            self._site.name,
+            rights.incarnation,
+            self._spare(),
+            rights.used,
+            demand,
+            list(habits.draws),
+            habits.orders,
+        )
+        habits.draws.clear()
+        habits.believed, habits.orders = report.spare, []
+        habits.has_missed, habits.report_at, self._owes_report = False, math.inf, False
+        return report
+
+    def _report(self) -> None:
+        if self._centre() is None:
+            report = self._take_report()
+            if self._centre_name != self._ledger:
+                self._send(self._centre_name, report)
+
+    def _serve(self, ask: Ask) -> None:
+        spare, habits = self._unneeded() if ask.is_forced else self._spare(), self._memory.habits
+        paid = NOTHING if ask.site == self._site.name else self._pay(ask, ask.amount.at_most(spare))
+        habits.note_order(ask.order, NOTHING - ask.amount)
+        self._owes_report |= bool(ask.order) and paid != ask.amount
+        if not (need := ask.need.beyond(paid)):
+            return
+        rest = replace(ask, amount=ask.amount.beyond(paid), need=need, order=0)
+        rest.is_blind = False
+        if ask.is_blind:
+            self._ask_holders(replace(rest, need=NOTHING), need)
+        if not ask.is_hedged:
+            self._pass_to_centre(rest)
+
+    def _pay(self, ask: Ask, amount: Size) -> Size:
+        purse = self._purse
+        before = purse.rights.idle
+        if ask.site == self._ledger:
+            purse.burn(amount)
+        elif self._atlas.is_site(ask.site) and (
+            pay := purse.pay(ask.site, ask.incarnation, amount)
+        ):
+            if ask.order:
+                pay.order, pay.booked = ask.order, ask.amount
+            if ask.order or purse.rights.idle != before:
+                self._send(ask.site, pay, is_urgent=bool(ask.ticket))
+        return before - purse.rights.idle
+
+    def _be_paid(self, amount: Size, note: Pay | Notice) -> None:
+        habits = self._memory.habits
+        if note.order not in habits.orders:
+            habits.note_order(note.order, note.booked)
+        if line := self._memory.line:
+            line.promised = line.promised.beyond(amount)
+
+    def _pass_to_centre(self, ask: Ask) -> None:
+        if centre := self._centre():
+            centre.hear(ask.site, ask, self._step.now, self._send)
+        elif ask.hops < MAX_HOPS:
+            self._report()
+            self._send(self._centre_name, replace(ask, hops=ask.hops + 1), is_urgent=True)
+
+    def _be_counted(self, centre: str, count: Count) -> None:
+        purse, line = self._purse, self._memory.line
+        short, idle = line.sort_out(purse.rights.idle) if line else ([], purse.rights.idle)
+        if count.recall and centre != self._site.name:
+            recall = Ask(centre, count.incarnation, count.recall, ticket=count.census)
+            idle -= self._pay(recall, count.recall.at_most(idle))
+        wants = [waiter.size for waiter in short[:MAX_WANTS]]
+        if not (wants or purse.rights.idle.covers(purse.rights.idle_reserve)):
+            wants = [purse.rights.idle_reserve]
+        if line and wants:
+            # The census now speaks for these launches, and a verdict will follow.
+            line.promised = line.size.at_least(purse.rights.idle_reserve)
+        # In case the ledger missed a burn that would bring the project within its limit.
+        purse.owes_statement |= purse.rights.era.keeps is not Keeps.ALL
+        self._send(centre, self._take_report())
+        self._send(centre, Counted(count.census, purse.rights.used, idle, wants), is_urgent=True)
+
+    def _tend_line(self) -> bool:
+        """Ask for what is lacking. True if some launches can be decided first."""
+        memory, rights, now = self._memory, self._purse.rights, self._step.now
+        idle, line = rights.idle, memory.line
+        if not (line and line.waiters) and idle.covers(rights.idle_reserve):
+            memory.line = None
+            return False
+        line = memory.line = line or Line.begin(self._site.runtime.random)
+        deciders = list(dict.fromkeys((self._centre_name, self._ledger)))
+        is_due = now >= line.ask_again_at
+        is_cut_off = is_due and all(map(self._atlas.is_out_of_reach, deciders))
+        for waiter in line.waiters:
+            if waiter.refusal is None and (is_cut_off or now >= waiter.gives_up_at):
+                waiter.refusal = unreachable(self._project_id, line.silent or deciders)
+        if len(line.sort_out(idle)[0]) < len(line.waiters):
+            return True
+        if is_due:
+            line.promised, line.failures = NOTHING, line.failures + 1
+        if need := line.size.at_least(rights.idle_reserve).beyond(idle + line.promised):
+            self._ask(line, need, is_due)
+        return False
+
+    def _ask(self, line: Line, need: Size, is_overdue: bool) -> None:
+        name, centre, now = self._site.name, self._centre_name, self._step.now
+        ask = Ask(name, self._purse.rights.incarnation, need, need, line.last_ticket)
+        if is_overdue or not line.promised:
+            line.ask_again_at = now + (ASK_AGAIN_S if line.waiters else SLOW_RETRY_S)
+        ask.is_stuck = line.failures > 0 and not line.promised
+        line.promised += need
+        if centre not in (name, self._ledger) and is_overdue:
+            if line.doubts_centre or self._atlas.is_out_of_reach(centre):
+                self._send(self._ledger, Appoint(name), is_urgent=True)
+            line.doubts_centre = True
+        if line.failures or centre == name:
+            return self._pass_to_centre(ask)
+        with only_advice(self._site.runtime):
+            ask = self._ask_nearby(ask)
+        if ask.need:
+            self._site.runtime.counts["quota_far_waits"] += 1
+            self._pass_to_centre(ask)
+
+    def _ask_nearby(self, ask: Ask) -> Ask:
+        """Returns what must be asked of the centre as well."""
+        atlas, name, centre = self._atlas, self._site.name, self._centre_name
+        region = atlas.region_of(name)
+        if self._memory.habits.hints is None:
+            if (hub := atlas.hub_of(region, centre)) not in (name, centre):
+                # The ledger is slow, and the hub may know the centre.
+                is_hedged = centre != self._ledger
+                self._send(hub, replace(ask, is_blind=True, is_hedged=is_hedged), is_urgent=True)
+                return ask if is_hedged else replace(ask, need=NOTHING)
+            return ask
+        holders = self._memory.habits.choose_holders(
+            ask.need, name, atlas, self._step.now, self._site.policy
+        )
+        need = ask.need
+        for holder, part in holders:
+            self._send(holder, replace(ask, amount=part, need=need.at_most(part)), is_urgent=True)
+            need = need.beyond(part)
+        is_far = any(atlas.region_of(holder) != region for holder, _ in holders)
+        if is_far and all(holder != centre for holder, _ in holders):
+            return ask
+        return replace(ask, amount=need, need=need)
+
+    def _ask_holders(self, ask: Ask, need: Size) -> None:
+        atlas, site = self._atlas, self._site
+        with only_advice(site.runtime):
+            by_centre_ms = atlas.round_trip_ms(ask.site, self._centre_name)
+            for holder, part in self._memory.habits.choose_holders(
+                need, ask.site, atlas, self._step.now, site.policy
+            ):
+                way_ms = atlas.round_trip_ms(site.name, holder) + atlas.round_trip_ms(
+                    holder, ask.site
+                )
+                if way_ms < 2 * by_centre_ms:
+                    self._send(holder, replace(ask, amount=part), is_urgent=True)
