@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.compute.protocol import ATTACH, EXCHANGE, HELLO, SETUP, Exchange, Inventory, Report
-from skerry.compute.sessions import REMOVALS_WAIT_S
+from skerry.compute.sessions import REMOVALS_WAIT_S, Session
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Conflict, Forbidden
@@ -121,3 +121,27 @@ def test_a_hosts_certificate_speaks_for_that_host_only(site):
 def test_an_agent_of_another_site_is_refused(fleet):
     with pytest.raises(Forbidden):
         Puppet(Site(fleet), at="site-002").hello()
+
+
+def test_an_exchange_that_is_repeated_gets_its_instructions_again(puppet):
+    puppet.hello()
+    puppet.attach()
+    server_id, revision = puppet.site.tenant.launch().id, puppet.revision
+    assert [guest.server_id for guest in puppet.news()] == [server_id]
+    puppet.revision = revision
+    assert [guest.server_id for guest in puppet.news()] == [server_id]
+
+
+def test_a_claim_on_one_host_is_no_work_for_the_session_of_another(make_site, monkeypatch):
+    site = make_site(hosts=2)
+    puppet, looks = Puppet(site), []
+    puppet.hello()
+    puppet.attach()
+    leader = site.fleet.leader(site.name).name
+    exchange = Exchange(puppet.session, [], puppet.revision)
+    held = puppet.process.begin(puppet.process.program.call(leader, EXCHANGE, exchange, 30))
+    site.world.run_for(0.1)
+    monkeypatch.setattr(Session, "instructions", lambda *_: looks.append(1))
+    site.admin.launch(site=f"{site.name}:{HOST_2}").expect(202)
+    site.world.run_for(0.1)
+    assert not (looks or held.done)

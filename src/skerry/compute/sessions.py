@@ -43,7 +43,7 @@ ROUND_S = 5.0
 SILENT_ROUNDS = 3
 # Reports wait for a client's write to share its commit, which is most of what either one costs.
 REPORTS_WAIT_S = 0.01
-REMOVALS_WAIT_S = 0.06
+REMOVALS_WAIT_S = 0.25
 RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
 
@@ -66,6 +66,23 @@ class Session:
     put_off: list[str] = field(default_factory=list)
     # The latest instruction for each guest, by host and server, until a reply has room for it.
     unsent: dict[tuple[str, str], Guest] = field(default_factory=dict)
+    # Its hosts' claims that have changed since the revision that the agent last said it has.
+    changed: dict[tuple[str, str], Claim] = field(default_factory=dict)
+    waiting: list[asyncio.Future[None]] = field(default_factory=list)
+
+    def wake(self) -> None:
+        for change in self.waiting:
+            if not change.done():
+                change.set_result(None)
+
+    def instructions(self, after: int) -> list[tuple[str, Guest]]:
+        self.changed = {
+            key: claim for key, claim in self.changed.items() if claim.instructed_at > after
+        }
+        for key, claim in self.changed.items():
+            if claim.guest and (claim.is_removal or not claim.unknown):
+                self.unsent[key] = claim.guest
+        return self.send(list(self.unsent))
 
     def send(self, keys: list[tuple[str, str]]) -> list[tuple[str, Guest]]:
         """As many of those unsent instructions as suit one reply."""
@@ -80,7 +97,7 @@ class Sessions:
         self._tokens = tokens
         self._homes, self._progress, self._reconciler = homes, progress, reconciler
         self._sessions: dict[int, Session] = {}
-        self._waiting: list[asyncio.Future[None]] = []
+        self._of_host: dict[str, Session] = {}
         self._next_recheck = 0.0
         homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
         homes.rpc.serve(ATTACH, self._attach, is_agent_of(homes.site))
@@ -105,10 +122,11 @@ class Sessions:
         if not self._is_watching:
             # Only now, so that a replica that has never led keeps no feed of claims.
             self._is_watching = True
-            homes.watch(Claim, self._wake)
+            homes.watch(Claim, self._pass_on)
         self._end([s for s in self._sessions.values() if not s.hosts.isdisjoint(names)])
         number, revision = homes.runtime.random.getrandbits(62), homes.local.revision
-        self._sessions[number] = Session(number, peer.name, revision, names, set(names))
+        session = self._sessions[number] = Session(number, peer.name, revision, names, set(names))
+        self._of_host |= dict.fromkeys(sorted(names), session)
         return Welcome(homes.rpc.name, number, revision, settings_of(homes.local, site.name).ratios)
 
     async def _attach(self, peer: Identity, inventory: Inventory) -> list[Guest]:
@@ -195,44 +213,30 @@ class Sessions:
     ) -> list[tuple[str, Guest]]:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + HOLD_S
-        while not (found := self._instructions(self._session(peer, session.number), after)):
+        while not (found := self._session(peer, session.number).instructions(after)):
             if loop.time() >= deadline - 0.01:
                 break
-            after = self._homes.local.revision
-            change = loop.create_future()
-            self._waiting.append(change)
-            timer = loop.call_at(deadline, self._stop_waiting, change)
+            session.waiting.append(change := loop.create_future())
+            timer = loop.call_at(deadline, session.wake)
             try:
                 await change
             finally:
                 timer.cancel()
+                session.waiting.remove(change)
         return found
 
-    def _instructions(self, session: Session, after: int) -> list[tuple[str, Guest]]:
-        changes = self._homes.changes(Claim, after)
+    def _pass_on(self, changes: list[RecordChange[Claim]] | None) -> None:
+        """Only to each claim's own session: a site may have thousands, and they all wait."""
         if changes is None:
-            raise Conflict("The agent is too far behind the feed, and must attach again.")
-        latest = {change.stored.key: change for change in changes}
-        session.unsent |= {
-            (claim.host, claim.server_id): claim.guest
-            for change in latest.values()
-            if (claim := change.after)
-            and claim.instructed_at > after
-            and claim.guest
-            and claim.host in session.hosts
-            and (claim.is_removal or not claim.unknown)
-        }
-        return session.send(list(session.unsent))
-
-    def _wake(self, _changes: list[RecordChange[Claim]] | None = None) -> None:
-        while self._waiting:
-            self._stop_waiting(self._waiting[-1])
-
-    def _stop_waiting(self, change: asyncio.Future[None]) -> None:
-        if change in self._waiting:
-            self._waiting.remove(change)
-        if not change.done():
-            change.set_result(None)
+            return self._end(list(self._sessions.values()))
+        for change in changes if self._of_host else ():
+            claim = (after := change.after) or change.before
+            if claim and (session := self._of_host.get(claim.host)):
+                if after is None:
+                    session.changed.pop((claim.host, claim.server_id), None)
+                else:
+                    session.changed[claim.host, claim.server_id] = claim
+                    session.wake()
 
     def _session(self, peer: Identity, number: int) -> Session:
         session = self._sessions.get(number)
@@ -244,7 +248,9 @@ class Sessions:
     def _end(self, sessions: list[Session]) -> None:
         for session in sessions:
             del self._sessions[session.number]
-        self._wake()
+            for host in session.hosts:
+                del self._of_host[host]
+            session.wake()
 
     async def _recheck(self, _peer: Identity, _request: None) -> list[str]:
         require_leader(self._homes)
