@@ -1,7 +1,7 @@
 import pytest
 
 from skerry.runtime.errors import Unavailable
-from skerry.store import transactions
+from skerry.store import compaction, transactions
 
 
 def send_steadily(group, per_s, count):
@@ -50,3 +50,14 @@ def test_heavy_transactions_that_wait_survive_a_change_of_leader_with_one_effect
     group.world.run_for(0.03)
     leader.kill()
     assert sorted(int(write.result()) for write in writes) == list(range(1, 101))
+
+
+def test_a_busy_replica_frees_its_log_a_little_at_a_time(group, monkeypatch):
+    log, freed = group.replica(group.leader()).raft.log, []
+    forget = log.forget_through
+    monkeypatch.setattr(compaction, "KEPT_ENTRIES", 4)
+    monkeypatch.setattr(
+        log, "forget_through", lambda index: (freed.append(index - log.base.index), forget(index))
+    )
+    send_steadily(group, per_s=2000, count=9000)
+    assert max(freed) < 600 and sum(freed) > 4000

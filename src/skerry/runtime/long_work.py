@@ -1,7 +1,8 @@
 """Work that grows with the data, done a slice at a time so that short work never waits for long.
 
 A process runs one slice at once, however many jobs it has, and then rests for at least as long as
-the slice took. The jobs of different owners take turns, so nobody's backlog delays another's job.
+the slice took. An owner's jobs run one after another, so the first ones end in time. Different
+owners take turns, so nobody's backlog delays another's job.
 """
 
 import asyncio
@@ -34,10 +35,11 @@ class LongWork:
         """
         found: list[T] = []
         rest = iter(items)
-        has_more = self._slice(rest, found)
-        while has_more:
-            async with self.turn(owner):
-                has_more = self._slice(rest, found)
+        if has_more := self._slice(rest, found):
+            async with self._of(owner):
+                while has_more:
+                    async with self._in_lane(1.0):
+                        has_more = self._slice(rest, found)
         return found
 
     async def sorted(
@@ -60,7 +62,15 @@ class LongWork:
     @asynccontextmanager
     async def turn(self, owner: str, rest_factor: float = 1.0) -> AsyncIterator[None]:
         """For one step that cannot be cut. The body must not await."""
-        async with self._owners.setdefault(owner, asyncio.Lock()), self._lane:
+        async with self._of(owner), self._in_lane(rest_factor):
+            yield
+
+    def _of(self, owner: str) -> asyncio.Lock:
+        return self._owners.setdefault(owner, asyncio.Lock())
+
+    @asynccontextmanager
+    async def _in_lane(self, rest_factor: float) -> AsyncIterator[None]:
+        async with self._lane:
             await asyncio.sleep(max(self._rested_at - self._now(), SLICE_S))
             began = self._now()
             try:

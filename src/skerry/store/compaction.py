@@ -7,6 +7,7 @@ goes on working, and the next write to the log switches to it. One is under way 
 import asyncio
 import logging
 import math
+from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -24,7 +25,9 @@ MIN_LOG_FILE_BYTES = 8 << 20
 # Under a flood of writes it may grow this many times larger, rather than be compacted every second.
 FLOOD_GROWTH = 8
 FLOOD_INTERVAL_S = 10.0
+# Entries and changes stay in memory for this long. A busy replica frees them a few at a time.
 TRIM_EVERY_S = 2.0
+TRIM_EVERY_ENTRIES = 256
 # In memory, enough for a follower that restarts; and at most this for one that is catching up.
 KEPT_ENTRIES = 2048
 KEPT_BYTES = 4 << 20
@@ -53,13 +56,15 @@ class Compaction:
         self._exports = Exports(runtime, rpc, self._capture)
         self._is_busy = False
         self._pinned: float = math.inf
-        self._trim_at = self._compacted_at = -math.inf
-        self._applied_at_last_trim = 0
+        self._compacted_at = -math.inf
+        # When each recent trim was, and how much was applied by then.
+        self._trims = deque([(-math.inf, 0)])
         # Replicas hold the same log, and should not all stop to copy their state at one moment.
         self._slack = runtime.random.uniform(1.0, 1.5)
 
     def check(self, now: float) -> None:
-        if now >= self._trim_at:
+        trimmed_at, applied = self._trims[-1]
+        if now >= trimmed_at + TRIM_EVERY_S or self._machine.applied > applied + TRIM_EVERY_ENTRIES:
             self._trim_memory(now)
         raft, files = self._raft, self._files
         if self._is_busy and not self.is_installing:
@@ -135,13 +140,16 @@ class Compaction:
 
     def _trim_memory(self, now: float) -> None:
         log, applied = self._raft.log, self._machine.applied
-        self._trim_at = now + TRIM_EVERY_S
-        self._machine.feeds.trim(self._applied_at_last_trim + self._machine.tables.revision_lead)
+        self._trims.append((now, applied))
+        while now >= self._trims[1][0] + TRIM_EVERY_S:
+            self._trims.popleft()
+        long_applied = self._trims[0][1]
+        self._machine.feeds.trim(long_applied + self._machine.tables.revision_lead)
         kept = KEPT_BYTES * (log.last - log.base.index) // max(log.size_bytes, 1)
         needs = [applied, log.durable, self._pinned]
         receivers = self._exports.indexes(now)
         if log.size_bytes < MAX_LOG_MEMORY_BYTES:
-            needs += [log.last - min(kept, KEPT_ENTRIES), self._applied_at_last_trim]
+            needs += [log.last - min(kept, KEPT_ENTRIES), long_applied]
             leadership = self._raft.leadership
             for follower in leadership.followers.values() if leadership else ():
                 is_live = follower.silent_beats <= self._raft.timing.silent_beats
@@ -149,7 +157,6 @@ class Compaction:
                     needs.append(follower.match)
                     receivers.pop(follower.name, None)
             needs += [index for name, index in receivers.items() if name in self._members()]
-        self._applied_at_last_trim = applied
         log.forget_through(int(min(needs)))
 
     def _members(self) -> tuple[str, ...]:
