@@ -214,6 +214,7 @@ class Rpc:
     ) -> Reply:
         """Send a request that is safe to repeat to a group, or to just those `members` of it.
 
+        Those are tried in the given order, except that any that can be reached sooner go first.
         With `hedge_after_s`, a member that is that slow is joined by the next. With
         `has_effects`, one member's refusal does not speak for another's unanswered attempt;
         the call takes the errand's deadline with it; and OutcomeUnknown comes only after that.
@@ -226,7 +227,8 @@ class Rpc:
         def attempt(member: str, left_s: float, shunned: Collection[str]) -> Call[Reply]:
             return self._start(member, method, request, left_s, deadline, shunned, method.may_shed)
 
-        order = self._order(group, self._last_answered.get((group, method.name), ""), members)
+        last = self._last_answered.get((group, method.name), "") if members is None else ""
+        order = self._order(group, last, members)
         call = GroupCall(self.runtime, self._retries, order, attempt, hedge_after_s)
         try:
             self._last_answered[group, method.name], reply = await call.run(
