@@ -15,7 +15,7 @@ from simulation.world import World
 from simulation.world.loop import Loop
 from skerry.api.compute.server_rows import STYLES, style_name
 from skerry.lab.geography import round_trip_ms
-from skerry.listing import ListQuery, RegionListing, Showing, SiteListing, collection, order
+from skerry.listing import ListQuery, RegionListing, Showing, SiteListing, collection
 from skerry.listing.routes import index_line
 from skerry.mapper import Homes, replace
 from skerry.net.rpc import Rpc
@@ -132,7 +132,7 @@ class Trial:
             sites = list(self.sites_of[query.project_id])
             work = fan_out.page(process.program.rpc, sites, ADMIN, query)
         else:
-            work = process.program.listing.page_to_show(ADMIN, query, DETAILED)
+            work = process.program.listing.page(ADMIN, query, DETAILED)
 
         def record(done):
             ms = (done.ended_at - done.began_at) * 1000
@@ -197,14 +197,14 @@ class Trial:
         kinds = {
             "tenant of about 200": replace(big, project_id=modest),
             "largest tenant": big,
-            "  deep page": replace(big, marker=order.marker_of(oldest, "created_at")),
-            "  by name": replace(big, name=oldest.name),
-            "  by pattern": replace(big, name="^web-00000[0-9]+$"),
-            "  status ERROR": replace(big, statuses=("ERROR",)),
+            "  deep page": replace(big, marker=oldest.id),
+            "  by name": replace(big, name__matches=oldest.name),
+            "  by pattern": replace(big, name__matches="^web-00000[0-9]+$"),
+            "  status ERROR": replace(big, status__in=("ERROR",)),
             "  by host": replace(big, host=oldest.host),
             "  sorted by name": replace(big, sort="name"),
             "every project": replace(big, project_id=None),
-            "  by name ": replace(big, project_id=None, name=oldest.name),
+            "  by name ": replace(big, project_id=None, name__matches=oldest.name),
         }
         count, site = (20 if self.design == "fan-out" else 80), len(self.endpoints) // 2
         self.world.run_for(25)

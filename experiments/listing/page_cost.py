@@ -9,7 +9,7 @@ from collections import defaultdict
 import psutil
 
 from experiments.listing.load import Load
-from skerry.listing import ListQuery, order, rows
+from skerry.listing import ListQuery, rows
 from skerry.listing.access import check_query
 from skerry.listing.index import Index, SiteCopy, Update
 from skerry.listing.protocol import Codec
@@ -53,7 +53,7 @@ async def main() -> None:
 
     async def page(query: ListQuery) -> tuple[float, int, int]:
         began = time.thread_time()
-        after = order.parse_marker(query.marker, query.sort) if query.marker else None
+        after = query.position_at(query.marker) if query.marker else None
         search = await searcher.prepare(query, check_query(query))
         found = await search.run(after, query.limit)
         size = len(codec.compress(rows.join_bodies(found.rows)))
@@ -68,16 +68,16 @@ async def main() -> None:
         f"tenant of {len(shelf)}": big,
         "  1,000 rows": replace(big, limit=1000),
         "  deep page": replace(big, marker=old.id),
-        "  by name": replace(big, name=old.name),
-        "  by pattern": replace(big, name="^web-00000[0-9]+$"),
-        "  by a hostile pattern": replace(big, name="[^x]*[0-4][^x]{40}x"),
-        "  status ERROR": replace(big, statuses=("ERROR",)),
+        "  by name": replace(big, name__matches=old.name),
+        "  by pattern": replace(big, name__matches="^web-00000[0-9]+$"),
+        "  by a hostile pattern": replace(big, name__matches="[^x]*[0-4][^x]{40}x"),
+        "  status ERROR": replace(big, status__in=("ERROR",)),
         "  by host": replace(big, host=old.host),
         "  sorted by name": replace(big, sort="name"),
         "every project": everything,
         "  deep page ": replace(everything, marker=old.id),
-        "  by name ": replace(everything, name=old.name),
-        "  status ERROR ": replace(everything, statuses=("ERROR",)),
+        "  by name ": replace(everything, name__matches=old.name),
+        "  status ERROR ": replace(everything, status__in=("ERROR",)),
     }
     for label, query in kinds.items():
         turns_ms: list[float] = []

@@ -1,38 +1,37 @@
 """Markers, rows and updates come from outside, so any bytes must give a value or a refusal."""
 
 from contextlib import suppress
-from typing import get_args
 
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from skerry.listing import SortKey, order, rows
+from skerry.listing import ListQuery, rows
 from skerry.listing.protocol import MAX_EXPANDED_BYTES, Codec
 from skerry.runtime.errors import Invalid
 
-sorts = st.sampled_from(get_args(SortKey))
+sorts = st.sampled_from([*ListQuery.sort_keys, "name,-host", "status,-name,updated_at"])
 sharing_fixtures = settings(suppress_health_check=[HealthCheck.function_scoped_fixture])
 
 
 @given(sorts, st.sampled_from(["", "name.", "host.", "."]), st.text() | st.from_regex(r"[\w=-]*"))
 def test_any_marker_is_a_position_or_is_refused(sort, prefix, text):
     with suppress(Invalid):
-        position = order.parse_marker(prefix + text, sort)
-        assert position is None or len(position) >= rows.ID_BYTES
+        assert len(ListQuery(project_id="p", sort=sort).position_at(prefix + text)) >= rows.ID_BYTES
 
 
 @sharing_fixtures
 @given(sort=sorts, name=st.text(max_size=255), updated_at=st.integers(-(2**63), 2**63))
 def test_marker_carries_its_servers_position(make_server, sort, name, updated_at):
     server = make_server(name=name, updated_at=updated_at)
-    marker = order.marker_of(server, sort)
-    assert order.parse_marker(marker, sort) == order.position_of(server, sort)
+    query = ListQuery(project_id="p", sort=sort)
+    assert query.position_at(query.cursor_at(query.position(server))) == query.position(server)
 
 
 def test_marker_of_another_sort_order_is_refused(make_server):
+    by_name, by_host = (ListQuery(project_id="p", sort=sort) for sort in ("name", "host"))
     with pytest.raises(Invalid, match="sorted by host"):
-        order.parse_marker(order.marker_of(make_server(), "name"), "host")
+        by_host.position_at(by_name.cursor_at(by_name.position(make_server())))
 
 
 @sharing_fixtures

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from skerry.listing import ListQuery, order, rows, search, shelf, views
+from skerry.listing import ListQuery, rows, search, shelf, views
 from skerry.listing.access import check_query
 from skerry.listing.index import Index, SiteCopy
 from skerry.listing.pacing import MAX_LONG_SEARCHES_PER_PROJECT
@@ -17,24 +17,24 @@ from skerry.runtime.errors import Invalid, Overloaded
 NAMES = ["web-1", "web-10", "db", "a+b", "ünï-1", "WEB", "two\nlines", ""]
 FILTERS = [
     ({}, lambda s: True),
-    ({"name": "web-1"}, lambda s: "web-1" in s.name),
-    ({"name": "^web-1$"}, lambda s: s.name == "web-1"),
-    ({"name": r"\Adb\z"}, lambda s: s.name == "db"),
-    ({"name": "(?i)^web$"}, lambda s: s.name == "WEB"),
-    ({"name": "a+b"}, lambda s: s.name == "a+b"),
-    ({"name": "^.n.-"}, lambda s: s.name == "ünï-1"),
-    ({"name": "^lines"}, lambda s: False),
-    ({"name": "ACTIVE"}, lambda s: False),
-    ({"ip": r"\.1$"}, lambda s: bool(re.search(r"\.1$", s.address or ""))),
-    ({"statuses": ("ERROR", "BUILD")}, lambda s: s.status != "ACTIVE"),
+    ({"name__matches": "web-1"}, lambda s: "web-1" in s.name),
+    ({"name__matches": "^web-1$"}, lambda s: s.name == "web-1"),
+    ({"name__matches": r"\Adb\z"}, lambda s: s.name == "db"),
+    ({"name__matches": "(?i)^web$"}, lambda s: s.name == "WEB"),
+    ({"name__matches": "a+b"}, lambda s: s.name == "a+b"),
+    ({"name__matches": "^.n.-"}, lambda s: s.name == "ünï-1"),
+    ({"name__matches": "^lines"}, lambda s: False),
+    ({"name__matches": "ACTIVE"}, lambda s: False),
+    ({"address__matches": r"\.1$"}, lambda s: bool(re.search(r"\.1$", s.address or ""))),
+    ({"status__in": ("ERROR", "BUILD")}, lambda s: s.status != "ACTIVE"),
     ({"host": "h1"}, lambda s: s.host == "h1"),
-    ({"host": "h1", "tags": ("x",)}, lambda s: s.host == "h1" and "x" in s.tags),
-    ({"tags": ("x", "y")}, lambda s: s.tags == ("x", "y")),
-    ({"tags_any": ("x", "y")}, lambda s: s.tags != ()),
-    ({"not_tags": ("x", "y")}, lambda s: s.tags != ("x", "y")),
-    ({"not_tags_any": ("x", "y")}, lambda s: s.tags == ()),
+    ({"host": "h1", "tags__has_all": ("x",)}, lambda s: s.host == "h1" and "x" in s.tags),
+    ({"tags__has_all": ("x", "y")}, lambda s: s.tags == ("x", "y")),
+    ({"tags__has_any": ("x", "y")}, lambda s: s.tags != ()),
+    ({"tags__lacks_any": ("x", "y")}, lambda s: s.tags != ("x", "y")),
+    ({"tags__lacks_all": ("x", "y")}, lambda s: s.tags == ()),
     ({"locked": False}, lambda s: s.locked_by is None),
-    ({"changes_since_ms": 20, "changes_before_ms": 40}, lambda s: 20 <= s.updated_at <= 40),
+    ({"updated_at__gte": 20, "updated_at__lte": 40}, lambda s: 20 <= s.updated_at <= 40),
 ]
 
 
@@ -55,7 +55,7 @@ class Library:
         self.index.change(self.copy, (), [rows.id_bytes(server.id)], 1, 0)
 
     async def page(self, query):
-        after = order.parse_marker(query.marker, query.sort) if query.marker else None
+        after = query.position_at(query.marker) if query.marker else None
         found = await (await self.searcher.prepare(query, check_query(query))).run(
             after, query.limit
         )
@@ -64,7 +64,7 @@ class Library:
     def every_page(self, query):
         listed, is_all = self.process.run(self.page(query))
         while not is_all:
-            marker = order.marker_of(listed[-1], query.sort)
+            marker = query.cursor_at(query.position(listed[-1]))
             servers, is_all = self.process.run(self.page(replace(query, marker=marker)))
             listed += servers
         return listed
@@ -141,7 +141,7 @@ def test_server_renamed_during_a_long_search_is_listed_once_as_it_was(library):
 
 
 def test_one_project_cannot_take_every_long_search(library):
-    query = ListQuery(project_id="p", changes_since_ms=1000)
+    query = ListQuery(project_id="p", updated_at__gte=1000)
     flood = [
         library.process.begin(library.page(query)) for _ in range(MAX_LONG_SEARCHES_PER_PROJECT + 1)
     ]
@@ -161,21 +161,24 @@ def test_page_of_huge_rows_is_cut_short_and_continues(library, monkeypatch):
 
 def test_pattern_that_would_backtrack_for_ever_is_answered(library, make_server):
     library.put(make_server(name="a" * 254 + "!"))
-    assert library.every_page(ListQuery(project_id="p", name="^(a+)+$")) == []
+    assert library.every_page(ListQuery(project_id="p", name__matches="^(a+)+$")) == []
 
 
 @pytest.mark.parametrize(
     "fields",
     [
-        {"name": "("},
-        {"name": r"(a)\1"},
-        {"name": "(.{100}){10}"},
-        {"name": "a" * 256},
-        {"name": "\ud800"},
-        {"ip": "[9-0]"},
-        {"tags": ("t",) * 65},
+        {"name__matches": "("},
+        {"name__matches": r"(a)\1"},
+        {"name__matches": "(.{100}){10}"},
+        {"name__matches": "a" * 256},
+        {"name__matches": "\ud800"},
+        {"address__matches": "[9-0]"},
+        {"tags__has_all": ("t",) * 65},
         {"host": "h" * 40_000},
-        {"changes_since_ms": 2**70},
+        {"updated_at__gte": 2**70},
+        {"sort": "name,name"},
+        {"sort": "-name"},
+        {"sort": "metadata"},
         {"limit": 0},
         {"limit": 1001},
     ],

@@ -10,8 +10,7 @@ from skerry.runtime.errors import Invalid
 
 MAX_QUERY_BYTES = 32 << 10
 
-_NOT_FILTERS = ("project_id", "sort", "descending", "limit", "marker", "complete")
-_filters_in = attrgetter(*(f for f in ListQuery.__struct_fields__ if f not in _NOT_FILTERS))
+_filters_in = attrgetter(*(n for n in ListQuery.condition_names() if n != ListQuery.indexed_by))
 _EVERYTHING = ListQuery(project_id=None)
 _NONE_SET, _NO_FILTERS = _filters_in(_EVERYTHING), Filters(_EVERYTHING)
 
@@ -34,4 +33,6 @@ def check_query(query: ListQuery) -> Filters:
         raise Invalid("A listing needs a project. Use a token that is scoped to one.")
     if not 1 <= query.limit <= MAX_PAGE_ROWS:
         raise Invalid(f"A page holds from 1 to {MAX_PAGE_ROWS} servers, not {query.limit}.")
+    if not (query.is_by_id or query.has_known_order()):
+        raise Invalid(f"Servers sort by any of {', '.join(query.sort_keys)}, each at most once.")
     return _NO_FILTERS if _filters_in(query) == _NONE_SET else Filters(query)

@@ -8,7 +8,7 @@ from functools import partial
 from typing import NamedTuple, cast
 
 from skerry.directory import Caller
-from skerry.listing import merge, order, rows
+from skerry.listing import merge, rows
 from skerry.listing.archive import UNKNOWN_AGE_S
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, Indexes
 from skerry.listing.filters import Filters
@@ -18,11 +18,12 @@ from skerry.listing.merge import Answered, Batch, Dating
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges, sync
 from skerry.listing.protocol import LOOK_UP, NO_AGES, Codec, LookUp, PageRequest
-from skerry.listing.query import Listed, ListQuery, Page, Rendered, Showing
+from skerry.listing.query import AS_STORED, Listed, ListQuery, Rendered, Showing
 from skerry.listing.reuse import Reuse
 from skerry.listing.routes import may_have_servers
 from skerry.listing.search import NO_SITE, Found
 from skerry.mapper import Homes
+from skerry.mapper.ages import AgedPage
 from skerry.models.servers import Server
 from skerry.net.topology import Group
 from skerry.runtime.errors import Unavailable
@@ -32,7 +33,7 @@ AGED_AFTER_S = 1.0
 # For rows of this site that turn out to have been deleted since the index heard from it.
 SPARE_ROWS = 3
 
-MixedPage = Page[Server | Rendered]
+MixedPage = AgedPage[Server | Rendered]
 
 
 class Wanted(NamedTuple):
@@ -126,7 +127,7 @@ class Assembly:
         ]
         asked = await self._indexes.ask(LOOK_UP, LookUp(caller.token, server_id), FOR_A_PAGE)
         fetched = self._read(merge.read_answer(asked, self._codec), notes)
-        wanted = Wanted(caller, query, Filters(query), None, Showing())
+        wanted = Wanted(caller, query, Filters(query), None, AS_STORED)
         if asked is None:
             fetched = await self._recall(wanted, fetched)
         servers = [server for server in fetched.servers(wanted, []) if server.id == server_id]
@@ -145,7 +146,7 @@ class Assembly:
         count = query.limit + len(notes) + spare_rows
         shown = showing.style, showing.wants_row_ages
         request = PageRequest(caller.token, query, after, count, without_site, about, *shown)
-        is_quick = filters.is_quick and query.project_id and order.is_by_id(query.sort)
+        is_quick = filters.is_quick and query.project_id and query.is_by_id
         patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
         asked = await self.reuse.ask(request, patience) if sites else None
         if asked and asked.answer.is_outdated:
@@ -190,7 +191,7 @@ class Assembly:
             return None
         servers = fetched.servers(wanted, own)
         page = self._page(wanted, fetched, servers, [fetched.indexed], others, self._number)
-        return None if page.next_marker and len(page.servers) < wanted.query.limit else page
+        return None if page.cursor and len(page.rows) < wanted.query.limit else page
 
     async def _with_mirror(
         self, wanted: Wanted, fetched: _Fetched, others: int, since: float
@@ -229,7 +230,7 @@ class Assembly:
             dating.site_age_ms(site.number) >= UNKNOWN_AGE_S * 1000 and may_have_servers(site)
             for site in named
         )
-        return Page(servers, freshness, next_marker, age_of, is_blind)
+        return AgedPage(servers, freshness, next_marker, age_of, is_blind)
 
     def _note_retired(self, group: Group) -> None:
         if group.retired:

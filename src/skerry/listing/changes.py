@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from skerry.directory import Tokens
-from skerry.listing import deletions, marks, merge, order, rows
+from skerry.listing import deletions, marks, merge, rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import NO_ANSWER
 from skerry.listing.assembly import MixedPage, Wanted
@@ -21,10 +21,12 @@ from skerry.listing.filters import Filters
 from skerry.listing.merge import Batch
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import Codec, SitePage
-from skerry.listing.query import Freshness, ListQuery, Page
+from skerry.listing.query import ListQuery
 from skerry.listing.routes import may_have_servers
 from skerry.listing.search import MAX_PAGE_BYTES, Found, within
+from skerry.listing.views import arranged, position_of_row
 from skerry.mapper import Homes, Procedure, Transaction
+from skerry.mapper.ages import AgedPage, Freshness
 from skerry.models.deletions import NoticedLoss
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity
@@ -109,7 +111,7 @@ class Changes:
                 batches.append(Batch(merge.of_site(listed, site.number, query), reply.is_all))
         everything = [server for batch in batches for server in batch.servers]
         servers, next_marker = merge.cut_page(everything, batches, query)
-        return Page(servers, Freshness(unavailable_sites=tuple(silent)), next_marker)
+        return AgedPage(servers, Freshness(unavailable_sites=tuple(silent)), next_marker)
 
     async def _serve_poll(self, _peer: Identity, poll: Poll) -> SitePage:
         query, homes = poll.query, self._homes
@@ -125,13 +127,13 @@ class Changes:
         no_majority = Elsewhere(f"{homes.rpc.name} cannot reach a majority of its site.")
         if not await self._mirror.refresh():
             raise no_majority
-        if query.changes_since_ms is not None:
+        if query.updated_at__gte is not None:
             # A slow clock has stamped recent changes with times that the poller is already past.
             now_ms = settled.now_ms + math.ceil((arrived_at - self._settled_at) * 1000)
             slow_by_ms = max(poll.sent_at_ms - now_ms, 0)
-            since_ms, copy = query.changes_since_ms, self._mirror.copy
+            since_ms, copy = query.updated_at__gte, self._mirror.copy
             marked_ms = marks.earliest_stamp(homes.local, copy, query.project_id, since_ms)
-            query = replace(query, changes_since_ms=min(since_ms - slow_by_ms, marked_ms))
+            query = replace(query, updated_at__gte=min(since_ms - slow_by_ms, marked_ms))
         filters = check_query(query)
         found = await self._mirror.search(query, filters, poll.after, synced_since)
         if found is None:
@@ -146,18 +148,17 @@ class Changes:
     async def _with_deleted(
         self, living: Found, query: ListQuery, filters: Filters, after: bytes | None
     ) -> Found:
-        sort, descending = query.sort, query.descending
-        end = None if living.is_all else order.position_of_row(living.rows[-1], sort)
+        end = None if living.is_all else position_of_row(living.rows[-1], query.sort)
         by_id = {row[: rows.ID_BYTES]: row for row in living.rows}
         local = self._homes.local
-        async for server in deletions.newest_first(local, query.project_id, query.changes_since_ms):
-            position = order.position_of(server, sort)
-            is_on_page = order.is_past(position, after, descending) and not (
-                end and order.is_past(position, end, descending)
+        async for server in deletions.newest_first(local, query.project_id, query.updated_at__gte):
+            position = query.position(server)
+            is_on_page = query.is_past(position, after) and not (
+                end and query.is_past(position, end)
             )
             if is_on_page and filters.admit(server):
                 by_id[rows.id_bytes(server.id)] = rows.pack(server)
-        found = order.arranged(by_id.values(), query)
+        found = arranged(by_id.values(), query)
         return Found(found[: query.limit], living.is_all and len(found) <= query.limit)
 
     def _require_remembered(self, query: ListQuery, settled: Settled) -> None:
@@ -168,7 +169,7 @@ class Changes:
             reason = f"keeps only its latest {deletions.MAX_KEPT:,} deletions"
             losses[reason] = deletions.forgotten_until_ms(self._homes.local)
         for reason, until_ms in losses.items():
-            since_ms = query.changes_since_ms
+            since_ms = query.updated_at__gte
             if since_ms is not None and until_ms is not None and since_ms <= until_ms:
                 until = datetime.fromtimestamp(until_ms // 1000 + 1, UTC)
                 raise Invalid(

@@ -5,11 +5,10 @@ other reading is placed relative to that one, allowing for the two clocks to run
 rates. Delays and pauses can therefore only make data look older, and wall clocks play no part.
 """
 
-import math
+from skerry.mapper.ages import MAX_DRIFT
+from skerry.mapper.ages import at_most_ms as at_most_ms
 
-# The runtime's clock is never slewed, and a crystal is off by 0.01% or so.
-MAX_DRIFT = 0.002
-# For a pair of clocks that have been seen to break that, as a hypervisor can make them.
+# For a pair of clocks that have been seen to drift further, as a hypervisor can make them.
 FAULTY_DRIFT = 0.2
 
 
@@ -29,8 +28,3 @@ class PeerClock:
             self._drift = FAULTY_DRIFT
         if not asked_at <= expected_at <= answered_at:
             self._asked_at, self._reading = asked_at, reading
-
-
-def at_most_ms(seconds: float) -> int:
-    """A span measured on one clock, rounded up so that it holds on any other."""
-    return math.ceil((seconds + abs(seconds) * MAX_DRIFT) * 1000)

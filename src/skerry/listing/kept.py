@@ -10,7 +10,6 @@ import math
 from contextlib import suppress
 from dataclasses import dataclass
 
-from skerry.listing import order
 from skerry.listing.asking import Indexes
 from skerry.listing.filters import Filters
 from skerry.listing.protocol import PROVIDE, Ages, Codec, Provide, Provided
@@ -57,8 +56,8 @@ class KeptRows:
         """Every match past a position, in no order."""
         found = []
         for server in self._codec.unpack_servers(kept.packed):
-            position = order.position_of(server, query.sort)
-            if order.is_past(position, after, query.descending) and filters.admit(server):
+            position = query.position(server)
+            if query.is_past(position, after) and filters.admit(server):
                 found.append(server)
             if not filters.is_empty:
                 await asyncio.sleep(0)  # A pattern can take a millisecond over one name.

@@ -1,24 +1,22 @@
 """One page from three sources: an index's rows, this site's own, and what this endpoint forwarded.
 
-Merging comes before paging. A source that stopped early vouches for nothing past its last row, so
-the page ends there at the latest, and the next page misses nothing.
+Merging comes before paging.
 """
 
 from bisect import bisect_left
 from collections.abc import Sequence
-from operator import attrgetter
 from typing import NamedTuple
 
 from zstandard import frame_content_size
 
-from skerry.listing import order, rows
 from skerry.listing.asking import Asked
-from skerry.listing.clocks import at_most_ms
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Note
 from skerry.listing.protocol import Ages, Answer, Codec
 from skerry.listing.query import BOUND_MS, Freshness, ListQuery, Rendered
 from skerry.listing.search import NO_SITE, Found
+from skerry.listing.views import position_of_row
+from skerry.mapper.ages import at_most_ms
 from skerry.models.servers import Server, site_number_of
 from skerry.net.topology import Topology
 
@@ -88,8 +86,8 @@ def overlay(
                 del servers[note.server_id]
         elif server.revision > revisions.get(note.site, -1):
             servers.pop(server.id, None)
-            position = order.position_of(server, query.sort)
-            if filters.admit(server) and order.is_past(position, after, query.descending):
+            position = query.position(server)
+            if filters.admit(server) and query.is_past(position, after):
                 servers[server.id] = server
     return list(servers.values())
 
@@ -98,33 +96,20 @@ def before_end(found: Found, other: Batch, query: ListQuery) -> Found:
     """The found rows that can still be on the page: those before the other source stops."""
     if other.is_all or not other.servers:
         return found
-    sort, end = query.sort, order.position_of(other.servers[-1], query.sort)
-
-    def is_past(row: rows.Row) -> bool:
-        return order.is_past(order.position_of_row(row, sort), end, query.descending)
-
-    count = bisect_left(found.rows, True, key=is_past)
+    end, sort = query.position(other.servers[-1]), query.sort
+    count = bisect_left(
+        found.rows, True, key=lambda r: query.is_past(position_of_row(r, sort), end)
+    )
     return found if count == len(found.rows) else Found(found.rows[:count], True)
 
 
 def cut_page(
     servers: list[Server | Rendered], sources: list[Batch], query: ListQuery
 ) -> tuple[list[Server | Rendered], str | None]:
-    """The first page of these servers, and the marker of the next."""
-    sort, descending = query.sort, query.descending
-
-    def position(server: Server | Rendered) -> bytes:
-        return order.position_of(server, sort)
-
-    # An id's text sorts as its bytes do, and is already at hand.
-    servers.sort(key=attrgetter("id") if order.is_by_id(sort) else position, reverse=descending)
-    del servers[query.limit :]
-    ends = [source.servers[-1] for source in sources if source.servers and not source.is_all]
-    end = (max if descending else min)(ends, key=position, default=None)
-    while end and servers and order.is_past(position(servers[-1]), position(end), descending):
-        servers.pop()
-    last = servers[-1] if len(servers) == query.limit else end
-    return servers, order.marker_of(last, sort) if last else None
+    ends = [
+        query.position(each.servers[-1]) for each in sources if each.servers and not each.is_all
+    ]
+    return query.cut(servers, ends)
 
 
 class Dating:

@@ -7,14 +7,13 @@ take many turns: rows that change meanwhile are seen as they were.
 from itertools import islice
 from typing import NamedTuple
 
-from skerry.listing import order
 from skerry.listing.filters import Filters
 from skerry.listing.index import EVERY_PROJECT, Index
 from skerry.listing.pacing import TURN_US, Pacer
 from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
 from skerry.listing.rows import ID_BYTES, SITE, Row, site_bytes, site_of
 from skerry.listing.shelf import Shelf
-from skerry.listing.views import Views
+from skerry.listing.views import Views, arranged, position_of_row
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded
 
@@ -103,7 +102,7 @@ class Search:
                     if len(found) >= count:
                         return True
                 if filters.spent_us > TURN_US:
-                    self._advance(order.position_of_row(row, query.sort))
+                    self._advance(position_of_row(row, query.sort))
                     return False
             if filters.spent_us > TURN_US and block.rows:
                 self._advance((min if query.descending else max)(block.rows))
@@ -111,7 +110,7 @@ class Search:
         return True
 
     def _advance(self, position: bytes) -> None:
-        if order.is_past(position, self._reached, self._query.descending):
+        if self._query.is_past(position, self._reached):
             self._reached = position
 
     async def _take_more_turns(self, count: int, without_site: int) -> None:
@@ -142,7 +141,7 @@ class Search:
                 row
                 and site_of(row) != without_site
                 and self._filters.admit_row(row)
-                and order.is_past(order.position_of_row(row, query.sort), after, query.descending)
+                and query.is_past(position_of_row(row, query.sort), after)
             ):
                 rows[server_id] = row
-        self._found = order.arranged(rows.values(), query)
+        self._found = arranged(rows.values(), query)

@@ -1,17 +1,17 @@
 """Listings at a site's node: which source answers a query, and what stands in if that cannot."""
 
 import asyncio
+from functools import partial
 from typing import cast
 
 from msgspec.structs import replace
 
 from skerry.directory import Caller, Tokens
-from skerry.listing import merge, order, rows
+from skerry.listing import merge, rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import NO_ANSWER, Indexes
 from skerry.listing.assembly import Assembly, MixedPage, Wanted
 from skerry.listing.changes import Changes
-from skerry.listing.clocks import at_most_ms
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded
@@ -19,9 +19,11 @@ from skerry.listing.merge import Batch
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import SITE_PAGE, SUMMARIES, Codec, PageRequest, SitePage
 from skerry.listing.publisher import Publisher
-from skerry.listing.query import Freshness, Listed, ListQuery, Page, Showing, SiteSummary
+from skerry.listing.query import AS_STORED, Listed, ListQuery, Showing, SiteSummary
 from skerry.listing.search import NO_SITE
 from skerry.mapper import Homes
+from skerry.mapper.ages import AgedPage, Freshness, at_most_ms, some_of
+from skerry.mapper.fleet import FleetReader, Source
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import any_node
 from skerry.net.topology import Group, Identity
@@ -29,7 +31,6 @@ from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Elsewhere, Invalid, Unavailable
 
 SITE_TIMEOUT_S = 3.0
-MAX_SITES_IN_AN_ERROR = 10
 
 
 class SiteListing:
@@ -51,11 +52,19 @@ class SiteListing:
         if not homes.is_worker:
             Feed(homes.rpc, self._mirror, self._publisher)
 
-    async def page(self, caller: Caller, query: ListQuery) -> Page[Server]:
-        return cast(Page[Server], await self.page_to_show(caller, query, Showing()))
+    def fleet(
+        self, caller: Caller, complete: bool = False, showing: Showing = AS_STORED
+    ) -> FleetReader:
+        """With a style, any of the servers may come as a Rendered."""
+        everything = ListQuery(project_id=None, complete=complete)
+        read = partial(self.page, caller, showing=showing)
+        return FleetReader(
+            self._rpc.runtime, Source(everything, read, self._route), caller.project_id
+        )
 
-    async def page_to_show(self, caller: Caller, query: ListQuery, showing: Showing) -> MixedPage:
-        """With a style, any of the servers may come rendered in it."""
+    async def page(
+        self, caller: Caller, query: ListQuery, showing: Showing = AS_STORED
+    ) -> MixedPage:
         require_reader(caller, query.project_id)
         filters = check_query(query)
         self._assembly.reuse.count_page()
@@ -63,15 +72,13 @@ class SiteListing:
         if names := page.freshness.unavailable_sites:
             self._counts["listing_partial_pages"] += 1
             if why := _why_refused(page, query, filters):
-                more = len(names) - MAX_SITES_IN_AN_ERROR
-                listed = ", ".join(names[:MAX_SITES_IN_AN_ERROR]) + f" and {more} more" * (more > 0)
-                raise Unavailable(f"Nothing recent is known of {listed}, so {why}")
+                raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
         return page
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
         """Those that a listing from here would name."""
         query = ListQuery(project_id=caller.project_id, limit=1)
-        page = await self._page_in_time(caller, query, check_query(query), Showing())
+        page = await self._page_in_time(caller, query, check_query(query), AS_STORED)
         return page.freshness.unavailable_sites
 
     async def last_known(self, caller: Caller, server_id: str) -> Listed | None:
@@ -128,7 +135,7 @@ class SiteListing:
         self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
     ) -> MixedPage:
         after = await self._position(caller, query)
-        if query.project_id is None or query.name or not order.is_by_id(query.sort):
+        if query.project_id is None or query.name__matches or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         wanted = Wanted(caller, query, filters, after, showing)
         if query.is_by_change:
@@ -139,7 +146,7 @@ class SiteListing:
         else:
             site = self._topology.find(query.site)
             if site is None or site.kind != "site" or site.retired:
-                return Page([], Freshness(), None)
+                return AgedPage([], Freshness(), None)
             page = await self._from_site(wanted, site)
             sites = 1 << site.number
         # The site that should have answered for itself cannot, so the index stands in for it.
@@ -151,19 +158,29 @@ class SiteListing:
             )
         return page
 
+    def _route(self, query: ListQuery) -> str:
+        """What `_page` does while all is well."""
+        if query.site == self._rpc.site:
+            return f"at {query.site}, 0 hops"
+        if query.site or query.is_by_change:
+            return f"at {query.site or 'every site'}, 1 hop"
+        return f"at the nearest index node, 1 hop, merged with {self._rpc.site}'s own rows"
+
     async def _position(self, caller: Caller, query: ListQuery) -> bytes | None:
         if query.marker is None:
             return None
-        position = order.parse_marker(query.marker, query.sort)
-        if position is not None:
-            return position
+        is_id = site_number_of(query.marker) is not None
+        if query.is_by_id and not is_id:
+            raise Invalid(f"The marker {query.marker[:100]!r} is not a server's id.")
+        if query.is_by_id or not is_id:
+            return query.position_at(query.marker)
         is_here = site_number_of(query.marker) == self._number and await self._mirror.refresh()
         if is_here and (row := self._mirror.index.get(rows.id_bytes(query.marker))):
             server = rows.unpack(row)
             if caller.has("reader", server.project_id):
-                return order.position_of(server, query.sort)
+                return query.position(server)
         if known := await self.last_known(caller, query.marker):
-            return order.position_of(known.server, query.sort)
+            return query.position(known.server)
         raise Invalid(
             f"The marker {query.marker} is not a server that this endpoint can find. In a listing "
             f"sorted by {query.sort}, use the link to the next page, which survives a deletion."
@@ -187,7 +204,7 @@ class SiteListing:
             listed = self._codec.unpack_servers(reply.servers)
             own = Batch(merge.of_site(listed, site.number, query), reply.is_all)
         servers, next_marker = merge.cut_page(list(own.servers), [own], query)
-        return Page(servers, Freshness(), next_marker)
+        return AgedPage(servers, Freshness(), next_marker)
 
     async def _serve_site_page(self, _peer: Identity, request: PageRequest) -> SitePage:
         query = request.query
@@ -204,8 +221,8 @@ def _why_refused(page: MixedPage, query: ListQuery, filters: Filters) -> str | N
         return "some changes could be missed. Ask again later with the same times."
     if query.complete:
         return "not every server can be listed. Try again later, or leave out complete=true."
-    is_whole = query.marker is None and page.next_marker is None
-    servers = cast(list[Server], page.servers)  # As they are, if a name is sought.
+    is_whole = query.marker is None and page.cursor is None
+    servers = cast(list[Server], page.rows)  # As they are, if a name is sought.
     if page.is_blind and is_whole and not any(map(filters.is_sought, servers)):
         return "what was not found here may exist there. Try again later, or name a zone."
     return None

@@ -5,13 +5,14 @@ however many rows the shelf has.
 """
 
 import asyncio
+from collections.abc import Iterable
 
-from skerry.listing import order
 from skerry.listing.index import EVERY_PROJECT, Index
 from skerry.listing.pacing import TURN_US, Pacer
-from skerry.listing.query import SortKey
-from skerry.listing.rows import ID_BYTES, Row
+from skerry.listing.query import ListQuery
+from skerry.listing.rows import ID_BYTES, Row, unpack
 from skerry.listing.shelf import Shelf
+from skerry.mapper.selection import BY_ID, position_of
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded
 
@@ -22,8 +23,16 @@ SHELVE_US = 6
 ROWS_PER_TURN = TURN_US // SHELVE_US
 
 
+def position_of_row(row: Row, sort: str) -> bytes:
+    return row[:ID_BYTES] if sort in BY_ID else position_of(unpack(row), sort)
+
+
+def arranged(found: Iterable[Row], query: ListQuery) -> list[Row]:
+    return sorted(found, key=lambda row: position_of_row(row, query.sort), reverse=query.descending)
+
+
 class View:
-    def __init__(self, sort: SortKey) -> None:
+    def __init__(self, sort: str) -> None:
         self.sort = sort
         self.shelf = Shelf()
         self.is_built = asyncio.Event()
@@ -31,18 +40,18 @@ class View:
 
     def follow(self, _server_id: bytes, old: Row | None, new: Row | None) -> None:
         if old:
-            self.shelf.discard(order.position_of_row(old, self.sort))
+            self.shelf.discard(position_of_row(old, self.sort))
         if new:
-            self.shelf.put(order.position_of_row(new, self.sort), new)
+            self.shelf.put(position_of_row(new, self.sort), new)
 
 
 class Views:
     def __init__(self, runtime: Runtime, index: Index, pacer: Pacer) -> None:
         self._runtime, self._index, self._pacer = runtime, index, pacer
-        self._views: dict[tuple[bytes, SortKey], View] = {}
+        self._views: dict[tuple[bytes, str], View] = {}
 
-    async def shelf(self, project: bytes, sort: SortKey) -> Shelf:
-        sort = "id" if order.is_by_id(sort) else sort
+    async def shelf(self, project: bytes, sort: str) -> Shelf:
+        sort = "id" if sort in BY_ID else sort
         if project != EVERY_PROJECT:
             by_id = self._index.shelves.get(project)
             if by_id is None or sort == "id":
@@ -59,7 +68,7 @@ class Views:
             if self._views.get((project, sort)) is view:
                 return view.shelf
 
-    def _open(self, project: bytes, sort: SortKey) -> View:
+    def _open(self, project: bytes, sort: str) -> View:
         is_everything = project == EVERY_PROJECT
         rivals = [key for key in self._views if (key[0] == EVERY_PROJECT) == is_everything]
         if len(rivals) >= (MAX_VIEWS_OF_EVERY_PROJECT if is_everything else MAX_VIEWS):
@@ -73,7 +82,7 @@ class Views:
         self._runtime.spawn(self._keep(project, view), "keep a listing view")
         return view
 
-    def _close(self, key: tuple[bytes, SortKey]) -> None:
+    def _close(self, key: tuple[bytes, str]) -> None:
         view = self._views.pop(key)
         self._index.unwatch(key[0], view.follow)
         view.shelf = Shelf()

@@ -11,6 +11,7 @@ from copy import copy
 from itertools import islice
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
+from skerry.mapper.conditions import Condition
 from skerry.mapper.keys import KeyPart, pack, range_end
 from skerry.mapper.schema import Index, Record
 from skerry.runtime.errors import Invalid
@@ -36,7 +37,7 @@ class Query(Generic[R]):
     def __init__(self, view: View, kind: type[R]) -> None:
         self._view, self._schema = view, kind.schema
         self._equal: dict[str, KeyPart] = {}
-        self._bounds: tuple[tuple[str, str, KeyPart], ...] = ()
+        self._bounds: tuple[Condition, ...] = ()
         self._order: tuple[str, ...] = ()
         self._reverse = False
         self._tests: tuple[Callable[[R], bool], ...] = ()
@@ -49,7 +50,7 @@ class Query(Generic[R]):
         for name, value in conditions.items():
             field, _, comparison = name.partition("__")
             if comparison in _COMPARISONS:
-                query._bounds += ((field, comparison, value),)
+                query._bounds += (Condition(field, comparison, value),)
             elif name in query._equal:
                 raise UnindexedQuery(f"{name} is given twice.")
             else:
@@ -123,9 +124,8 @@ class Query(Generic[R]):
 
     def explain(self) -> str:
         index = self._plan()[0]
-        terms = [f"{field} = {self._equal[field]!r}" for field in index.fields[: len(self._equal)]]
-        signs = dict(zip(_COMPARISONS, (">", ">=", "<", "<="), strict=True))
-        terms += [f"{field} {signs[how]} {value!r}" for field, how, value in self._bounds]
+        equal = [Condition(f, "eq", self._equal[f]) for f in index.fields[: len(self._equal)]]
+        terms = map(str, [*equal, *self._bounds])
         steps = [f"scan {index.name} [{', '.join(terms)}]{' backwards' * self._reverse}"]
         if index is not self._schema.primary:
             steps.append(f"get {self._schema.name} for each entry")

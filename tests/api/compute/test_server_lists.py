@@ -40,7 +40,13 @@ def test_novas_filters_and_sorting(fleet):
 def test_a_filter_that_cannot_be_honoured_is_refused(fleet):
     for query in (
         *("nmae=web", "deleted=true", "status=UNKNOWN", "status=sleepy", "sort_key=progress"),
-        *("sort_key=uuid&sort_key=created_at", "limit=-1", "changes-since=today", "marker=nobody"),
+        *(
+            "sort_dir=asc&sort_dir=desc",
+            "sort_dir=up",
+            "limit=-1",
+            "changes-since=today",
+            "marker=nobody",
+        ),
         *("name=" + "a" * 256, "name=" + quote("(unclosed")),
     ):
         fleet.tenant.list(query).expect(400)

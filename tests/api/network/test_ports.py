@@ -6,8 +6,8 @@ from urllib.parse import urlsplit
 import pytest
 
 from skerry.api.compute import server_groups
-from skerry.api.network import ports as port_routes
 from skerry.listing.site import SiteListing
+from skerry.mapper import fleet as fleet_queries
 from tests.api.network.test_networks import NETWORK, network_of
 
 PORTS = f"{NETWORK}/ports"
@@ -68,12 +68,12 @@ def test_filters_come_before_paging(fleet, monkeypatch):
     for _ in range(3):
         tenant.boot(site="site-002", networks="none")
     fleet.world.run_for(5)
-    monkeypatch.setattr(port_routes, "MAX_PAGE_ROWS", 2)
+    monkeypatch.setattr(fleet_queries, "MAX_PAGE_ROWS", 2)
     assert devices(tenant, "limit=1") == [*newer, oldest]
     assert devices(tenant, "limit=1&status=DOWN") == [oldest]
     assert devices(tenant, f"limit=1&network_id={network_of(tenant, 'site-003')['id']}") == [oldest]
 
-    monkeypatch.setattr(port_routes, "MAX_PAGES_READ", 2)
+    monkeypatch.setattr(fleet_queries, "MAX_PAGES_READ", 2)
     tenant.get(f"{PORTS}?limit=1&status=DOWN").expect(400)
 
 
@@ -150,9 +150,9 @@ def test_an_answer_of_many_reads_is_as_old_as_its_first_or_is_refused(
         group_with_members(fleet.tenant, "site-002")
     page = SiteListing.page
 
-    async def slow_page(*arguments):
+    async def slow_page(*arguments, **options):
         await asyncio.sleep(pause_s)
-        return await page(*arguments)
+        return await page(*arguments, **options)
 
     monkeypatch.setattr(SiteListing, "page", slow_page)
     monkeypatch.setattr(server_groups, "MAX_LOOKUPS_AT_ONCE", 1)

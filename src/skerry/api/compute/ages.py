@@ -1,16 +1,13 @@
 """Answers that are worked out from servers at many sites, and give their age as a listing does."""
 
-from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar
+from typing import Any
 
 from skerry.api.compute.fields import switch
 from skerry.api.compute.server_view import age_headers
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.services import Services
-from skerry.listing.query import Freshness
-from skerry.listing.scans import Scan, scan
-
-T = TypeVar("T")
+from skerry.mapper.ages import Freshness
+from skerry.mapper.fleet import FleetReader
 
 AGE_PARAMETERS = ("freshness", "complete")
 
@@ -23,10 +20,8 @@ def wants_every_site(request: Request) -> bool:
     return switch(request.args.get("complete"), "complete")
 
 
-async def scan_for(
-    services: Services, request: Request, read: Callable[[Scan], Awaitable[T]]
-) -> tuple[T, Freshness]:
-    return await scan(services.listing, services.homes.runtime.clock, request.caller, read)
+def fleet_for(services: Services, request: Request) -> FleetReader:
+    return services.listing.fleet(request.caller, wants_every_site(request))
 
 
 def aged_response(request: Request, body: dict[str, Any], freshness: Freshness) -> Response:

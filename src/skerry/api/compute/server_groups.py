@@ -6,14 +6,15 @@ from typing import Any, Literal
 
 from msgspec import UNSET, UnsetType
 
-from skerry.api.compute.ages import AGE_PARAMETERS, aged_response, scan_for, wants_every_site
+from skerry.api.compute.ages import AGE_PARAMETERS, aged_response, fleet_for
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Count, Fields, Name, Numeral, Text, number, query, switch
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
-from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
-from skerry.listing.scans import Scan
+from skerry.mapper.fleet import FleetReader
+from skerry.mapper.selection import MAX_PAGE_ROWS
 from skerry.models.directory import ServerGroup
+from skerry.models.servers import Server
 from skerry.runtime.errors import Invalid
 
 MAX_LOOKUPS_AT_ONCE = 25
@@ -62,7 +63,9 @@ async def list_groups(call: Call) -> Response:
     end = filters.offset + min(filters.limit or MAX_PAGE_ROWS, MAX_PAGE_ROWS)
     newest = await call.services.directory.server_groups.newest(caller, all_projects, end)
     groups = newest[filters.offset :]
-    rows, freshness = await scan_for(call.services, call.request, partial(_rows, call, groups))
+    rows, freshness = await fleet_for(call.services, call.request).answer(
+        partial(_rows, call, groups)
+    )
     return aged_response(call.request, {"server_groups": rows}, freshness)
 
 
@@ -95,7 +98,9 @@ async def create(call: Call) -> Response:
 async def show(call: Call) -> Response:
     request = call.request
     group = await call.services.directory.server_groups.get(request.caller, request.params["group"])
-    (row,), freshness = await scan_for(call.services, request, partial(_rows, call, [group]))
+    (row,), freshness = await fleet_for(call.services, request).answer(
+        partial(_rows, call, [group])
+    )
     return aged_response(request, {"server_group": row}, freshness)
 
 
@@ -105,26 +110,15 @@ async def delete(call: Call) -> Response:
     return Response(204)
 
 
-async def _rows(call: Call, groups: list[ServerGroup], scan: Scan) -> list[dict[str, Any]]:
+async def _rows(call: Call, groups: list[ServerGroup], fleet: FleetReader) -> list[dict[str, Any]]:
+    async def row(group: ServerGroup) -> dict[str, Any]:
+        members = fleet.query(Server).where(project_id=group.project_id, group_id=group.id)
+        return _render(call, group, [server.id for server in await members.all()])
+
     rows: list[dict[str, Any]] = []
     for start in range(0, len(groups), MAX_LOOKUPS_AT_ONCE):
-        batch = groups[start : start + MAX_LOOKUPS_AT_ONCE]
-        members = await asyncio.gather(*(_members(call, group, scan) for group in batch))
-        rows += (_render(call, *pair) for pair in zip(batch, members, strict=True))
+        rows += await asyncio.gather(*map(row, groups[start : start + MAX_LOOKUPS_AT_ONCE]))
     return rows
-
-
-async def _members(call: Call, group: ServerGroup, scan: Scan) -> list[str]:
-    members: list[str] = []
-    marker, complete = None, wants_every_site(call.request)
-    while True:
-        wanted = ListQuery(
-            project_id=group.project_id, server_group_id=group.id, marker=marker, complete=complete
-        )
-        page, marker = await scan.page(wanted)
-        members += (listed.server.id for listed in page)
-        if marker is None:
-            return members
 
 
 def _render(call: Call, group: ServerGroup, members: list[str]) -> dict[str, Any]:

@@ -4,8 +4,9 @@ import msgspec
 
 from skerry.api.compute.calls import NEWEST, OLDEST
 from skerry.api.compute.server_view import ANY_ENDPOINT, ServerView, in_json
-from skerry.listing.query import Page, Rendered
+from skerry.listing.query import Rendered
 from skerry.listing.renderings import Render, Styles
+from skerry.mapper.ages import AgedPage
 from skerry.models.servers import Server
 
 # Raise it with any change to a row's JSON, so that nodes of two versions do not mix their rows.
@@ -35,11 +36,11 @@ STYLES: Styles = {
 }
 
 
-def rows_of(page: Page[Server | Rendered], style: str, wants_ages: bool) -> list[bytes]:
+def rows_of(page: AgedPage[Server | Rendered], style: str, wants_ages: bool) -> list[bytes]:
     render = STYLES[style]
-    rows = [row.text if isinstance(row, Rendered) else render(row) for row in page.servers]
+    rows = [row.text if isinstance(row, Rendered) else render(row) for row in page.rows]
     if wants_ages or page.freshness.unavailable_sites:
-        for at, server in enumerate(page.servers):
+        for at, server in enumerate(page.rows):
             age_ms, is_unavailable = page.age_of(server.id)
             if is_unavailable:
                 rows[at] = _as_unknown(rows[at])

@@ -1,0 +1,43 @@
+"""How old an answer from other homes may be."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Generic, TypeVar
+
+import msgspec
+
+# No answer is older than this, except for the sites that it names as unavailable.
+BOUND_MS = 5000
+# The runtime's clock is never slewed, and a crystal is off by 0.01% or so.
+MAX_DRIFT = 0.002
+
+Item = TypeVar("Item", covariant=True)
+
+
+class Freshness(msgspec.Struct, frozen=True):
+    """Every change acknowledged more than `age_ms` ago is reflected, except at the sites named."""
+
+    age_ms: int = 0
+    bound_ms: int = BOUND_MS
+    unavailable_sites: tuple[str, ...] = ()
+
+
+class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
+    rows: Sequence[Item]
+    freshness: Freshness
+    # Set on every full page, as in Nova, so the page after it may be empty.
+    cursor: str | None
+    # From the id of a row on the page to its age, and whether its site is unavailable.
+    age_of: Callable[[str], tuple[int, bool]] = lambda _: (0, False)
+    # Some site's rows were not current even when contact ended, so any row may be there.
+    is_blind: bool = False
+
+
+def at_most_ms(seconds: float) -> int:
+    """A span measured on one clock, rounded up so that it holds on any other."""
+    return math.ceil((seconds + abs(seconds) * MAX_DRIFT) * 1000)
+
+
+def some_of(sites: Sequence[str], most: int = 10) -> str:
+    """For an error message."""
+    return ", ".join(sites[:most]) + f" and {len(sites) - most} more" * (len(sites) > most)

@@ -1,0 +1,99 @@
+"""What `where(field__test=value)` means, at a home and across the fleet.
+
+Patterns run on RE2, in time linear in the text, so none can stall a node.
+"""
+
+import operator
+from collections.abc import Callable
+from typing import Any, NamedTuple, Self
+
+from skerry.runtime.errors import Invalid
+
+MAX_PATTERN_CHARS = 255
+MAX_PATTERN_STEPS = 600
+MAX_PATTERN_MEMORY_BYTES = 256 << 10
+MAX_VALUES = 64
+
+_SPECIAL = frozenset("\\^$.|?*+()[]{}")
+# How each is written in a plan, and its test of a field's value against the wanted one.
+_TESTS: dict[str, tuple[str, Callable[[Any, Any], Any]]] = {
+    "eq": ("=", operator.eq),
+    "gt": (">", operator.gt),
+    "gte": (">=", operator.ge),
+    "lt": ("<", operator.lt),
+    "lte": ("<=", operator.le),
+    "in": ("in", lambda value, wanted: value in wanted),
+    "matches": ("matches", lambda value, pattern: pattern.matches(value)),
+    "has_all": ("has all of", lambda values, wanted: set(wanted).issubset(values)),
+    "has_any": ("has any of", lambda values, wanted: not set(wanted).isdisjoint(values)),
+    "lacks_all": ("lacks all of", lambda values, wanted: set(wanted).isdisjoint(values)),
+    "lacks_any": ("lacks any of", lambda values, wanted: not set(wanted).issubset(values)),
+}
+
+
+class Condition(NamedTuple):
+    field: str
+    how: str
+    value: Any
+
+    @classmethod
+    def parse(cls, name: str, value: Any) -> Self:
+        """`flavor__id` is a field of a field. Raises Invalid for a value that is too costly."""
+        field, _, how = name.rpartition("__")
+        if not field or how not in _TESTS:
+            field, how = name, "eq"
+        if isinstance(value, tuple) and len(value) > MAX_VALUES:
+            raise Invalid(f"The {field} filter has over {MAX_VALUES} values.")
+        value = Pattern(value, field) if how == "matches" else value
+        return cls(field.replace("__", "."), how, value)
+
+    def test(self) -> Callable[[Any], bool]:
+        read, holds, wanted = operator.attrgetter(self.field), _TESTS[self.how][1], self.value
+        return lambda record: holds(read(record), wanted)
+
+    def __str__(self) -> str:
+        return f"{self.field} {_TESTS[self.how][0]} {self.value!r}"
+
+
+class Pattern:
+    """Matches a value that contains the text, literally or as a regular expression.
+
+    Clients look a server up by sending its name unescaped, so "a+b" must find "a+b".
+    """
+
+    def __init__(self, text: str, field: str) -> None:
+        if len(text) > MAX_PATTERN_CHARS:
+            raise Invalid(f"The {field} filter is over {MAX_PATTERN_CHARS} characters long.")
+        self.literal = text.encode()
+        self._compiled = None if _SPECIAL.isdisjoint(text) else compile_re2(self.literal, field)
+        self.steps: int = self._compiled.programsize if self._compiled else 0
+
+    def matches(self, value: str | None) -> bool:
+        if value is None:
+            return False
+        text = value.encode()
+        return self.literal in text or bool(self._compiled and self._compiled.search(text))
+
+    def matches_whole(self, value: str) -> bool:
+        text = value.encode()
+        return self.literal == text or bool(self._compiled and self._compiled.fullmatch(text))
+
+    def __repr__(self) -> str:
+        return repr(self.literal.decode())
+
+
+def compile_re2(pattern: bytes, field: str) -> Any:
+    import re2  # Most nodes never see a pattern, and are spared its memory.
+
+    options = re2.Options()
+    options.max_mem = MAX_PATTERN_MEMORY_BYTES
+    options.log_errors, options.never_capture = False, True
+    try:
+        compiled = re2.compile(pattern, options)
+    except re2.error as error:
+        reason = error.args[0]
+        reason = reason.decode(errors="replace") if isinstance(reason, bytes) else reason
+        raise Invalid(f"The {field} filter is not a valid RE2 pattern: {reason}.") from None
+    if compiled.programsize > MAX_PATTERN_STEPS:
+        raise Invalid(f"The {field} filter is too complex. Use fewer or smaller repeats.")
+    return compiled

@@ -1,0 +1,191 @@
+"""Queries across the fleet. Every answer has one age, which is true of all the reads behind it.
+
+A query compiles to one Selection for each project and site that it names. Filters come before
+paging: a page is empty only if no row follows, because stock clients stop at an empty page.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any, Generic, NamedTuple, Self, TypeVar
+
+from msgspec.structs import replace
+
+from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms
+from skerry.mapper.conditions import Condition
+from skerry.mapper.query import UnindexedQuery
+from skerry.mapper.schema import Record
+from skerry.mapper.selection import BY_ID, MAX_PAGE_ROWS, Selection
+from skerry.runtime import Runtime
+from skerry.runtime.errors import Invalid, Unavailable
+
+MAX_SELECTIONS = 32
+# For one page of rows that pass `keep`.
+MAX_PAGES_READ = 10
+
+R = TypeVar("R", bound=Record)
+T = TypeVar("T")
+
+
+class Source(NamedTuple):
+    """Where one model's rows are found, on one caller's behalf."""
+
+    everything: Selection
+    read: Callable[[Any], Awaitable[AgedPage[Any]]]
+    # In words, who would be asked and over how many hops.
+    route: Callable[[Any], str]
+
+
+class FleetReader:
+    def __init__(self, runtime: Runtime, source: Source, owner: str) -> None:
+        """Long work takes turns with that of other owners."""
+        self._long_work, self._owner = runtime.long_work, owner
+        self.now, self.source = runtime.clock.monotonic, source
+        self.unavailable_sites: set[str] = set()
+        # The age that each read had, and when. An exact read stays true of the time of the request.
+        self._ages: list[tuple[int, float]] = []
+
+    def query(self, kind: type[R]) -> "FleetQuery[R]":
+        if kind is not self.source.everything.kind:
+            raise UnindexedQuery(f"No index holds every site's {kind.schema.name}.")
+        return FleetQuery(self, (self.source.everything,))
+
+    async def answer(self, read: Callable[["FleetReader"], Awaitable[T]]) -> tuple[T, Freshness]:
+        """For several reads. If the first ages past the bound meanwhile, all are made again."""
+        for _ in range(2):
+            self.unavailable_sites, self._ages = set(), []
+            found = await read(self)
+            if (freshness := self.freshness).age_ms <= BOUND_MS:
+                return found, freshness
+        raise Unavailable(
+            f"Reading this list took so long that its first rows are over {BOUND_MS} ms old. "
+            "Try again, or ask for less at once."
+        )
+
+    @property
+    def freshness(self) -> Freshness:
+        now = self.now()
+        ages = (age_ms + at_most_ms(now - at) for age_ms, at in self._ages)
+        return Freshness(max(ages, default=0), BOUND_MS, tuple(sorted(self.unavailable_sites)))
+
+    async def in_slices(self, steps: Iterable[T | None]) -> tuple[list[T], int]:
+        """Also the milliseconds by which rows have aged meanwhile."""
+        began_at = self.now()
+        found = await self._long_work.collect(self._owner, steps)
+        return found, at_most_ms(self.now() - began_at)
+
+    async def read(self, selection: Selection) -> AgedPage[Any]:
+        page = await self.source.read(selection)
+        self.unavailable_sites.update(page.freshness.unavailable_sites)
+        if page.freshness.age_ms:
+            self._ages.append((page.freshness.age_ms, self.now()))
+        return page
+
+
+class FleetQuery(Generic[R]):
+    def __init__(
+        self,
+        reader: FleetReader,
+        parts: tuple[Selection, ...],
+        tests: tuple[Callable[[R], bool], ...] = (),
+    ) -> None:
+        self._reader, self._parts, self._tests = reader, parts, tests
+
+    def where(self, **conditions: Any) -> Self:
+        """Tested where the rows are. None, or no values for a test of tags or status, is no test.
+
+        Any equality can be `field__in`, which costs one read for each value.
+        """
+        parts, known = self._parts, self._reader.source.everything.condition_names()
+        for name in [name for name in conditions if name not in known]:
+            if (field := name.removesuffix("__in")) not in known:
+                raise UnindexedQuery(f"No index answers {name} across the fleet. Use keep().")
+            values = dict.fromkeys(conditions.pop(name))
+            if len(parts) * len(values) > MAX_SELECTIONS:
+                raise Invalid(f"Name at most {MAX_SELECTIONS} pairs of a project and a site.")
+            parts = tuple(replace(part, **{field: value}) for part in parts for value in values)
+        return self._with(parts, **conditions)
+
+    def keep(self, test: Callable[[R], bool]) -> Self:
+        """Tested here, so rows that it drops have crossed the network."""
+        return type(self)(self._reader, self._parts, (*self._tests, test))
+
+    def order_by(self, *fields: str) -> Self:
+        """Each ascending, or descending as "-field". Ties go by age, in the first's direction."""
+        descending, keys = fields[0][0] == "-", dict[str, str]()
+        for field in fields:
+            name, is_against = field.removeprefix("-"), (field[0] == "-") != descending
+            if "id" not in keys:
+                keys.setdefault(name, "-" * is_against + name)
+        sort = list(keys.values())
+        if len(sort) > 1 and sort[-1] == BY_ID[0]:
+            sort.pop()
+        return self._with(self._parts, sort=",".join(sort), descending=descending)
+
+    def with_deleted(self) -> Self:
+        return self._with(self._parts, with_deleted=True)
+
+    async def page(self, size: int, after: str | None = None) -> AgedPage[R]:
+        """With `keep` or `__in` it makes several reads, so call it inside `FleetReader.answer`."""
+        if not (self._parts and size):
+            return AgedPage((), Freshness(), None)
+        if len(self._parts) == 1 and not self._tests:
+            return await self._reader.read(replace(self._parts[0], limit=size, marker=after))
+        found: list[R] = []
+        reader, sources = self._reader, dict[str, tuple[AgedPage[R], float]]()
+
+        async def read(part: Selection) -> AgedPage[R]:
+            page = await reader.read(part)
+            sources.update(dict.fromkeys([row.id for row in page.rows], (page, reader.now())))
+            return page
+
+        def age_of(row_id: str) -> tuple[int, bool]:
+            page, read_at = sources[row_id]
+            age_ms, is_unavailable = page.age_of(row_id)
+            return age_ms and age_ms + at_most_ms(reader.now() - read_at), is_unavailable
+
+        for number in range(MAX_PAGES_READ):
+            # One row more than the page tells whether another page follows.
+            limit = MAX_PAGE_ROWS if number else min(size + 1, MAX_PAGE_ROWS)
+            parts = [replace(part, limit=limit, marker=after) for part in self._parts]
+            pages, order = await asyncio.gather(*map(read, parts)), parts[0]
+            rows, _ = await reader.in_slices(self._kept(row) for page in pages for row in page.rows)
+            rows, after = order.cut(rows, [order.position_at(p.cursor) for p in pages if p.cursor])
+            found += rows
+            if after is None or len(found) >= size:
+                break
+        if after and not found:
+            raise Invalid("Too many rows would have to be read to find a match. Narrow the search.")
+        if len(found) > size:
+            after = order.cursor_at(order.position(found[size - 1]))
+        return AgedPage(found[:size], reader.freshness, after, age_of)
+
+    async def all(self) -> list[R]:
+        page = await self.page(MAX_PAGE_ROWS)
+        rows = list(page.rows)
+        while page.cursor:
+            page = await self.page(MAX_PAGE_ROWS, page.cursor)
+            rows += page.rows
+        return rows
+
+    def explain(self) -> str:
+        steps = []
+        for part in self._parts:
+            key = getattr(part, part.indexed_by)
+            prefix = [] if key is None else [Condition(part.indexed_by, "eq", key)]
+            index = [part.kind.schema.name, *(term.field for term in prefix)]
+            index += [] if part.is_by_id else part.sort.split(",")
+            terms, way = "".join(map(str, prefix)), " backwards" * part.descending
+            steps.append(
+                f"{self._reader.source.route(part)}: scan {'.'.join(index)} [{terms}]{way}"
+            )
+            if tested := part.conditions():
+                steps.append(f"test {' and '.join(map(str, tested))} there")
+        steps += [f"merge {len(self._parts)} pages"] * (len(self._parts) > 1)
+        return "; ".join(steps + ["test each row here"] * bool(self._tests)) or "read nothing"
+
+    def _kept(self, row: R) -> R | None:
+        return row if all(test(row) for test in self._tests) else None
+
+    def _with(self, parts: tuple[Selection, ...], **fields: Any) -> Self:
+        parts = tuple([replace(part, **fields) for part in parts])
+        return type(self)(self._reader, parts, self._tests)
