@@ -1,5 +1,6 @@
 import random
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -17,14 +18,12 @@ def assert_shows(view, expected):
     assert view.get(b"a") == expected.get(b"a")
     if isinstance(view, Transaction):
         assert view.count(b"b", b"d") == len(inner)
-    elif isinstance(view, Tables):
-        assert_shows(view.frozen(), expected)
 
 
 @given(st.lists(steps, max_size=20))
 @settings(max_examples=300, deadline=None)
 def test_views_and_transactions_agree_with_plain_dictionaries(script):
-    tables, applied, in_flight = Tables({}, 0), {}, []
+    tables, applied, in_flight, frozen = Tables({}, 0), {}, [], []
     for revision, (step, changes) in enumerate(script, start=1):
         if step == "apply" and in_flight:
             tx, applied = in_flight.pop(0)
@@ -48,13 +47,25 @@ def test_views_and_transactions_agree_with_plain_dictionaries(script):
             assert_shows(tx, state)
             tx.abort() if step == "abort" else in_flight.append((tx, state))
         assert_shows(tables, applied)
+        frozen.append((tables.frozen(), applied))
+        for view, then in frozen:
+            assert_shows(view, then)
         assert list(tables.index.between(b"", b"\xff" * 99, False)) == sorted(
             tables.values.keys() | tables.in_flight.keys()
         )
 
 
-def test_a_frozen_view_shows_none_of_the_later_entries():
-    tables = Tables({b"a": b"1", b"b": b"1"}, 1)
-    frozen = tables.frozen()
-    tables.apply(2, {b"a": b"2", b"b": None, b"c": b"2"})
-    assert_shows(frozen, {b"a": b"1", b"b": b"1"})
+@pytest.mark.parametrize("reverse", [False, True])
+@pytest.mark.parametrize("seed", range(10))
+def test_a_scan_of_a_frozen_view_shows_nothing_that_is_applied_during_it(seed, reverse):
+    chance, names = random.Random(seed), [b"%03d" % n for n in range(600)]
+    then = dict.fromkeys(chance.sample(names, 400), b"old")
+    tables, seen = Tables(dict(then), 1), []
+    for revision, pair in enumerate(tables.frozen().scan(b"", b"z", reverse), start=2):
+        seen.append(pair)
+        tables.apply(
+            revision, {key: chance.choice([None, None, b"new"]) for key in chance.sample(names, 5)}
+        )
+        if revision == 300:
+            tables.load(tables.values if seed % 2 else {}, revision)
+    assert seen == sorted(then.items(), reverse=reverse)

@@ -70,8 +70,7 @@ def serve_host_admin(
         gate.admit(Reader(homes.replica.view, peer), ask)
         async with one_check:
             await homes.sync()
-            async with homes.runtime.long_work.turn(CROSS_CHECK.name):
-                reader = Reader(homes.replica.view.frozen(), peer)
+            reader = Reader(homes.replica.view.frozen(), peer)
             now_ms = int(homes.runtime.clock.wall() * 1000)
             steps = cross_check.findings(reader, quota.used(reader), now_ms)
             return await homes.runtime.long_work.collect(CROSS_CHECK.name, steps)

@@ -42,7 +42,7 @@ class View(Protocol):
 
 class AppliedView(View, Protocol):
     def frozen(self) -> View:
-        """A copy that later entries do not change. It shares the values, but copies every key."""
+        """This state, for as long as it is kept. It holds what later entries overwrite."""
 
 
 class Writes(View, Protocol):

@@ -7,6 +7,8 @@ merges anything: it walks the index, looks each key up, and skips those with no 
 import random
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
+from itertools import islice
+from weakref import WeakSet
 
 from sortedcontainers import SortedList
 
@@ -16,6 +18,7 @@ RESTORED_AT = b"\0restored_at"
 # How far revisions are ahead of the log's indexes, since an accepted loss made them leap.
 REVISION_LEAD = b"\0revision_lead"
 MAX_UNSORTED_KEYS = 512
+KEYS_A_STEP = 64
 _HALF_OPEN = (True, False)
 
 
@@ -46,35 +49,56 @@ class KeyIndex:
         self.sort()
         return self._sorted.bisect_left(end) - self._sorted.bisect_left(start)
 
-    def as_list(self) -> list[bytes]:
-        self.sort()
-        return self._sorted[:]
-
 
 class Frozen:
-    """The applied state at one revision. `keys` may hold some that had no value."""
+    """The applied state at one revision: the present one, with each later write taken back.
+
+    A key that had a value then is in the index or in `_written`, at every later moment.
+    """
 
     def __init__(self, tables: "Tables") -> None:
         self.revision, self.restored_at = tables.revision, tables.restored_at
-        self._keys, self.get = tables.index.as_list(), tables.values.copy().get
+        self._values, self._index = tables.values, tables.index
+        self._before: KeyWrites = {}
+        self._written = KeyIndex(())
+
+    def get(self, key: bytes) -> bytes | None:
+        return self._before[key] if key in self._before else self._values.get(key)
 
     def scan(
         self, start: bytes, end: bytes, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
-        keys, get = self._keys, self.get
-        places = range(bisect_left(keys, start), bisect_left(keys, end))
-        for place in reversed(places) if reverse else places:
-            if (value := get(keys[place])) is not None:
-                yield keys[place], value
+        """Entries may be applied between any two pairs."""
+        while True:
+            sources = (index.between(start, end, reverse) for index in (self._index, self._written))
+            found = {key for source in sources for key in islice(source, KEYS_A_STEP)}
+            if not (keys := sorted(found, reverse=reverse)[:KEYS_A_STEP]):
+                return
+            for key in keys:
+                if (value := self.get(key)) is not None:
+                    yield key, value
+            start, end = (start, keys[-1]) if reverse else (keys[-1] + b"\0", end)
+
+    def keep_from(self, writes: KeyWrites) -> None:
+        for key in writes:
+            if key not in self._before:
+                self._before[key] = self._values.get(key)
+                self._written.unsorted.add(key)
+
+    def detach(self) -> None:
+        self._values = self._values.copy()
 
 
 class Tables:
     """Serves as the view of applied state, for the replica's whole life."""
 
     def __init__(self, values: dict[bytes, bytes], applied: int) -> None:
+        self._frozen: WeakSet[Frozen] = WeakSet()
         self.load(values, applied)
 
     def load(self, values: dict[bytes, bytes], applied: int) -> None:
+        while self._frozen:
+            self._frozen.pop().detach()
         self.revision_lead = int(values.get(REVISION_LEAD, 0))
         self.values, self.revision = values, applied + self.revision_lead
         self.index = KeyIndex(values)
@@ -91,10 +115,13 @@ class Tables:
                 yield key, value
 
     def frozen(self) -> Frozen:
-        return Frozen(self)
+        self._frozen.add(frozen := Frozen(self))
+        return frozen
 
     def apply(self, revision: int, writes: KeyWrites) -> None:
         values, in_flight = self.values, self.in_flight
+        for frozen in self._frozen or ():
+            frozen.keep_from(writes)
         for key, value in writes.items():
             newest = in_flight.get(key)
             if newest is not None and newest[0] == revision:
