@@ -18,12 +18,12 @@ import time
 from pathlib import Path
 from random import Random
 
-import psutil
 import uvloop
 
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
 from skerry.lab.bench.shares import Shares
+from skerry.lab.bench.usage import cpu_seconds_of
 from skerry.lab.control import Lab
 from skerry.lab.status import lab_status
 from skerry.node.process import allow_many_files
@@ -97,7 +97,7 @@ class Site:
         return [node["term"] for node in self.nodes()]
 
     def cpu_seconds(self):
-        return [sum(psutil.Process(node["pid"]).cpu_times()[:2]) for node in self.nodes()]
+        return [cpu_seconds_of(node["pid"]) for node in self.nodes()]
 
 
 class Sender:

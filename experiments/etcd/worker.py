@@ -18,7 +18,7 @@ import uvloop
 from skerry.net.rpc import Rpc
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Group, Member, Topology
-from skerry.node.process import GC_THRESHOLDS
+from skerry.node.tuning import GC_THRESHOLDS
 from skerry.runtime import real_runtime
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
 from skerry.runtime.errors import Conflict

@@ -13,7 +13,7 @@ import uvloop
 
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
-from skerry.node.process import GC_THRESHOLDS
+from skerry.node.tuning import GC_THRESHOLDS
 from skerry.runtime import real_runtime
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
 from skerry.store import init_replica, open_store

@@ -61,9 +61,15 @@ class Client:
     project_id: str = ""
     user_id: str = ""
     microversion: str = "2.79"
+    # The node or one of its workers. By default, each request reaches any of them.
+    connected_to: Process | None = None
 
     def at(self, endpoint: "str | Process") -> "Client":
-        return replace(self, endpoint=endpoint if isinstance(endpoint, str) else endpoint.name)
+        name = endpoint if isinstance(endpoint, str) else endpoint.name
+        return replace(self, endpoint=name, connected_to=None)
+
+    def through(self, process: Process) -> "Client":
+        return replace(self.at(process.parent or process), connected_to=process)
 
     def using(self, microversion: str) -> "Client":
         return replace(self, microversion=microversion)
@@ -102,7 +108,10 @@ class Client:
             body = b"" if body is None else msgspec.json.encode(body)
         path, _, query = url.partition("?")
         base_url = f"http://{process.name.replace('/', '.')}"
-        return process.begin(_handle(process, Request(method, path, query, sent, body, base_url)))
+        crew = self.fleet.crews.get(process.name)
+        process = self.connected_to or (crew.any_process() if crew else process)
+        request = Request(method, path, query, sent, body, base_url)
+        return process.begin(_handle(self.fleet, process, request))
 
     def request(
         self, method: str, url: str, body: Any = None, headers: dict[str, str] | None = None
@@ -192,11 +201,12 @@ class Client:
             world.run_for(POLL_S)
 
 
-async def _handle(process: Process, request: Request) -> Reply:
+async def _handle(fleet: "Fleet", process: Process, request: Request) -> Reply:
     if process.program is None:
         raise ConnectionRefusedError(f"{process.name} is still starting")
     answered = asyncio.get_running_loop().create_future()
-    process.program.api.handle(request, lambda r: answered.done() or answered.set_result(r))
+    door = process if process.parent else fleet.crews[process.name].pool
+    door.handle(request, lambda r: answered.done() or answered.set_result(r))
     response = await answered
     headers = {name.lower(): value for name, value in response.headers.items()}
     return Reply(response.status, response.body, headers)

@@ -4,6 +4,7 @@ from typing import Any
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client, flavor_id
 from simulation.fleet.layout import Layout, signing_key
+from simulation.fleet.workers import Crew
 from simulation.world import Process, World
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor, Faults
@@ -36,6 +37,7 @@ class Fleet:
         self.sites = [name for name, group in self.groups.items() if group.kind == "site"]
         self.regions = [name for name, group in self.groups.items() if group.kind == "region"]
         self.hypervisors: dict[str, FakeHypervisor] = {}
+        self.crews: dict[str, Crew] = {}
         self.anonymous = Client(self, self.sites[0])
         world.internet.round_trip_s = self._round_trip_s
         for group in self.groups.values():
@@ -66,6 +68,12 @@ class Fleet:
             return self[name]
         nodes = self.nodes(name)
         return next((node for node in nodes if node.program and not node.paused), nodes[0])
+
+    def workers(self, node: Process) -> list[Process]:
+        """Wait until the node has all the API workers that it wants."""
+        crew = self.crews[node.name]
+        self.world.run_until(lambda: len(crew.serving) == crew.pool.wanted, what="workers")
+        return list(crew.serving)
 
     def current_leader(self, group: str) -> Process | None:
         leaders = [
@@ -131,7 +139,7 @@ class Fleet:
             runtime, disk, memory = process.runtime, process.disk, process.boot_memory
             if founders and process.lives == 1:
                 await init_replica(disk, memory, group, founders, runtime)
-            return await start_node(
+            node = await start_node(
                 runtime,
                 process.network,
                 disk,
@@ -140,6 +148,9 @@ class Fleet:
                 signing_key(member.name),
                 password_cost=PASSWORD_COST,
             )
+            if process.identity.role == "site":
+                self.crews[member.name] = Crew(process, node, self.layout.workers)
+            return node
 
         return self.world.add(Identity(self.groups[group].kind, member.site, member.name), main)
 

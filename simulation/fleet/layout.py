@@ -25,6 +25,8 @@ class Layout:
     host_disk_gb: int = 1_000
     boot_ms: int = 0
     geography: int = 1
+    # How many API workers each node of a site starts with.
+    workers: int = 0
 
     def groups(self) -> list[Group]:
         groups = []

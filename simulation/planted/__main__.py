@@ -7,7 +7,15 @@ from contextlib import closing
 import click
 
 from simulation.campaign import Seed, Verdict, run_seeds
-from simulation.planted import Bug, in_deadlines, in_fleet, in_listings, in_repairs, in_store
+from simulation.planted import (
+    Bug,
+    in_deadlines,
+    in_fleet,
+    in_listings,
+    in_repairs,
+    in_store,
+    in_workers,
+)
 
 BUGS = {
     bug.name: bug
@@ -16,6 +24,7 @@ BUGS = {
         *in_fleet.BUGS,
         *in_listings.BUGS,
         *in_repairs.BUGS,
+        *in_workers.BUGS,
         *in_deadlines.IN_FLEET,
         *in_deadlines.IN_STORE,
     )

@@ -4,6 +4,8 @@ Most seeds have a short, violent storm. Some have a slow one, whose outages outl
 heartbeats that a short one never reaches. In the rest only the WAN and the regions fail, and one
 node of a site at a time, so each site must also go on serving whatever it can decide alone.
 
+In half of the seeds the sites' nodes run API workers, which have faults of their own.
+
 In the first two, an operator's repairs are among the faults. Some of the violent ones have records
 of the largest permitted size, and floods of them that pile up behind a stopped agent.
 """
@@ -30,6 +32,7 @@ from simulation.scenarios.load import Load
 from simulation.scenarios.repairs import Repairs
 from simulation.scenarios.seekers import Seekers
 from simulation.scenarios.tenants import Tenants
+from simulation.scenarios.workers import WorkerFaults
 from simulation.world import Process, World
 from skerry.agent.fake import Faults
 from skerry.net.topology import group_of
@@ -76,6 +79,7 @@ class FleetScenario:
             index_nodes=chance.choice((1, 2)),
             host_vcpus=8 * self.scale,
             geography=chance.randrange(1000),
+            workers=world.random_for("workers").choice((0, 0, 1, 2)),
         )
         log.info("a %s storm over %s", self.style, layout)
         self.fleet = fleet = Fleet(world, layout)
@@ -126,6 +130,7 @@ class FleetScenario:
         repairs = Repairs(fleet, desk, targets, records, logged_in, self._watch)
         storm = self._storm(list(targets.values()), repairs)
         storm.rage()
+        worker_faults = WorkerFaults(fleet, storm, may_end_connections=self.style != "wan")
         world.run_for(STORM_S * self.pace)
         storm.calm()
         audit = Audit(fleet, records)
@@ -145,7 +150,7 @@ class FleetScenario:
         audit.check_books(clients, effects)
         audit.check_replicas(self.true_logs)
         counts = Counter({"servers": len(records.servers), f"{self.style} storms": 1})
-        return load.tally + storm.counts + counts
+        return load.tally + storm.counts + worker_faults.counts + counts
 
     def _watch(self, node: Process) -> None:
         self.machines[group_of(node.name)].append(node)

@@ -81,7 +81,8 @@ class Load:
                 raise Violation("only documented answers", f"{what} got {reply}")
             if is_local:
                 self.require_served(f"{endpoint.name}: {what}", reply)
-            waited_s = self.world.now - max(pending.began_at, endpoint.resumed_at)
+            resumed_at = max(endpoint.resumed_at, pending.process.resumed_at)
+            waited_s = self.world.now - max(pending.began_at, resumed_at)
             if waited_s > LONGEST_ANSWER_S:
                 raise Violation("every request is answered in time", f"{what}: {waited_s:.1f} s")
             judge(pending.began_at, reply)

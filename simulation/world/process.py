@@ -27,7 +27,8 @@ class ProcessDied(ConnectionError):
 class Pending(Generic[T]):
     """Work that was begun inside a process, seen from outside it."""
 
-    def __init__(self, world: "World") -> None:
+    def __init__(self, process: "Process") -> None:
+        self.process, world = process, process.world
         self.began_at = world.now
         self.ended_at: float | None = None
         self.error: BaseException | None = None
@@ -62,10 +63,10 @@ class Pending(Generic[T]):
 class _Clock:
     def __init__(self, process: "Process") -> None:
         self.monotonic = process.loop.time
-        self._process = process
+        self._machine = process.parent or process
 
     def wall(self) -> float:
-        return EPOCH_S + self._process.world.now + self._process.wall_skew_s
+        return EPOCH_S + self._machine.world.now + self._machine.wall_skew_s
 
 
 class _StrictRuntime(Runtime):
@@ -92,6 +93,9 @@ class Process:
         self.world, self.identity, self.name = world, identity, identity.name
         self.main = main
         self.program: Any = None
+        # A child shares its parent's clocks, and dies with it.
+        self.parent: Process | None = None
+        self.children: list[Process] = []
         self.drive = Drive(world.random_for(f"drive {self.name}"))
         self.boot_memory = SimulatedBootMemory()
         self.wall_skew_s = 0.0
@@ -119,9 +123,10 @@ class Process:
         world = self.world
         self.running = True
         self.lives += 1
-        self.loop = loop = Loop(
-            world.timeline, self._crash, self._chance.uniform(0, 10_000), self.clock_rate
+        pace = (
+            self.parent.pace if self.parent else (self._chance.uniform(0, 10_000), self.clock_rate)
         )
+        self.pace, self.loop = pace, (loop := Loop(world.timeline, self._crash, *pace))
         loop.owner = self.name
         loop.after_step = self._stepped
         chance = random.Random(self._chance.getrandbits(64))
@@ -167,7 +172,7 @@ class Process:
 
     def begin(self, work: Coroutine[Any, Any, T]) -> Pending[T]:
         """Start a coroutine inside this process, without letting time pass."""
-        pending: Pending[T] = Pending(self.world)
+        pending: Pending[T] = Pending(self)
         if not self.running:
             work.close()
             pending.end(None, ConnectionRefusedError(f"{self.name} is not running"))
@@ -214,6 +219,8 @@ class Process:
             return
         self.running = False
         self.program = None
+        for child in list(self.children):
+            child.kill()
         self.network.disconnect(silently=silently)
         # The dying process keeps the old object, so that its `finally` blocks write nowhere.
         content, self.boot_memory = self.boot_memory.content, SimulatedBootMemory()

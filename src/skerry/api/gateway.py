@@ -53,17 +53,21 @@ class Gateway:
         self._random_bits, self._after_sync = runtime.random.getrandbits, homes.replica.after_sync
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
-        self._admission = Admission(runtime, homes.sync)
+        self.admission = Admission(runtime, homes.sync)
         self._recorder = Recorder(runtime, tokens, monitoring)
         self._workers = Workers(lambda work: runtime.spawn(work, "serve requests"))
 
     def handle(self, request: Request, respond: Respond) -> None:
-        """A refusal or a glance is answered from callbacks, as a task would cost more than they."""
+        request.id = self.new_request_id()
+        self.serve(request, respond, self._now())
+
+    def new_request_id(self) -> str:
         digits = f"{self._random_bits(120):030x}"
-        request.id = (
-            f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"
-        )
-        visit = _Visit(request, respond, self._now())
+        return f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"
+
+    def serve(self, request: Request, respond: Respond, began_at: float) -> None:
+        """A refusal or a glance is answered from callbacks, as a task would cost more than they."""
+        visit = _Visit(request, respond, began_at)
         try:
             if len(request.body) > MAX_BODY_BYTES:
                 raise TooLarge(f"A request body may have at most {MAX_BODY_BYTES} bytes.")
@@ -91,7 +95,7 @@ class Gateway:
             project_id = caller.project_id
         if request.query and not route.checks_query:
             request.take_only()
-        return self._admission.enter(project_id, request.method == "DELETE")
+        return self.admission.enter(project_id, request.method == "DELETE")
 
     def _answer_glance(
         self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None
@@ -119,7 +123,7 @@ class Gateway:
         except asyncio.CancelledError:
             if task in self._deadlines or task.uncancel():
                 raise
-            response = error_response(_out_of_time(request), request.path)
+            response = error_response(out_of_time(request), request.path)
         except Exception as error:
             response = self._response_to(error, request)
         finally:
@@ -139,7 +143,7 @@ class Gateway:
         request = visit.request
         if visit.turn:
             size = len(request.body) + len(response.body)
-            self._admission.leave(visit.turn, request.work + size // BYTES_OF_ONE_WORK)
+            self.admission.leave(visit.turn, request.work + size // BYTES_OF_ONE_WORK)
         try:
             self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
         except Exception as error:
@@ -166,7 +170,7 @@ class Gateway:
             task.cancel()
 
 
-def _out_of_time(request: Request) -> SkerryError:
+def out_of_time(request: Request) -> SkerryError:
     if request.method in ("GET", "HEAD"):
         return Unavailable("The answer could not be found in time. Try again.")
     return OutcomeUnknown("The request ran out of time. It may have taken effect.")

@@ -41,35 +41,60 @@ _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus
 async def serve_http(
     handle: Handle, address: str, base_url: str, tls: ssl.SSLContext | None = None
 ) -> "HttpServer":
-    connections, handshakes = _Connections(), HandshakeQueue(HANDSHAKES_A_TURN)
-
-    async def welcome(plain: socket.socket) -> None:
-        with suppress(OSError), plain:
-            if server.tls is None or await handshakes.wait(plain):
-                await connections.loop.connect_accepted_socket(
-                    lambda: _Connection(handle, base_url, connections),
-                    socket.socket(fileno=plain.detach()),
-                    ssl=server.tls,
-                    ssl_handshake_timeout=REQUEST_TIMEOUT_S if server.tls else None,
-                )
-
-    server = HttpServer(Listener(address, welcome, MAX_CONNECTIONS), connections, tls)
+    server = HttpServer(handle, base_url, tls)
+    server.listen(address)
     return server
 
 
 class HttpServer:
     """`tls` may be replaced, and then holds for each new connection."""
 
-    def __init__(
-        self, listener: Listener, connections: "_Connections", tls: ssl.SSLContext | None
-    ) -> None:
-        self._listener, self._connections, self.tls = listener, connections, tls
-        self.sockets = listener.sockets
+    def __init__(self, handle: Handle, base_url: str, tls: ssl.SSLContext | None = None) -> None:
+        self.handle, self.tls, self._base_url = handle, tls, base_url
+        # It is offered each new connection, and returns True if another process has taken it.
+        self.give_away: Callable[[socket.socket], bool] = lambda _: False
+        self._connections, self._handshakes = _Connections(), HandshakeQueue(HANDSHAKES_A_TURN)
+        self._listener: Listener | None = None
+        self._adopting: set[asyncio.Task[None]] = set()
+
+    def listen(self, address: str) -> None:
+        self._listener = Listener(address, self._welcome, MAX_CONNECTIONS)
+        self.sockets = self._listener.sockets
+
+    def adopt(self, plain: socket.socket) -> None:
+        """Serve a connection that another process has accepted."""
+        if len(self._adopting) >= MAX_CONNECTIONS:
+            return plain.close()
+        plain.setblocking(False)
+        self._adopting.add(task := asyncio.create_task(self._welcome(plain)))
+        task.add_done_callback(self._adopting.remove)
+
+    def count_active(self) -> int:
+        """How many connections have had an answer since the last count."""
+        connections = self._connections
+        active, connections.active = connections.active, 0
+        connections.counts_made += 1
+        return active
+
+    def shed(self, connections: float) -> None:
+        """End this many connections, each with an answer that tells its client so."""
+        self._connections.to_shed = connections
 
     def close(self) -> None:
-        self._listener.close()
+        if self._listener:
+            self._listener.close()
 
-    async def drain(self) -> None:
+    async def _welcome(self, plain: socket.socket) -> None:
+        with suppress(OSError), plain:
+            if not self.give_away(plain) and (not self.tls or await self._handshakes.wait(plain)):
+                await self._connections.loop.connect_accepted_socket(
+                    lambda: _Connection(self.handle, self._base_url, self._connections),
+                    socket.socket(fileno=plain.detach()),
+                    ssl=self.tls,
+                    ssl_handshake_timeout=REQUEST_TIMEOUT_S if self.tls else None,
+                )
+
+    async def drain(self, within_s: float = DRAIN_TIMEOUT_S) -> None:
         """Refuse new connections, and end the open ones without leaving a request unanswered.
 
         Closing an idle connection races with its client's next request. So busy clients are told
@@ -78,12 +103,12 @@ class HttpServer:
         self.close()
         connections = self._connections
         connections.is_draining, connections.told_at = True, connections.loop.time()
-        for _ in range(round(DRAIN_TIMEOUT_S / DRAIN_STEP_S)):
+        for _ in range(round(within_s / DRAIN_STEP_S)):
             await asyncio.sleep(DRAIN_STEP_S)
             if connections.loop.time() - connections.told_at >= DRAIN_SILENCE_S:
                 for connection in list(connections.open):
                     connection.close_if_idle()
-            if not connections.open:
+            if not (connections.open or self._adopting):
                 return
 
 
@@ -94,7 +119,8 @@ class _Connections:
         self.loop = asyncio.get_running_loop()
         self.open: set[_Connection] = set()
         self.is_draining = False
-        self.told_at = 0.0
+        self.told_at = self.to_shed = 0.0
+        self.active = self.counts_made = 0
         # Clients must never take the descriptors that peers, agents and the log need.
         files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._most = MAX_CONNECTIONS if files < 0 else min(MAX_CONNECTIONS, files // 2)
@@ -132,7 +158,7 @@ class _Connection(asyncio.Protocol):
         self._queue: deque[tuple[Request | Response, bool]] = deque()
         self._current: tuple[Request | Response, bool] | None = None
         self._is_reading, self._has_hung_up = True, False
-        self._is_writable = True
+        self._is_writable, self._counted_in = True, -1
         self._bytes, self._has_begun, self._has_head = 0, False, False
         self._url, self._body = b"", bytearray()
         self._headers: dict[str, str] = {}
@@ -269,8 +295,13 @@ class _Connection(asyncio.Protocol):
         self._current, self.is_answering = None, False
         if transport.is_closing():
             return
-        if self._connections.is_draining and not (self._queue or self._bytes):
-            keep_alive, self._connections.told_at = False, self._connections.loop.time()
+        connections = self._connections
+        if (connections.is_draining or connections.to_shed) and not (self._queue or self._bytes):
+            keep_alive, connections.told_at = False, connections.loop.time()
+            connections.to_shed = max(connections.to_shed - 1, 0)
+        elif self._counted_in != connections.counts_made:
+            self._counted_in = connections.counts_made
+            connections.active += 1
         is_request = isinstance(item, Request)
         is_head = isinstance(item, Request) and item.method == "HEAD"
         transport.write(_head(response, keep_alive) + (b"" if is_head else response.body))

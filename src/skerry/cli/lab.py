@@ -229,9 +229,13 @@ def status(directory: Path, as_json: bool, names: tuple[str, ...]) -> None:
         return echo_json(report)
     columns = ("name", "role", "site", "pid", "replica", "term", "applied", "health")
     echo_table(
-        (*columns, "detail"),
+        (*columns, "workers", "detail"),
         (
-            [*(row[column] for column in columns), row["detail"] or ("cut off" * row["cut"])]
+            [
+                *(row[column] for column in columns),
+                len(row["workers"]) or None,
+                row["detail"] or ("cut off" * row["cut"]),
+            ]
             for row in report["nodes"] + report["agents"] + report["relays"] + report["services"]
         ),
     )

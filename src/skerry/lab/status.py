@@ -1,9 +1,12 @@
 """What each of a lab's processes is doing, as its supervisor and the process itself tell it."""
 
 import asyncio
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
+import psutil
 
 from skerry.lab.control import Lab
 from skerry.lab.orders import Process
@@ -30,12 +33,16 @@ def lab_status(lab: Lab, *names: str) -> dict[str, Any]:
     report: dict[str, Any] = {"nodes": [], "agents": [], "relays": [], "services": [], "cut": cuts}
     for process in processes:
         health = health_of(statuses[process.name]) if process.name in statuses else _seen(process)
+        is_node = process.role == "site"
         row = {
             "name": process.name,
             "role": process.role,
             "site": process.site,
             "pid": process.pid,
             "cut": process.site in cuts,
+            "workers": [worker.pid for worker in workers_of(process.pid)]
+            if is_node and process.pid
+            else [],
         }
         report[_KINDS.get(process.role, "services")].append(row | msgspec.structs.asdict(health))
     return report | {"wan": _wan(lab)}
@@ -48,6 +55,16 @@ def leader_of(lab: Lab, group: str) -> str:
     if not leaders:
         raise Unavailable(f"{group} has no leader now.")
     return str(max(leaders, key=lambda node: node["term"])["name"])
+
+
+def workers_of(pid: int) -> list[psutil.Process]:
+    """A node's API workers. psutil's own search would read every process of the machine."""
+    workers = []
+    with suppress(OSError):
+        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            with suppress(psutil.Error):
+                workers.append(psutil.Process(int(child)))
+    return workers
 
 
 def _seen(process: Process) -> Health:

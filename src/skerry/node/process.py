@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import hashlib
 import logging
@@ -16,6 +15,7 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
+from typing import cast
 
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -23,7 +23,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.agent.agent import Agent
 from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
-from skerry.api.server import serve_http
+from skerry.api.server import HttpServer
 from skerry.net.certificates import key_from_pem
 from skerry.net.rpc import Rpc
 from skerry.net.tls import TlsNetwork
@@ -36,6 +36,7 @@ from skerry.node.care.https import HttpsKeys
 from skerry.node.care.restoring import restore_if_released, why_held
 from skerry.node.config import (
     AgentConfig,
+    Api,
     NodeConfig,
     ProcessConfig,
     Tls,
@@ -48,17 +49,14 @@ from skerry.node.private_files import (
     refuse_root_in,
     require_private,
 )
+from skerry.node.tuning import tune_memory
 from skerry.node.wiring import SiteNode, start_node
+from skerry.node.workers.pool import Pool
+from skerry.node.workers.processes import ProcessSpawner, WorkerProcess
 from skerry.runtime import Runtime, real_runtime
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
 from skerry.runtime.errors import Invalid
 
-# Nearly all garbage goes by reference counting, so collections can be rare. A full one walks the
-# whole heap and stalls every request, and is made rarer still.
-GC_THRESHOLDS = (10_000, 10, 100)
-# The allocator maps a block this large by itself, and so returns it as soon as it is freed.
-LARGE_BLOCK_BYTES = 2 << 20
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 READY = "READY=1"
 ATTACHED = "STATUS=attached to its site"
 
@@ -161,13 +159,6 @@ def allow_many_files() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
-def _return_large_blocks() -> None:
-    """Left to tune itself, glibc keeps a password hash's 16 MiB in every thread that ran one."""
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, LARGE_BLOCK_BYTES)
-        mallopt(_M_TRIM_THRESHOLD, 2 * LARGE_BLOCK_BYTES)
-
-
 @contextlib.asynccontextmanager
 async def _node(
     path: Path, config: NodeConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
@@ -186,10 +177,22 @@ async def _node(
     if isinstance(node, SiteNode):
         AgentDesk(node.homes)
         if config.api is not None:
-            api, context = config.api, https.context if https else None
-            caretaker.api = await serve_http(node.api.handle, api.listen, api.url, context)
+            _serve_api(node, config.api, config.log_level, caretaker)
     yield caretaker
     await caretaker.prepare_to_leave()
+
+
+def _serve_api(node: SiteNode, api: Api, log_level: str, caretaker: NodeCaretaker) -> None:
+    context = caretaker.https.context if caretaker.https else None
+    caretaker.api = server = HttpServer(node.api.handle, api.url, context)
+    caretaker.workers = pool = Pool(node, ProcessSpawner(api.url, log_level), server)
+
+    def give_away(client: socket.socket) -> bool:
+        seat, https = pool.choose(), caretaker.https
+        return bool(seat and cast(WorkerProcess, seat.child).hand_over(client, https))
+
+    server.handle, server.give_away = pool.handle, give_away
+    server.listen(api.listen)
 
 
 @contextlib.asynccontextmanager
@@ -232,8 +235,7 @@ def _run(
     os.umask(0o077)
     allow_many_files()
     log_as(network.identity.name, config.log_level)
-    gc.set_threshold(*GC_THRESHOLDS)
-    _return_large_blocks()
+    tune_memory()
 
     async def serve() -> None:
         loop, runtime = asyncio.get_running_loop(), real_runtime()

@@ -89,15 +89,28 @@ async def start_node(
         KeyLife(homes)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:
-        quota = SiteQuota(
-            homes, tokens, knows_its_use=lambda: not unheard_host(homes.local, homes.site)
-        )
-        listing = SiteListing(homes, tokens)
-        compute = Compute(homes, tokens, directory, quota, listing)
-        api = _gateway(Services(homes, tokens, directory, quota, listing, compute, monitoring))
-        node = SiteNode(*shared, quota, listing, compute, api)
+        site = _site_services(homes, tokens, directory, monitoring)
+        node = SiteNode(*shared, site.quota, site.listing, site.compute, _gateway(site))
     await rpc.listen(listen or member.lan)
     return node
+
+
+def start_worker_services(homes: Homes) -> tuple[Services, Gateway]:
+    """A site node's services once more, in one of its API workers."""
+    tokens = Tokens(homes, None)
+    services = _site_services(homes, tokens, Directory(homes, tokens), Monitoring(homes, tokens))
+    return services, _gateway(services)
+
+
+def _site_services(
+    homes: Homes, tokens: Tokens, directory: Directory, monitoring: Monitoring
+) -> Services:
+    quota = SiteQuota(
+        homes, tokens, knows_its_use=lambda: not unheard_host(homes.local, homes.site)
+    )
+    listing = SiteListing(homes, tokens)
+    compute = Compute(homes, tokens, directory, quota, listing)
+    return Services(homes, tokens, directory, quota, listing, compute, monitoring)
 
 
 def _gateway(services: Services) -> Gateway:

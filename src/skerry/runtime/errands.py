@@ -21,8 +21,6 @@ class Errand(NamedTuple):
     deadline: float = math.inf
     # Of the API request, where it entered the fleet.
     request_id: str = ""
-    # Its place in a queue for turns: whose request it is, and whether that is a delete.
-    queued_as: tuple[str, bool] | None = None
 
 
 NO_ERRAND = Errand()

@@ -184,10 +184,14 @@ class Replica:
             self.wake()
 
     def was_deleted(self, prefix: bytes, key: bytes) -> bool:
-        machine, raft = self.machine, self.raft
+        machine = self.machine
+        return machine.feeds.was_deleted(prefix, key, machine.tables.revision) and self.is_served
+
+    @property
+    def is_served(self) -> bool:
+        raft = self.raft
         return (
-            machine.feeds.was_deleted(prefix, key, machine.tables.revision)
-            and self._leaderless_since == math.inf
+            self._leaderless_since == math.inf
             and not self._withdrawn
             # What it applied under an earlier leader may be a loss that was accepted since.
             and raft.log.term_at(raft.log.commit) == raft.state.term

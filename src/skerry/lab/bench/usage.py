@@ -10,6 +10,7 @@ from typing import Any
 import psutil
 
 from skerry.lab.bench.figures import Figures
+from skerry.lab.status import workers_of
 from skerry.lab.wan.control import relay_report
 from skerry.lab.wan.routes import LATENESS_STEP_MS, RelayReport
 from skerry.runtime.errors import Unavailable
@@ -28,13 +29,21 @@ def pids_by_role(cluster: dict[str, Any], load_pids: Iterable[int] = ()) -> dict
     return pids | {"load": [os.getpid(), *load_pids]}
 
 
+def cpu_seconds_of(pid: int) -> float:
+    """With its workers, both those that run and those that have ended."""
+    used_s = sum(psutil.Process(pid).cpu_times()[:4])
+    for worker in workers_of(pid):
+        with suppress(psutil.Error):
+            used_s += sum(worker.cpu_times()[:2])
+    return used_s
+
+
 def cpu_seconds(pids: dict[str, list[int]]) -> dict[tuple[str, int], float]:
     used = {}
     for role in pids:
         for pid in pids[role]:
             with suppress(psutil.Error):
-                times = psutil.Process(pid).cpu_times()
-                used[role, pid] = times.user + times.system
+                used[role, pid] = cpu_seconds_of(pid)
     return used
 
 
@@ -56,7 +65,8 @@ def mean_memory_mb(pids: dict[str, list[int]]) -> dict[str, float]:
         sizes = []
         for pid in pids[role]:
             with suppress(psutil.Error):
-                sizes.append(psutil.Process(pid).memory_info().rss / 1e6)
+                family = psutil.Process(pid), *workers_of(pid)
+                sizes.append(sum(process.memory_info().rss for process in family) / 1e6)
         if sizes:
             means[role] = sum(sizes) / len(sizes)
     return means

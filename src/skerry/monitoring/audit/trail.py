@@ -54,12 +54,10 @@ class Trail:
         self.shelf = FileShelf(directory)
         self._at_exit = _AtExit(self)
 
-    def adopt(self, series: Series, entries: list[Entry]) -> None:
-        """A worker's entries are dated as they come, as a search needs the trail to be in order."""
-        now = timestamp(self._runtime.clock.wall())
-        for entry in entries:
-            entry.time = now
-            self.add(series, entry)
+    def adopt(self, series: Series, entry: Entry) -> None:
+        """A worker's entry is dated as it comes, since a search needs the trail to be in order."""
+        entry.time = timestamp(self._runtime.clock.wall())
+        self.add(series, entry)
 
     def add(self, series: Series, change: Change, size: int = 0) -> None:
         if self.hand_on:

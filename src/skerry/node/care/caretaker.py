@@ -5,7 +5,6 @@ import contextlib
 import logging
 import os
 import sys
-from importlib import metadata
 from pathlib import Path
 
 from cryptography import x509
@@ -24,6 +23,8 @@ from skerry.node.config import NodeConfig, ProcessConfig, load_config
 from skerry.node.install.web_certificates import new_web_key
 from skerry.node.private_files import rename_durably, write_private
 from skerry.node.wiring import Node
+from skerry.node.workers.pool import Pool
+from skerry.node.workers.processes import VERSION
 from skerry.runtime.errors import Conflict, Invalid, SkerryError
 
 # Long enough for the order's answer to leave.
@@ -31,7 +32,6 @@ ACT_AFTER_S = 0.3
 HAND_OVER_TIMEOUT_S = 2.0
 CHECK_TIMEOUT_S = 30.0
 # The code that is running, which an installation over it does not change.
-VERSION = metadata.version("skerry")
 
 log = logging.getLogger(__name__)
 
@@ -174,12 +174,13 @@ class NodeCaretaker(Caretaker):
         super().__init__(node.homes.rpc, network, config, path)
         self._node, self._token_key = node, config.token_key
         self.api: HttpServer | None = None
+        self.workers: Pool | None = None
         self._use_https(https)
         self._rpc.serve(CARE, lambda _, order: self.obey(order), operators)
 
     async def _carry_out(self, order: Order) -> None:
         offload, data_dir = self._runtime.offload, self._config.data_dir
-        own = self._https if self._https and self._https.is_fleets else None
+        own = self.https if self.https and self.https.is_fleets else None
         match order:
             case orders.MakeKeys() if own:
                 await super()._carry_out(order)
@@ -213,13 +214,13 @@ class NodeCaretaker(Caretaker):
 
     def _reload(self) -> None:
         https = HttpsKeys.of(load_config(self._path, NodeConfig).api)
-        if (https is None) != (self._https is None):
+        if (https is None) != (self.https is None):
             raise Invalid("Only a restart turns HTTPS on or off.")
         super()._reload()
         self._use_https(https)
 
     def _use_https(self, https: HttpsKeys | None) -> None:
-        self._https, gauges, clock = https, self._runtime.gauges, self._runtime.clock
+        self.https, gauges, clock = https, self._runtime.gauges, self._runtime.clock
         if https and self.api:
             self.api.tls = https.context
         if https and https.ends < NO_END:
@@ -239,13 +240,13 @@ class NodeCaretaker(Caretaker):
         self._node.tokens.rotate(key_from_pem(key.read_bytes()))
 
     async def prepare_to_leave(self) -> None:
-        if self.api is not None:
-            await self.api.drain()
+        if self.api and self.workers:
+            await asyncio.gather(self.api.drain(), self.workers.close())
         with contextlib.suppress(TimeoutError, SkerryError):
             await asyncio.wait_for(self._node.homes.replica.hand_over(), HAND_OVER_TIMEOUT_S)
 
     def _report(self) -> Report:
-        https = self._https
+        https = self.https
         api_key = https.files[1] if https and https.is_fleets else None
         return replace(
             super()._report(),

@@ -23,6 +23,8 @@ class HttpsKeys:
             # of key. Without a password, OpenSSL would wait for one from the terminal.
             self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
             self.context.load_cert_chain(certificate, require_private(key), password="")
+            # For the node's workers, which must not read files that may have changed since.
+            self.pem = certificate.read_bytes() + b"\n" + key.read_bytes()
         except (ssl.SSLError, Invalid) as error:
             raise Invalid(f"Cannot use {certificate} with {key}: {error}") from None
         self.is_fleets = is_from_a_fleet(self._certificate)

@@ -1,0 +1,1 @@
+"""API workers: processes that answer the clients of a busy node, and hold no replica."""

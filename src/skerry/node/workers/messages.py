@@ -1,0 +1,151 @@
+"""What a node and its workers tell each other. They share a machine, a program and a clock.
+
+Nothing here is stored or leaves the machine, and a worker of another version is turned away.
+"""
+
+from msgspec import Raw, Struct
+
+from skerry.api.messages import Response
+from skerry.listing.forwarded import Note
+from skerry.monitoring.audit.shelves import Series
+from skerry.monitoring.metrics import Counted
+from skerry.net.topology import Group, Identity
+from skerry.runtime.errors import PackedError
+from skerry.store.lending import Piece
+
+
+class _Message(Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Noted(_Message):
+    note: Note
+
+
+# From a worker.
+
+
+class Follow(_Message):
+    """Asks for the next piece of the replica. With a timeout, once a quorum has confirmed it."""
+
+    number: int
+    confirm_within_s: float | None
+
+
+class Question(_Message):
+    """Something that the node does for a worker, within the errand that it is part of."""
+
+    number: int
+    ends_at: float
+    deadline: float
+    request_id: str
+
+
+class Ticket(Struct, array_like=True, gc=False):
+    """What the node's admission needs to know of a client's request."""
+
+    project_id: str
+    is_delete: bool
+    work: int
+
+
+class Write(Question):
+    group: str
+    name: str
+    argument: bytes
+    ticket: Ticket | None
+
+
+class Read(Question):
+    group: str
+    name: str
+    argument: bytes
+
+
+class Call(Question):
+    member: str
+    # Its name, and whether it may be shed.
+    method: tuple[str, bool]
+    request: Raw
+
+
+class CallGroup(Question):
+    group: str
+    method: tuple[str, bool]
+    request: Raw
+    hedge_after_s: float | None
+    members: list[str] | None
+    has_effects: bool
+
+
+class Handle(_Message):
+    """A client's request that only the node itself can answer."""
+
+    number: int
+    began_at: float
+    request: tuple[str, str, str, dict[str, str], bytes, str, str]
+
+
+class Audited(_Message):
+    series: Series
+    # As JSON, which allows numbers of any size.
+    entry: bytes
+
+
+class Report(_Message):
+    counted: Counted
+    # The connections that it has answered since its last report.
+    connections: int
+    is_leaving: bool
+    # The number of the latest roll call that it has heard.
+    roll_call: int
+
+
+# From the node.
+
+
+class Welcome(_Message):
+    identity: Identity
+    groups: list[Group]
+
+
+class Lent(_Message):
+    number: int
+    piece: Piece | None
+    failure: PackedError | None
+    leader: str | None
+    is_stuck: bool
+    is_served: bool
+
+
+class Answer(_Message):
+    number: int
+    value: bytes
+    failure: PackedError | None = None
+
+
+class Handled(_Message):
+    number: int
+    response: Response
+
+
+class Mapped(_Message):
+    group: Group
+
+
+class RollCall(_Message):
+    number: int
+
+
+class Shed(_Message):
+    """End this many connections, each after its next answer, so that they come back elsewhere."""
+
+    connections: int
+
+
+class Leave(_Message):
+    pass
+
+
+ToNode = Noted | Follow | Write | Read | Call | CallGroup | Handle | Audited | Report
+ToWorker = Noted | Welcome | Lent | Answer | Handled | Mapped | RollCall | Shed | Leave

@@ -1,0 +1,204 @@
+"""How many workers a site's node runs, and which of them takes a connection.
+
+A quiet node runs none, and sets no timer for them. It goes by the processor time that it is given
+and not by how late it runs, since more processes cannot help a machine that has none to spare.
+"""
+
+import asyncio
+import logging
+import math
+from typing import Protocol
+
+from skerry.api.messages import Request, Respond
+from skerry.listing.forwarded import Note
+from skerry.node.wiring import SiteNode
+from skerry.node.workers import messages
+from skerry.node.workers.seat import Child, Seat
+from skerry.node.workers.worker import WORKERS_PATHS, Door
+from skerry.runtime.workers import Workers
+from skerry.store.lending import Lender
+from skerry.store.replica import Replica
+
+REVIEW_EVERY_S = 0.5
+# A node without workers looks at its use of the processor after this many requests.
+REQUESTS_A_LOOK = 100
+# Shares of one core. Past the first, a process's queue begins to show in its answers.
+BUSY_SHARE = 0.6
+EASY_SHARE = 0.35
+QUIET_SHARE = 0.15
+QUIET_FOR_S = 30.0
+# A worker that is this much busier than the mean gives up some of its connections.
+UNEVEN_SHARE = 0.1
+# Counted in reviews, so that a node which was frozen itself does not blame its workers.
+SILENT_REVIEWS = 4
+STARTING_REVIEWS = 60
+MAX_BACKLOG_BYTES = 256 << 20
+LONGEST_PAUSE_S = 60.0
+LEAVE_TIMEOUT_S = 7.0
+
+log = logging.getLogger(__name__)
+
+
+class Spawner(Protocol):
+    def most_workers(self) -> int: ...
+
+    def cpu_s(self) -> float:
+        """Of the node's event loop."""
+
+    async def start(self) -> Child:
+        """Raises OSError."""
+
+
+class Pool:
+    def __init__(self, node: SiteNode, spawner: Spawner, door: Door) -> None:
+        self.seats: list[Seat] = []
+        self.wanted = 0
+        self._node, self._spawner, self._door = node, spawner, door
+        self._runtime = runtime = node.homes.runtime
+        self._now, self._handle = runtime.clock.monotonic, node.api.handle
+        assert isinstance(node.homes.replica, Replica)
+        self._lender = Lender(node.homes.replica)
+        self._tasks = Workers(lambda work: runtime.spawn(work, "serve workers"))
+        self._requests, self._looked = 0, (self._now(), spawner.cpu_s())
+        self._needed_at = self._start_at = -math.inf
+        self._pause_s = 0.0
+        self._is_reviewing = self._is_closed = False
+        node.listing.forwarded.on_added = lambda note: self._share_note(None, note)
+        node.homes.topology.watch(lambda group: self._tell(messages.Mapped(group)))
+        node.monitoring.meter.hear_workers = node.monitoring.trail.hear_workers = self._call_roll
+        runtime.gauges["api_workers"] = lambda: sum(seat.takes_clients for seat in self.seats)
+
+    def handle(self, request: Request, respond: Respond) -> None:
+        """For the requests that come to the node itself."""
+        self._requests += request.path.startswith(WORKERS_PATHS)
+        if self._requests >= REQUESTS_A_LOOK:
+            self._look()
+        self._handle(request, respond)
+
+    def choose(self) -> Seat | None:
+        """Who takes a new connection. None leaves it to the node."""
+        seats = [seat for seat in self.seats if seat.takes_clients and seat.silent_reviews <= 1]
+        if not seats:
+            return None
+        each = (sum(s.cpu_share for s in seats) or 1) / (sum(s.connections for s in seats) or 1)
+        chosen = min(seats, key=lambda seat: seat.cpu_share + seat.connections * each)
+        chosen.connections += 1
+        return chosen
+
+    def want(self, count: int) -> None:
+        if self._is_closed:
+            return
+        count = min(count, self._spawner.most_workers())
+        if count != self.wanted:
+            log.info("API workers: %d, from %d", count, self.wanted)
+        self.wanted, self._needed_at = count, self._now()
+        if count and not self._is_reviewing:
+            self._is_reviewing = True
+            self._runtime.spawn(self._review_while_needed(), "review the workers")
+
+    async def close(self) -> None:
+        """Let every worker answer what it has begun, and end."""
+        self.want(0)
+        self._is_closed = True
+        for seat in self.seats:
+            seat.dismiss()
+        ends_at = self._now() + LEAVE_TIMEOUT_S
+        while self.seats and self._now() < ends_at:
+            await asyncio.sleep(REVIEW_EVERY_S / 10)
+        for seat in self.seats:
+            seat.child.kill()
+
+    def _look(self) -> None:
+        now, (then, cpu_then_s), self._requests = self._now(), self._looked, 0
+        if now - then >= REVIEW_EVERY_S:
+            self._looked = now, (cpu_s := self._spawner.cpu_s())
+            if not self.wanted and (cpu_s - cpu_then_s) / (now - then) > BUSY_SHARE:
+                self.want(2)
+
+    async def _review_while_needed(self) -> None:
+        while self.wanted or self.seats:
+            serving = [seat for seat in self.seats if seat.takes_clients]
+            self._end_the_silent()
+            self._resize(serving)
+            self._spread(serving)
+            await self._staff()
+            await asyncio.sleep(REVIEW_EVERY_S)
+        self._door.shed(0)
+        self._is_reviewing = False
+
+    def _end_the_silent(self) -> None:
+        for seat in self.seats:
+            seat.silent_reviews += 1
+            is_silent = seat.silent_reviews > (
+                SILENT_REVIEWS if seat.is_ready else STARTING_REVIEWS
+            )
+            if is_silent or seat.child.backlog_bytes > MAX_BACKLOG_BYTES:
+                log.warning("ending an API worker that has stopped answering")
+                seat.child.kill()
+
+    def _resize(self, serving: list[Seat]) -> None:
+        used = sum(seat.cpu_share for seat in serving)
+        enough = math.ceil(used / EASY_SHARE) if used > QUIET_SHARE else 0
+        if len(serving) == self.wanted and used > BUSY_SHARE * self.wanted:
+            self.want(min(enough, 2 * self.wanted))
+        elif enough >= self.wanted:
+            self._needed_at = self._now()
+        elif self._now() - self._needed_at > QUIET_FOR_S:
+            self.want(enough)
+
+    def _spread(self, serving: list[Seat]) -> None:
+        """A client that is told "Connection: close" comes back, and `choose` places it anew."""
+        is_relieved = any(seat.silent_reviews <= 1 for seat in serving)
+        self._door.shed(math.inf if is_relieved else 0)
+        mean = sum(seat.cpu_share for seat in serving) / (len(serving) or 1)
+        for seat in serving:
+            if (excess := seat.cpu_share - mean) > UNEVEN_SHARE:
+                # Half of what would even it out, since its share shows the effect only later.
+                count = round(seat.connections * excess / seat.cpu_share / 2)
+                seat.line.send(messages.Shed(count))
+
+    async def _staff(self) -> None:
+        staying = [seat for seat in self.seats if not seat.is_leaving]
+        for seat in staying[self.wanted :]:
+            seat.dismiss()
+        for _ in range(self.wanted - len(staying)):
+            if self._now() < self._start_at or self._is_closed:
+                return
+            try:
+                child = await self._spawner.start()
+            except OSError as error:
+                log.warning("cannot start an API worker: %s", error)
+                return self._pause_starts()
+            self._runtime.counts["api_workers_started"] += 1
+            seat = Seat(
+                self._node, self._lender, self._tasks, child, self._share_note, self._forget
+            )
+            self.seats.append(seat)
+
+    def _forget(self, seat: Seat) -> None:
+        self.seats.remove(seat)
+        if not seat.is_leaving:
+            log.warning("an API worker has ended; its clients must connect again")
+            self._runtime.counts["api_workers_lost"] += 1
+            if seat.is_ready:
+                self._pause_s = 0.0
+            else:
+                self._pause_starts()
+
+    def _pause_starts(self) -> None:
+        self._pause_s = min(2 * self._pause_s or REVIEW_EVERY_S, LONGEST_PAUSE_S)
+        self._start_at = self._now() + self._pause_s
+
+    def _share_note(self, source: Seat | None, note: Note) -> None:
+        if source:
+            self._node.listing.forwarded.put(note)
+        self._tell(messages.Noted(note), but=source)
+
+    def _tell(self, message: messages.ToWorker, but: Seat | None = None) -> None:
+        for seat in self.seats:
+            if seat is not but:
+                seat.line.send(message)
+
+    async def _call_roll(self) -> None:
+        if calls := [seat.call_roll() for seat in self.seats if seat.is_ready]:
+            await asyncio.wait(calls, timeout=REVIEW_EVERY_S)

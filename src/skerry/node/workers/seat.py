@@ -1,0 +1,193 @@
+"""A node's side of one worker. Nothing here ever waits for the worker."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import lru_cache, partial
+from typing import Protocol
+
+import msgspec
+
+from skerry.api.messages import Request
+from skerry.listing.forwarded import Note
+from skerry.monitoring.audit.entries import Entry
+from skerry.net.rpc import Method
+from skerry.node.wiring import SiteNode
+from skerry.node.workers import messages
+from skerry.node.workers.line import Line, Pipe, encode
+from skerry.runtime.errands import Errand, errand
+from skerry.runtime.errors import (
+    OutcomeUnknown,
+    PackedError,
+    Refused,
+    SkerryError,
+    Unavailable,
+)
+from skerry.runtime.workers import Workers
+from skerry.store.lending import Lender, Place
+
+# How far each report moves a worker's share of a core.
+SHARE_STEP = 0.4
+# A report that a roll call brought forward is too short to go by.
+MIN_SPAN_S = 0.1
+
+_decode = msgspec.msgpack.Decoder(list[messages.ToNode]).decode
+_decode_entry = msgspec.json.Decoder(Entry).decode
+
+
+class Child(Pipe, Protocol):
+    def kill(self) -> None:
+        """The pipe then closes."""
+
+
+class Seat:
+    def __init__(
+        self,
+        node: SiteNode,
+        lender: Lender,
+        tasks: Workers,
+        child: Child,
+        on_note: Callable[["Seat", Note], None],
+        on_end: Callable[["Seat"], None],
+    ) -> None:
+        homes = node.homes
+        self.child, self.line = child, Line(homes.runtime.clock, child)
+        self.is_ready = self.is_leaving = False
+        # As last reported, with the connections that it has been given since.
+        self.cpu_share, self.connections = 0.0, 0
+        self.silent_reviews = 0
+        self._node, self._runtime, self._replica = node, homes.runtime, lender.replica
+        self._now, self._lender, self._place = homes.runtime.clock.monotonic, lender, Place()
+        self._tasks, self._on_note, self._on_end = tasks, on_note, on_end
+        self._reported_at, self._unshared_cpu_s = self._now(), 0.0
+        self._roll_call = 0
+        self._roll_calls: dict[int, asyncio.Future[None]] = {}
+        self.line.send(messages.Welcome(homes.rpc.identity, homes.topology.groups()))
+        for note in node.listing.forwarded.notes():
+            self.line.send(messages.Noted(note))
+        child.start(self._receive, self._close)
+
+    @property
+    def takes_clients(self) -> bool:
+        return self.is_ready and not self.is_leaving
+
+    def dismiss(self) -> None:
+        self.is_leaving = True
+        if self.is_ready:
+            self.line.send(messages.Leave())
+        else:
+            self.child.kill()
+
+    def call_roll(self) -> asyncio.Future[None]:
+        """It ends once the node has the counts and audit entries of all that was answered."""
+        self._roll_call += 1
+        self._roll_calls[self._roll_call] = heard = asyncio.get_running_loop().create_future()
+        self.line.send(messages.RollCall(self._roll_call))
+        return heard
+
+    def _receive(self, frame: bytes) -> None:
+        self.silent_reviews = 0
+        try:
+            for message in _decode(frame):
+                self._take(message)
+        except Exception as error:
+            self._runtime.report_bug(error, "hearing a worker")
+            self.child.kill()
+
+    def _take(self, message: messages.ToNode) -> None:
+        if isinstance(message, messages.Follow):
+            self._follow(message)
+        elif isinstance(message, messages.Question):
+            self._tasks.run(self._answer(message))
+        elif isinstance(message, messages.Audited):
+            self._node.monitoring.trail.adopt(message.series, _decode_entry(message.entry))
+        elif isinstance(message, messages.Noted):
+            self._on_note(self, message.note)
+        elif isinstance(message, messages.Handle):
+            handled = partial(messages.Handled, message.number)
+            self._node.api.serve(
+                Request(*message.request), lambda r: self.line.send(handled(r)), message.began_at
+            )
+        else:
+            self._take_report(message)
+
+    def _follow(self, asked: messages.Follow) -> None:
+        if asked.confirm_within_s is None:
+            return self._lend(asked.number, None)
+        try:
+            self._replica.after_sync(partial(self._lend, asked.number), asked.confirm_within_s)
+        except Refused as failure:
+            self._lend(asked.number, failure)
+
+    def _lend(self, number: int, failure: Refused | None) -> None:
+        piece = None if failure else self._lender.next_piece(self._place)
+        packed, replica = PackedError.of(failure) if failure else None, self._replica
+        standing = replica.leader, replica.is_stuck, replica.is_served
+        self.line.send(messages.Lent(number, piece, packed, *standing))
+
+    async def _answer(self, asked: messages.Question) -> None:
+        errand.set(Errand(asked.deadline, asked.request_id))
+        try:
+            answer = messages.Answer(asked.number, await self._do(asked))
+        except SkerryError as error:
+            answer = messages.Answer(asked.number, b"", PackedError.of(error.with_traceback(None)))
+        except Exception as error:
+            self._runtime.report_bug(error, "serving a worker")
+            unknown = OutcomeUnknown("The node failed while serving the request.")
+            answer = messages.Answer(asked.number, b"", PackedError.of(unknown))
+        self.line.send(answer)
+
+    async def _do(self, asked: messages.Question) -> bytes:
+        if (left_s := asked.ends_at - self._now()) <= 0:
+            raise Unavailable("The request waited too long at this node. Nothing was done.")
+        rpc = self._node.homes.rpc
+        reply: Awaitable[msgspec.Raw]
+        if isinstance(asked, messages.Write):
+            return await self._write(asked)
+        if isinstance(asked, messages.Read):
+            return await self._node.store.read(asked.group, asked.name, asked.argument, left_s)
+        if isinstance(asked, messages.Call):
+            method = _unread(*asked.method)
+            reply = rpc.call(asked.member, method, asked.request, left_s, asked.deadline)
+        else:
+            assert isinstance(asked, messages.CallGroup)
+            how = asked.hedge_after_s, asked.members, asked.has_effects
+            reply = rpc.call_group(asked.group, _unread(*asked.method), asked.request, left_s, *how)
+        return encode(await reply)
+
+    async def _write(self, asked: messages.Write) -> bytes:
+        """All processes' writes queue as one, or a tenant would gain a share with each worker."""
+        admission, ticket = self._node.api.admission, asked.ticket
+        turn = ticket and admission.enter(ticket.project_id, ticket.is_delete)
+        try:
+            if turn and turn.granted:
+                await turn.granted
+            left_s = asked.ends_at - self._now()
+            return await self._node.store.write(asked.group, asked.name, asked.argument, left_s)
+        finally:
+            if ticket and turn:
+                admission.leave(turn, ticket.work)
+
+    def _take_report(self, report: messages.Report) -> None:
+        self._node.monitoring.meter.merge(report.counted)
+        now, self._unshared_cpu_s = self._now(), self._unshared_cpu_s + report.counted.cpu_s
+        if not self.is_ready:
+            self._reported_at, self._unshared_cpu_s = now, 0.0
+        elif (span_s := now - self._reported_at) > MIN_SPAN_S:
+            self.cpu_share += (self._unshared_cpu_s / span_s - self.cpu_share) * SHARE_STEP
+            self._reported_at, self._unshared_cpu_s = now, 0.0
+            self.connections = report.connections
+        self.is_ready, self.is_leaving = True, self.is_leaving or report.is_leaving
+        self._end_roll_calls(report.roll_call)
+
+    def _end_roll_calls(self, through: int) -> None:
+        for number in [number for number in self._roll_calls if number <= through]:
+            self._roll_calls.pop(number).set_result(None)
+
+    def _close(self) -> None:
+        self._end_roll_calls(self._roll_call)
+        self._on_end(self)
+
+
+@lru_cache
+def _unread(name: str, may_shed: bool) -> Method[msgspec.Raw, msgspec.Raw]:
+    return Method(name, msgspec.Raw, msgspec.Raw, may_shed)

@@ -1,0 +1,224 @@
+"""One API worker: the node's own API code, run on a copy of its replica.
+
+A request first waits until the copy is level with the node. That brings every revocation, every
+change to the directory and every note of a forwarded write that this endpoint has answered for, so
+a client cannot tell which process it has reached.
+"""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import Protocol
+
+import msgspec
+
+from skerry.api.errors import error_response
+from skerry.api.gateway import GRACE_S, out_of_time
+from skerry.api.messages import Request, Respond, Response
+from skerry.listing.forwarded import Note
+from skerry.mapper import Homes
+from skerry.monitoring.audit.entries import Entry
+from skerry.monitoring.audit.shelves import Series
+from skerry.net.topology import Topology
+from skerry.node.wiring import start_worker_services
+from skerry.node.workers import messages
+from skerry.node.workers.line import Line, Pipe
+from skerry.node.workers.messages import Ticket
+from skerry.node.workers.relay import Questions, RelayedRpc, RelayedStore
+from skerry.node.workers.replica import BorrowedReplica
+from skerry.runtime import Runtime
+from skerry.runtime.errands import TIMEOUT_S, errand
+from skerry.runtime.errors import Refused, SkerryError
+from skerry.store.waiting import settle
+
+# Logins need the signing key and one count of wrong passwords, and /fleet and /healthz speak of
+# the node itself. So all but these are passed to the node.
+WORKERS_PATHS = ("/compute/", "/image/", "/network/")
+# The least time between batches. Each costs the node about as much as one status call would.
+PACE_S = 0.002
+REPORT_EVERY_S = 0.25
+# By then every request has had its answer, and the clients are better off at another node.
+NODE_SILENT_S = TIMEOUT_S + 2 * GRACE_S
+LOAD_TIMEOUT_S = 60.0
+# Nobody waits for a worker that is merely not needed, so its clients have long to be told.
+DRAIN_TIMEOUT_S = 60.0
+
+_decode = msgspec.msgpack.Decoder(list[messages.ToWorker]).decode
+_encode_json = msgspec.json.Encoder().encode
+
+
+class Door(Protocol):
+    """A process's connections with clients."""
+
+    def count_active(self) -> int: ...
+
+    def shed(self, connections: float) -> None: ...
+
+    async def drain(self, within_s: float) -> None: ...
+
+
+class Worker:
+    def __init__(
+        self, runtime: Runtime, pipe: Pipe, cpu_s: Callable[[], float], end: Callable[[], None]
+    ) -> None:
+        """`end` ends the process at once, which is always safe."""
+        self._runtime, self._now, self._cpu_s, self._end = (
+            runtime,
+            runtime.clock.monotonic,
+            cpu_s,
+            end,
+        )
+        self._line = line = Line(runtime.clock, pipe, PACE_S)
+        self._replica = BorrowedReplica(runtime.clock, line)
+        self._questions = Questions(runtime.clock, line)
+        self._welcome: asyncio.Future[messages.Welcome] = asyncio.get_running_loop().create_future()
+        self._door: Door | None = None
+        self._early: list[messages.ToWorker] = []
+        self._changing: dict[str, Request] = {}
+        self._passed_on: dict[int, tuple[float, Request, Respond]] = {}
+        self._have_noted: set[str] = set()
+        self._passed_count = self._roll_call = 0
+        self._reported_cpu_s, self._heard_at = 0.0, self._now()
+        self._is_leaving = False
+        pipe.start(self._receive, end)
+        runtime.spawn(self._keep_in_touch(), "keep in touch with the node")
+
+    async def start(self, door: Door, before_serving: Callable[[str], None]) -> None:
+        """Copy the replica, and tell the node to send clients. The callback is given its name."""
+        welcome, loaded = await self._welcome, asyncio.get_running_loop().create_future()
+        self._replica.after_level(partial(settle, loaded), LOAD_TIMEOUT_S)
+        await loaded
+        rpc = RelayedRpc(self._runtime, welcome.identity, Topology(welcome.groups), self._questions)
+        store = RelayedStore(self._replica, self._questions, self._ticket_of)
+        self.services, self.api = start_worker_services(Homes(rpc, store, is_worker=True))
+        self.services.listing.forwarded.on_added = self._share_note
+        self.services.monitoring.trail.hand_on = self._share_entry
+        before_serving(welcome.identity.name)
+        self._door = door
+        for message in self._early:
+            self._obey(message, door)
+        self._early.clear()
+        self._report()
+
+    def handle(self, request: Request, respond: Respond) -> None:
+        request.id = self.api.new_request_id()
+        if request.path.startswith(WORKERS_PATHS):
+            begin = partial(self._begin, request, respond, self._now())
+            self._replica.after_level(begin, TIMEOUT_S)
+        else:
+            self._pass_on(request, respond)
+
+    def leave(self) -> None:
+        async def drain_and_end() -> None:
+            if self._door:
+                self._report()
+                await self._door.drain(DRAIN_TIMEOUT_S)
+                self._report()
+            self._replica.after_level(lambda _: self._end(), GRACE_S)
+
+        if not self._is_leaving:
+            self._is_leaving = True
+            self._runtime.spawn(drain_and_end(), "leave")
+
+    def _begin(
+        self, request: Request, respond: Respond, began_at: float, failure: Refused | None
+    ) -> None:
+        if failure:
+            return respond(_refusal(failure, request))
+        if request.method != "GET":
+            self._changing[request.id] = request
+        self.api.serve(request, partial(self._finish, request, respond, began_at), began_at)
+
+    def _finish(
+        self, request: Request, respond: Respond, began_at: float, response: Response
+    ) -> None:
+        self._changing.pop(request.id, None)
+        if request.id in self._have_noted:
+            # The client's next call may reach another process, so the node must have the note.
+            self._have_noted.remove(request.id)
+            left_s = began_at + TIMEOUT_S + GRACE_S - self._now()
+            self._replica.after_level(lambda _: respond(response), left_s)
+        else:
+            respond(response)
+
+    def _pass_on(self, request: Request, respond: Respond) -> None:
+        now, r = self._now(), request
+        self._passed_count += 1
+        self._passed_on[self._passed_count] = now + TIMEOUT_S + GRACE_S, request, respond
+        sent = r.method, r.path, r.query, r.headers, r.body, r.base_url, r.id
+        self._line.send(messages.Handle(self._passed_count, now, sent))
+
+    def _ticket_of(self, request_id: str) -> Ticket | None:
+        if (request := self._changing.get(request_id)) and (caller := request.authenticated):
+            return Ticket(caller.project_id, request.method == "DELETE", request.work)
+        return None
+
+    def _share_note(self, note: Note) -> None:
+        self._line.send(messages.Noted(note))
+        if request_id := errand.get().request_id:
+            self._have_noted.add(request_id)
+
+    def _share_entry(self, series: Series, entry: Entry) -> None:
+        self._line.send(messages.Audited(series, _encode_json(entry)))
+
+    def _receive(self, frame: bytes) -> None:
+        self._heard_at = self._now()
+        try:
+            for message in _decode(frame):
+                if isinstance(message, messages.Lent):
+                    self._replica.take(message)
+                elif isinstance(message, messages.Answer):
+                    self._questions.take(message)
+                elif isinstance(message, messages.Welcome):
+                    self._welcome.set_result(message)
+                elif self._door:
+                    self._obey(message, self._door)
+                else:
+                    self._early.append(message)
+        except Exception as error:
+            self._runtime.crash(error)
+
+    def _obey(self, message: messages.ToWorker, door: Door) -> None:
+        match message:
+            case messages.Handled(number, response):
+                if waiting := self._passed_on.pop(number, None):
+                    waiting[2](response)
+            case messages.Noted(note):
+                self.services.listing.forwarded.put(note)
+            case messages.Mapped(group):
+                self.services.homes.topology.put(group)
+            case messages.RollCall(number):
+                self._roll_call = number
+                self._report()
+            case messages.Shed(connections):
+                door.shed(connections)
+            case messages.Leave():
+                self.leave()
+
+    async def _keep_in_touch(self) -> None:
+        while True:
+            await self._runtime.strain.sleep(self._now, REPORT_EVERY_S)
+            now = self._now()
+            self._replica.tidy(now)
+            self._questions.tidy(now)
+            for number, (deadline, request, respond) in list(self._passed_on.items()):
+                if deadline <= now:
+                    del self._passed_on[number]
+                    respond(_refusal(out_of_time(request), request))
+            if now - self._heard_at > NODE_SILENT_S:
+                return self._end()
+            self._report()
+
+    def _report(self) -> None:
+        if door := self._door:
+            cpu_s, before_s = self._cpu_s(), self._reported_cpu_s
+            self._reported_cpu_s = cpu_s
+            counted = self.services.monitoring.meter.take(cpu_s - before_s)
+            active = door.count_active()
+            self._line.send(messages.Report(counted, active, self._is_leaving, self._roll_call))
+
+
+def _refusal(error: SkerryError, request: Request) -> Response:
+    response = error_response(error, request.path)
+    response.headers["X-OpenStack-Request-Id"] = request.id
+    return response

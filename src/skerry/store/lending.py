@@ -1,0 +1,111 @@
+"""Lends a replica's applied state to another process on its machine, a piece at a time.
+
+After a piece that is marked level, the borrower's copy equals what the replica had applied when
+it cut that piece. Until then the borrower shows the last whole state that it had.
+
+The replica keeps only a place in its own log for each borrower, so one that stops asking costs it
+nothing. A borrower that is new, or whose place is gone, is sent the keys in order while they go on
+changing, and then every entry since the first key was sent. Entries hold whole values, so playing
+them over such a blur gives the exact state.
+"""
+
+import msgspec
+
+from skerry.runtime.batches import until_full
+from skerry.store.interface import Change
+from skerry.store.machine import Effect, Machine
+from skerry.store.replica import Replica
+from skerry.store.tables import KeyWrites
+
+# Cutting a piece holds up the replica for about a millisecond.
+PIECE_BYTES = 256 << 10
+_PAST_EVERY_KEY = b"\xff"
+# A table with no rows, which is watched only to hear that the whole state was replaced.
+_NO_TABLE = b"lending\0"
+
+
+class Piece(msgspec.Struct, array_like=True, gc=False):
+    # The index of the entry before `effects`.
+    after: int
+    is_first: bool
+    pairs: list[tuple[bytes, bytes]]
+    effects: list[bytes]
+    is_level: bool
+
+
+class _Writes(msgspec.Struct, array_like=True, gc=False):
+    """The start of an Effect. A borrower has no use for the outcome that follows."""
+
+    writes: KeyWrites
+
+
+_decode_writes = msgspec.msgpack.Decoder(_Writes).decode
+
+
+class Place(msgspec.Struct):
+    """How far one borrower has got."""
+
+    history: int = -1
+    index: int = 0
+    next_key: bytes | None = None
+
+
+class Lender:
+    def __init__(self, replica: Replica) -> None:
+        self.replica, self._history = replica, 0
+        replica.watch(_NO_TABLE, self._note_replaced)
+
+    def next_piece(self, place: Place) -> Piece:
+        log, machine = self.replica.raft.log, self.replica.machine
+        is_first = place.history != self._history or place.index < log.base.index
+        if is_first:
+            place.history, place.index, place.next_key = self._history, machine.applied, b""
+        after = place.index
+        if place.next_key is not None:
+            rest = machine.tables.scan(place.next_key, _PAST_EVERY_KEY)
+            pairs = list(until_full(rest, lambda pair: len(pair[0]) + len(pair[1]), PIECE_BYTES))
+            place.next_key = pairs[-1][0] + b"\0" if pairs else None
+            # Entries go with the keys, or a long load could outlast the log that it needs.
+            return Piece(after, is_first, pairs, self._effects(place), False)
+        effects = self._effects(place)
+        return Piece(after, False, [], effects, place.index == machine.applied)
+
+    def _effects(self, place: Place) -> list[bytes]:
+        entry, applied = self.replica.raft.log.entry, self.replica.machine.applied
+        effects, size = [], 0
+        while place.index < applied and size < PIECE_BYTES:
+            place.index += 1
+            effects.append(data := entry(place.index).data)
+            size += len(data) + 1
+        return effects
+
+    def _note_replaced(self, _changes: list[Change] | None) -> None:
+        self._history += 1
+
+
+class Borrower:
+    def __init__(self) -> None:
+        self.machine = Machine(None, 0.0)
+        self._draft: dict[bytes, bytes] | None = None
+
+    def take(self, piece: Piece) -> None:
+        machine, index = self.machine, piece.after
+        if piece.is_first:
+            self._draft = {}
+        if (draft := self._draft) is None:
+            assert index == machine.applied, "a piece was skipped"
+            for data in piece.effects:
+                index += 1
+                machine.apply(index, Effect(_decode_writes(data).writes) if data else None, 0.0)
+            return machine.feeds.notify() if piece.effects else None
+        draft.update(piece.pairs)
+        for data in filter(None, piece.effects):
+            for key, value in _decode_writes(data).writes.items():
+                if value is None:
+                    draft.pop(key, None)
+                else:
+                    draft[key] = value
+        if piece.is_level:
+            machine.applied, self._draft = index + len(piece.effects), None
+            machine.tables.load(draft, machine.applied)
+            machine.feeds.restart(machine.tables.revision)

@@ -1,0 +1,141 @@
+"""A client cannot tell which of a node's processes it has reached."""
+
+import inspect
+from collections import Counter
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from simulation.fleet.fleet import PASSWORD
+from skerry.api import admission
+from skerry.net.rpc import Rpc
+from skerry.node.workers.relay import RelayedRpc
+from tests.monitoring.test_audit import search
+from tests.monitoring.test_metrics import scrape
+
+TOKENS = "/identity/v3/auth/tokens"
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(workers=2)
+
+
+def processes_of(fleet, node):
+    return [node, *fleet.workers(node)]
+
+
+def test_every_process_gives_the_same_bytes(fleet):
+    server_id = fleet.tenant.boot(site="site-001")
+    fleet.world.run_for(6)
+    paths = [f"{COMPUTE}/servers/{server_id}", f"{COMPUTE}/servers/detail", f"{COMPUTE}/flavors"]
+    paths += [f"{COMPUTE}/limits", "/image/v2/images", "/network/v2.0/ports", "/healthz", "/none"]
+    for path in paths:
+        replies = [
+            fleet.admin.through(process).get(path)
+            for process in processes_of(fleet, fleet["site-001/node-2"])
+        ]
+        assert len({(r.status, r.body, tuple(sorted(r.headers))) for r in replies}) == 1, path
+
+
+def test_a_worker_that_slept_through_a_change_shows_it_to_the_first_who_asks(fleet):
+    tenant, (worker, _) = fleet.tenant, fleet.workers(fleet.followers("site-001")[0])
+    server_id = tenant.boot(site="site-001")
+    worker.pause()
+    renamed = {"server": {"name": "new"}}
+    tenant.through(fleet.leader("site-001")).put(f"{COMPUTE}/servers/{server_id}", renamed)
+    asked = tenant.through(worker).begin("GET", f"{COMPUTE}/servers/{server_id}")
+    worker.resume()
+    assert asked.result().server["name"] == "new"
+
+
+def test_a_deposed_leaders_worker_gives_no_old_answer(fleet):
+    tenant, old = fleet.tenant, fleet.leader("site-001")
+    server_id, (worker, _) = tenant.boot(site="site-001"), fleet.workers(old)
+    others = fleet.followers("site-001")
+    fleet.world.internet.blocked.update(
+        pair for node in others for pair in ((old.name, node.name), (node.name, old.name))
+    )
+    old.pause()
+    fleet.world.run_until(lambda: any(node.program.homes.is_leader for node in others))
+    tenant.through(fleet.leader("site-001")).destroy(server_id).expect(204)
+    asked = tenant.through(worker).begin("GET", f"{COMPUTE}/servers/{server_id}")
+    old.resume()
+    asked.result().expect(503)
+
+
+def test_a_token_that_is_revoked_through_one_process_is_refused_by_the_next(fleet):
+    node = fleet["site-002/node-1"]
+    first, second = fleet.workers(node)
+    for revoker, next_one in ((first, second), (node, first), (second, node)):
+        user = fleet.anonymous.through(revoker).login("demo", PASSWORD, "demo")
+        user.through(next_one).get(f"{COMPUTE}/flavors").expect(200)
+        user.delete(TOKENS, {"X-Subject-Token": user.token}).expect(204)
+        user.through(next_one).get(f"{COMPUTE}/flavors").expect(401)
+
+
+def test_a_launch_that_one_process_forwarded_is_listed_by_every_other(fleet):
+    node = fleet["site-002/node-1"]
+    everybody = processes_of(fleet, node)
+    fleet.tenant.boot(site="site-003")
+    # The index never hears of these servers, so only the endpoint's own notes can list them.
+    indexes = [index.name for index in fleet.nodes("region-01")]
+    fleet.world.internet.blocked.update(
+        (home.name, index) for home in fleet.nodes("site-003") for index in indexes
+    )
+    fleet.workers(node)[0].delay_s = 0.1
+    for launcher in everybody:
+        server_id = fleet.tenant.through(launcher).launch(site="site-003").expect(202).id
+        for lister in everybody:
+            rows = fleet.tenant.through(lister).list().expect(200).json["servers"]
+            assert server_id in [row["id"] for row in rows]
+    node.call(fleet.crews[node.name].pool.want, 3)
+    rows = fleet.tenant.through(fleet.workers(node)[-1]).list().json["servers"]
+    assert server_id in [row["id"] for row in rows]
+
+
+def test_a_scrape_and_a_search_at_once_find_what_every_process_answered(fleet):
+    node = fleet["site-002/node-1"]
+    made = []
+    for process in processes_of(fleet, node):
+        made.append(fleet.tenant.through(process).launch(site="site-002").expect(202).id)
+    figures = scrape(fleet.admin.through(node))
+    assert figures["requests_total", "POST", f"{COMPUTE}/servers", "202"] == 3
+    assert figures["api_workers",] == 2
+    entries = [entry for entry in search(fleet).entries if entry.created in made]
+    assert [(entry.node, entry.created) for entry in entries] == [
+        (node.name, server_id) for server_id in reversed(made)
+    ]
+
+
+def test_a_tenant_gains_no_turns_at_the_leader_by_using_every_worker(fleet, monkeypatch):
+    node, writing = fleet.leader("site-001"), Counter()
+    fleet.tenant.boot(site="site-001")
+    write = node.program.store.write
+
+    async def counted(*arguments):
+        writing["now"] += 1
+        writing["most"] = max(writing["most"], writing["now"])
+        try:
+            return await write(*arguments)
+        finally:
+            writing["now"] -= 1
+
+    server_id = fleet.tenant.boot(site="site-001")
+    monkeypatch.setattr(node.program.store, "write", counted)
+    path, body = f"{COMPUTE}/servers/{server_id}", {"server": {"name": "again"}}
+    calls = [
+        fleet.tenant.through(process).begin("PUT", path, body)
+        for process in processes_of(fleet, node)
+        for _ in range(admission.MAX_TURNS_A_PROJECT)
+    ]
+    assert {call.result().status for call in calls} == {200}
+    assert writing["most"] == admission.MAX_TURNS_A_PROJECT
+
+
+def test_a_worker_has_its_own_way_for_all_that_the_api_asks_of_the_network():
+    for name in ("call", "call_group", "serve", "serve_promptly", "receive"):
+        assert name in vars(RelayedRpc)
+    for name in ("call", "call_group"):
+        ours, theirs = (inspect.signature(getattr(kind, name)) for kind in (RelayedRpc, Rpc))
+        assert list(ours.parameters) == list(theirs.parameters)
