@@ -72,7 +72,8 @@ def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
 
 def find_free(tx: Transaction, network: str, count: int) -> list[str]:
     """Up to `count` free addresses."""
-    numbers, found = usable(network), dict[str, None]()
+    numbers = usable(network)
+    found: dict[str, None] = {}
     draws = map(tx.random.choice, repeat(numbers, RANDOM_DRAWS + count))
     for address in map(_text, chain(draws, _in_blocks_with_room(tx, numbers))):
         if tx.row(Address, address) is None:

@@ -14,13 +14,15 @@ ROWS_PER_TURN = 100
 
 def record(tx: Transaction, server: Server) -> None:
     """Keep a deleted server, less its address and the bulky fields that no filter reads."""
-    latest = tx.query(Deletion).order_by("-number").first()
-    slim = replace(server, address=None, metadata={}, description=None, fault=None, move=None)
+    latest = tx.last(Deletion)
+    slim = replace(
+        server, address=None, metadata={}, description=None, fault=None, move=None, power="absent"
+    )
     deletion = Deletion(
         number=latest.number + 1 if latest else 0,
         at_ms=max(server.updated_at, latest.at_ms if latest else 0),
         project_id=server.project_id,
-        server=encode_record(replace(slim, power="absent")),
+        server=encode_record(slim),
     )
     tx.put(deletion)
     tx.delete(replace(deletion, number=deletion.number - MAX_KEPT))

@@ -43,6 +43,12 @@ class Query(Generic[R]):
         self._tests: tuple[Callable[[R], bool], ...] = ()
         self._limit: int | None = None
 
+    def __copy__(self) -> Self:
+        """Several times quicker than the general way."""
+        twin = object.__new__(type(self))
+        twin.__dict__.update(self.__dict__)
+        return twin
+
     def where(self, **conditions: KeyPart) -> Self:
         """`field=value`, and on one more field `field__gt`, `__gte`, `__lt` or `__lte`."""
         query = copy(self)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from skerry.mapper.keys import KeyPart, pack, pack_start, range_end
 from skerry.mapper.query import Query
-from skerry.mapper.schema import Record, Schema, encode_record, with_revision
+from skerry.mapper.schema import Record, Schema, decode_record, encode_record, with_revision
 from skerry.net.topology import Identity
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Conflict
@@ -44,6 +44,12 @@ class Reader:
     def row(self, kind: type[Record], *key: KeyPart) -> bytes | None:
         """A record as it is stored, with any fields that this version does not know."""
         return self._view.get(kind.schema.primary.prefix + pack(key))
+
+    def last(self, kind: type[R]) -> R | None:
+        """The one with the highest key, for hot paths: planning a query costs more than this."""
+        prefix = kind.schema.primary.prefix
+        found = next(self._view.scan(prefix, range_end(prefix), reverse=True), None)
+        return None if found is None else decode_record(kind, found[1])
 
     def query(self, kind: type[R]) -> Query[R]:
         return Query(self._view, kind)
