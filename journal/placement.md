@@ -56,8 +56,8 @@ Rounds that pack when the site is tight. It is a quarter of the scan's cost at 4
 number of hosts. It writes half the keys of an index, which every replica would also pay for. The 75% threshold was
 the first value tried and was not tuned.
 
-Launches into a server group, batches and moves still scan the hosts. They are rare, and a drain is cut into
-transactions of 16 servers for that reason.
+Launches into a server group, batches and moves went on scanning every host, as we took them to be rare. One tenant can
+make them common, so a scan now [stops at a window of 64](bounded-work.md).
 
 ## The rest of a launch
 
