@@ -35,7 +35,8 @@ def new_number(tx: Transaction, site: Group) -> int:
 def register(tx: Transaction, site: Group, specs: list[HostSpec]) -> list[Host]:
     """Add hosts, or correct their sizes. A new one takes guests once its agent has attached."""
     ratios = settings_of(tx, site.name).ratios
-    if len({spec.name for spec in specs} | {host.name for host in tx.query(Host)}) > MAX_HOSTS:
+    new_names = {spec.name for spec in specs if tx.row(Host, spec.name) is None}
+    if new_names and len(new_names) + tx.count_starting(Host, "") > MAX_HOSTS:
         raise Invalid(f"A site has at most {MAX_HOSTS} hosts. Nothing was done.")
     registered = []
     for spec in specs:

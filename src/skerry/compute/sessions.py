@@ -109,7 +109,8 @@ class Sessions:
 
     def reattach(self, host: str) -> None:
         """Make the host's agent compare its guests with their claims afresh."""
-        self._end([session for session in self._sessions.values() if host in session.hosts])
+        if session := self._of_host.get(host):
+            self._end([session])
 
     async def _hello(self, peer: Identity, specs: list[HostSpec]) -> Welcome:
         homes = self._homes
@@ -123,7 +124,8 @@ class Sessions:
             # Only now, so that a replica that has never led keeps no feed of claims.
             self._is_watching = True
             homes.watch(Claim, self._pass_on)
-        self._end([s for s in self._sessions.values() if not s.hosts.isdisjoint(names)])
+        for name in sorted(names):
+            self.reattach(name)
         number, revision = homes.runtime.random.getrandbits(62), homes.local.revision
         session = self._sessions[number] = Session(number, peer.name, revision, names, set(names))
         self._of_host |= dict.fromkeys(sorted(names), session)

@@ -59,11 +59,6 @@ class Accounts:
         grant = await self._copy.find(Grant, project_id, user_id)
         return grant.roles if grant else ()
 
-    def grants(
-        self, project_id: str | None, user_id: str | None
-    ) -> list[tuple[Grant, Project, User]]:
-        return list(filter(None, self.all_grants(project_id, user_id)))
-
     def all_grants(
         self, project_id: str | None, user_id: str | None, from_project_id: str = ""
     ) -> Iterator[tuple[Grant, Project, User] | None]:

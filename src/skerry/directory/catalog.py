@@ -36,9 +36,11 @@ class Flavors:
             raise not_found(Flavor, id_or_name)
         return flavor
 
-    def all(self, caller: Caller) -> list[Flavor]:
+    async def all(self, caller: Caller) -> list[Flavor]:
         """Those that the caller may launch, by id."""
-        return [f for f in self._homes.local.query(Flavor) if not f.deleted and _may_use(caller, f)]
+        flavors = resumable(self._homes.local.query(Flavor))
+        steps = (f if not f.deleted and _may_use(caller, f) else None for f in flavors)
+        return await self._homes.runtime.long_work.collect(caller.project_id, steps)
 
     async def create(self, caller: Caller, flavor: Flavor) -> Flavor:
         """An empty id is replaced by a fresh one. A deleted flavor's id may be used again."""

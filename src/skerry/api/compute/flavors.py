@@ -108,11 +108,11 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 
 async def list_brief(call: Call) -> Response:
-    return _list(call, _brief)
+    return await _list(call, _brief)
 
 
 async def list_detail(call: Call) -> Response:
-    return _list(call, _detail)
+    return await _list(call, _detail)
 
 
 async def show(call: Call) -> Response:
@@ -199,13 +199,13 @@ async def delete_spec(call: Call) -> Response:
     return Response(200)
 
 
-def _list(call: Call, render: Callable[[Call, Flavor], dict[str, Any]]) -> Response:
+async def _list(call: Call, render: Callable[[Call, Flavor], dict[str, Any]]) -> Response:
     filters, caller = query(call.request, _Filters), call.request.caller
     if filters.sort_key not in _SORT_KEYS:
         raise Invalid(f"Flavors sort by one of {', '.join(_SORT_KEYS)}.")
     flavors = [
         flavor
-        for flavor in call.services.directory.flavors.all(caller)
+        for flavor in await call.services.directory.flavors.all(caller)
         if flavor.ram_mb >= filters.min_ram and flavor.disk_gb >= filters.min_disk
     ]
     if filters.is_public.lower() != "none":

@@ -4,7 +4,8 @@ from typing import Annotated, Any
 
 import msgspec
 
-from skerry.api.identity import views
+from skerry.api.identity import long_lists, views
+from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import DOMAIN, V3, Json
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
@@ -73,6 +74,7 @@ class _Body(msgspec.Struct):
 
 class AuthRoutes:
     def __init__(self, services: Services) -> None:
+        self._runtime = services.homes.runtime
         self._tokens, self._directory = services.tokens, services.directory
         self._accounts = services.directory.accounts
 
@@ -102,9 +104,11 @@ class AuthRoutes:
 
     async def _projects(self, request: Request) -> Response:
         request.take_only()
-        grants = self._accounts.grants(None, request.caller.user_id)
-        rows = [views.project(request, project) for _, project, _ in grants if project.enabled]
-        return views.collection(request, "projects", rows)
+        grants = filter(None, self._accounts.all_grants(None, request.caller.user_id))
+        rows = (
+            Row.of(p.id, views.project(request, p)) if p.enabled else None for _, p, _ in grants
+        )
+        return await long_lists.answer(self._runtime, request, "projects", rows)
 
     async def _domains(self, request: Request) -> Response:
         request.take_only()
@@ -142,7 +146,7 @@ class AuthRoutes:
 
     def _default_project_id(self, user: User) -> str | None:
         """As in Keystone, a default project that cannot be used gives an unscoped token."""
-        grants = self._accounts.grants(user.default_project_id, user.id)
+        grants = filter(None, self._accounts.all_grants(user.default_project_id, user.id))
         return next((project.id for _, project, _ in grants if project.enabled), None)
 
     async def _credential_id(self, credential: _Credential) -> str:
