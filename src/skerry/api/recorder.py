@@ -55,6 +55,7 @@ class Recorder:
                     caller = None
         method, path, status = request.method, request.path, response.status
         change = ApiChange(self._wall(), request.id, caller, method, path, status, body, reply)
+        change.timing = request.reply_headers.get("Server-Timing")
         size = len(body) + len(reply) + len(path)
         self._trail.add("admins" if caller and caller.is_admin else "tenants", change, size)
 

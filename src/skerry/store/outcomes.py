@@ -27,6 +27,13 @@ class Outcome(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return self.result
 
 
+class TimedOutcome(Outcome, frozen=True, gc=False):
+    """As a writer hears it. The times are not stored, so a repeat of the request has none."""
+
+    parked_s: float = 0.0
+    commit_s: float = 0.0
+
+
 class Outcomes:
     def __init__(self, floor_ms: int, now: float) -> None:
         self.floor_ms = self.highest_ms = self._older_highest_ms = floor_ms

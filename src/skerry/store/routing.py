@@ -28,8 +28,9 @@ from skerry.runtime.errors import (
     Refused,
     Unavailable,
 )
+from skerry.runtime.timing import spent
 from skerry.store.interface import Allow, View, Writes
-from skerry.store.outcomes import Outcome
+from skerry.store.outcomes import Outcome, TimedOutcome
 from skerry.store.replica import Replica
 from skerry.store.transactions import Transactions
 
@@ -59,9 +60,11 @@ class WriteRequest(ReadRequest, gc=False):
 
 
 READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome, may_shed=True)
-WRITE: Method[WriteRequest, Outcome] = Method("store.write", WriteRequest, Outcome, may_shed=True)
+WRITE: Method[WriteRequest, Outcome] = Method(
+    "store.write", WriteRequest, TimedOutcome, may_shed=True
+)
 FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
-    "store.forward", tuple[Identity, WriteRequest], Outcome, may_shed=True
+    "store.forward", tuple[Identity, WriteRequest], TimedOutcome, may_shed=True
 )
 
 
@@ -122,6 +125,9 @@ class RoutingStore:
                     raise
                 self._stamp_offsets_ms[group] = present_ms - int(runtime.clock.wall() * 1000)
             else:
+                if (times := spent.get()) and isinstance(outcome, TimedOutcome):
+                    times.parked_s += outcome.parked_s
+                    times.commit_s += outcome.commit_s
                 return outcome.unwrap()
         raise Unavailable(f"The clock at {group} keeps jumping. Nothing was done; try again.")
 

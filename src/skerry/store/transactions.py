@@ -26,7 +26,7 @@ from skerry.runtime.errors import (
 from skerry.store.interface import UNCONFIRMED, Heavy, Postponed, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import Effect, Machine, encode_effect
-from skerry.store.outcomes import Outcome
+from skerry.store.outcomes import Outcome, TimedOutcome
 from skerry.store.raft import Raft
 from skerry.store.tables import Transaction
 from skerry.store.waiting import TIMER_STEP_S, Alarm, fail
@@ -58,12 +58,15 @@ class Request:
 
     __slots__ = (
         "_owner",
+        "began_at",
         "body",
         "deadline",
         "done",
         "has_long_turn",
         "id",
+        "parked_s",
         "patience_s",
+        "postponed_at",
         "stamp_ms",
         "timer",
         "waiters",
@@ -82,6 +85,7 @@ class Request:
         self._owner, self.body, self.patience_s = owner, body, patience_s
         self.id, self.stamp_ms, self.deadline = request_id, stamp_ms, deadline
         self.done = self.was_postponed = self.has_long_turn = False
+        self.began_at = self.postponed_at = self.parked_s = 0.0
         self.timer: asyncio.TimerHandle | None = None
         self.waiters: list[asyncio.Future[Any]] = []
 
@@ -147,8 +151,10 @@ class Transactions:
                 request.waiters = [waiter for waiter in request.waiters if not waiter.done()]
             return request.wait()
         outcomes.check_stamp(stamp_ms, int(self._runtime.clock.wall() * 1000))
-        patience_s = (deadline - self._runtime.clock.monotonic()) * (1 - LAST_WORD_SHARE)
+        now = self._runtime.clock.monotonic()
+        patience_s = (deadline - now) * (1 - LAST_WORD_SHARE)
         request = Request(self, body, patience_s, request_id, stamp_ms, deadline)
+        request.began_at = now
         return self.start(request, self._pace_s())
 
     def _pace_s(self) -> float:
@@ -232,9 +238,11 @@ class Transactions:
             return None
         request, effect, size, result, error = found
         self._in_flight_bytes -= size
-        if request.id:
+        if outcome := effect.outcome:
             del self._by_id[request.id]
-            request.settle(effect.outcome)
+            parked_s = request.parked_s
+            commit_s = self._runtime.clock.monotonic() - request.began_at - parked_s
+            request.settle(TimedOutcome(outcome.result, outcome.refusal, parked_s, commit_s))
         else:
             request.settle(result, error)
         return effect
@@ -256,7 +264,8 @@ class Transactions:
         if isinstance(cause, Heavy):
             self._runtime.spawn(self._run_in_turn(request, cause.owner), "a heavy transaction")
         else:
-            request.was_postponed = True
+            if not request.was_postponed:
+                request.was_postponed, request.postponed_at = True, self._runtime.clock.monotonic()
             cause.hold(request)
 
     async def _run_in_turn(self, request: Request, owner: str) -> None:
@@ -279,6 +288,8 @@ class Transactions:
         self, request: Request, tx: Transaction, result: Any, error: Refused | None
     ) -> None:
         outcome = None
+        if request.was_postponed:
+            request.parked_s = self._runtime.clock.monotonic() - request.postponed_at
         if request.id:
             outcome = Outcome(b"", PackedError.of(error)) if error else Outcome(result)
         effect = Effect(tx.writes, request.id, request.stamp_ms, outcome)

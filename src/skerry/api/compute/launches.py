@@ -30,6 +30,7 @@ from skerry.api.routing import Access
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
 from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.timing import Spent, spent
 
 MAX_LIST_ITEMS = 16
 _Few = Meta(max_length=MAX_LIST_ITEMS)
@@ -110,7 +111,13 @@ async def create(call: Call) -> Response:
     if order.host and not order.site:
         order = replace(order, site=await _site_of_host(call, order.host))
     request.work = order.max_count
-    launched = await call.services.compute.launch(request.caller, order, request.id)
+    now, times = call.services.homes.runtime.clock.monotonic, Spent()
+    began_at, previous = now(), spent.set(times)
+    try:
+        launched = await call.services.compute.launch(request.caller, order, request.id)
+    finally:
+        spent.reset(previous)
+        request.reply_headers["Server-Timing"] = _timing(now() - began_at, times)
     if launched.waited_for_rights:
         request.reply_headers["Skerry-Waited-For-Rights"] = "1"
     if by_reservation:
@@ -119,6 +126,15 @@ async def create(call: Call) -> Response:
     links = view_for(call).links(server_id)
     server = {"id": server_id, "links": links, "OS-DCF:diskConfig": order.disk_config}
     return json_response({"server": server}, 202, {"Location": links[0].href})
+
+
+def _timing(took_s: float, times: Spent) -> str:
+    """Forwarding is all that the homes did not measure: choosing a site, and the way there."""
+    forward_s = max(0.0, took_s - times.parked_s - times.commit_s)
+    return (
+        f"forward;dur={forward_s * 1000:.1f}, rights;dur={times.parked_s * 1000:.1f}, "
+        f"commit;dur={times.commit_s * 1000:.1f}"
+    )
 
 
 def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:

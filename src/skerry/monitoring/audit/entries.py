@@ -41,6 +41,8 @@ class Entry(msgspec.Struct, kw_only=True, omit_defaults=True, gc=False):
     outcome: str
     created: str | None = None
     detail: Any = None
+    # A launch's Server-Timing header.
+    timing: str | None = None
 
 
 class ApiChange(msgspec.Struct, gc=False):
@@ -54,6 +56,7 @@ class ApiChange(msgspec.Struct, gc=False):
     status: int
     body: bytes
     reply: bytes
+    timing: str | None = None
 
 
 class PeerChange(msgspec.Struct, gc=False):
@@ -92,6 +95,7 @@ def api_entry(node: str, change: ApiChange, user: str | None) -> Entry:
         outcome=str(change.status),
         created=_created(change.reply) if is_creation else None,
         detail=_body_outline(change.body) if change.body else None,
+        timing=change.timing,
     )
 
 
