@@ -13,12 +13,6 @@ from random import Random
 from statistics import fmean
 from types import SimpleNamespace
 
-from skerry.lab.bench.figures import Figures
-from skerry.lab.bench.workload import ENTER_ELSEWHERE_SHARE, plan_workload
-from skerry.lab.geography import region_centres, round_trip_ms, site_position
-from skerry.lab.settings import SITES_A_REGION
-from skerry.lab.wan.tcp import RTO_FLOOR_S, handshake_s
-from skerry.net.channel import IDLE_CLOSE_S
 from skerry.net.detours import (
     BACKGROUND_DIALS_PER_S,
     BUSY_CALLS,
@@ -26,6 +20,13 @@ from skerry.net.detours import (
     MAX_DIAL_BURST,
     SMALL_FLEET_SITES,
 )
+
+from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.workload import ENTER_ELSEWHERE_SHARE, plan_workload
+from skerry.lab.geography import region_centres, round_trip_ms, site_position
+from skerry.lab.settings import SITES_A_REGION
+from skerry.lab.wan.tcp import RTO_FLOOR_S, handshake_s
+from skerry.net.channel import IDLE_CLOSE_S
 from skerry.runtime.budget import Budget
 
 REPLICAS, REGION_NODES, HUBS = 3, 5, 3
