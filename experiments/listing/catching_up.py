@@ -21,7 +21,7 @@ def watch(trial: Trial, for_s: int) -> int:
             trial.begin_page(site, ListQuery(project_id=load.projects[0], limit=1), outcomes)
         world.run_for(1)
         indexes = [i.program.listing for i in trial.indexes if i.program]
-        lacking = [len(index.collection.intake.lacking()) for index in indexes]
+        lacking = [len(index.collection.lateness.lacking()) for index in indexes]
         oldest_s = max(
             index._clock.monotonic() - copy.as_of
             for index in indexes

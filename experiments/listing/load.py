@@ -35,10 +35,10 @@ class Load:
         is_anywhere = self.chance.random() < ANYWHERE_SHARE
         return self.chance.choice(self._sites if is_anywhere else self._homes[tenant])
 
-    def server(self, now_s: float) -> tuple[int, Server]:
+    def server(self, now_s: float, site: int | None = None) -> tuple[int, Server]:
         """A new server, and its site's number."""
         chance, tenant = self.chance, self.tenant()
-        site, now_ms = self.site_of(tenant), EPOCH_MS + int(now_s * 1000)
+        site, now_ms = site or self.site_of(tenant), EPOCH_MS + int(now_s * 1000)
         self._made += 1
         return site, Server(
             id=new_id(site, now_ms, chance),

@@ -132,3 +132,50 @@ def test_node_that_has_just_loaded_a_site_can_serve_one_that_is_a_little_behind(
     restarted.apply(site.copy.whole())
     assert behind.apply(restarted.copies[1].since(behind.copies[1].revision)) is Fit.APPLIED
     assert shelved(behind) == shelved(site.index)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_projects_that_travel_apart_each_hold_what_they_had_at_their_own_watermark(
+    clock, make_server, seed
+):
+    chance, site, collector, peer = random.Random(seed), Site(clock), Index(clock), Index(clock)
+    live, state_at, on_the_way, late_checks = [], {}, [], 0
+
+    def of(project, copy):
+        return {row for row in copy.rows.values() if rows.project_of(row) == project}
+
+    def send(copy, index):
+        project = chance.choice([b"", b"", b"a", b"b"])
+        held = index.version(1, project)
+        if held is None or chance.random() < 0.05:
+            return on_the_way.append((index, copy.whole(project)))
+        apart = [each for each in (b"a", b"b") if chance.random() < 0.7]
+        on_the_way.append((index, copy.since(held.revision, project, apart)))
+
+    for _ in range(300):
+        if live and chance.random() < 0.3:
+            site.write(remove=[live.pop(chance.randrange(len(live)))])
+        elif live and chance.random() < 0.4:
+            site.write([replace(chance.choice(live), name=f"renamed-{clock.now}")])
+        else:
+            live.append(make_server(project_id=chance.choice("abc")))
+            site.write(live[-1:])
+        state_at[clock.now] = {project: of(project, site.copy) for project in (b"a", b"b", b"c")}
+        send(site.copy, collector)
+        if collector.copies:
+            send(collector.copies[1], peer)
+        while len(on_the_way) > 2:
+            index, update = on_the_way.pop(chance.randrange(len(on_the_way)))
+            index.apply(update)
+        for index in (collector, peer):
+            for copy in index.copies.values():
+                revisions = [row[rows.REVISION] for row in copy.rows.values()]
+                assert revisions == sorted(revisions)
+                assert shelved(index) == sorted(copy.rows.values())
+                late_checks += len(copy.late)
+                for project in (b"a", b"b", b"c"):
+                    as_of = copy.late.get(project, copy).as_of
+                    later = [state[project] for at, state in state_at.items() if at >= as_of]
+                    assert of(project, copy) in later
+    assert late_checks > 100
+    assert peer.copies[1].oldest().as_of > 200

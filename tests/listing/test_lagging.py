@@ -147,7 +147,7 @@ def test_collector_that_moves_to_another_replica_fetches_only_what_changed(make_
 def test_server_whose_home_is_silent_is_shown_by_an_index_that_has_it(fleet, are_all_behind):
     for node in ("region-01/node-1", COLLECTOR):
         withhold_rows(fleet, node, FAR_NODES)
-        fleet[node].program.listing.collection.may_lack_known_rows = lambda: are_all_behind
+        fleet[node].program.listing.collection.lateness.is_behind = lambda _: are_all_behind
     server_id = fleet.tenant.at("site-003").boot(name="new")
     fleet.world.run_for(1)
     fleet.cut("site-003")

@@ -124,6 +124,8 @@ RIGHTS = {
     "listing.push": NODES,
     "listing.confirm": NODES,
     "listing.provide": SITES,
+    # A node answers only itself and its workers.
+    "listing.kept": set(),
     "listing.settle": PEER,
     "listing.pull": REGIONS,
     "listing.subscribe": REGIONS,

@@ -15,17 +15,16 @@ import msgspec
 import zstandard
 
 from skerry.listing.index import Update
+from skerry.listing.lateness import PATIENCE_S
 from skerry.listing.protocol import COMPRESSION_LEVEL
+from skerry.listing.rounds import SILENT_S
 from skerry.listing.upstream import Intake
 from skerry.runtime.disk import Disk
 
-ROUND_S = 1.0
-# In one round. Sites past the bound are saved in haste, and the others in the background.
+# In one pass. Sites past the bound are saved in haste, and the others in the background.
 MAX_LAGGING_SAVES = 32
 MAX_OTHER_SAVES = 1
 REFRESH_S = 300.0
-# A site that lags keeps changing, and the node is probably busy already.
-LAGGING_REFRESH_S = 10.0
 UNKNOWN_AGE_S = 10 * 365 * 86_400.0
 
 _NAME = re.compile(r"listing-([0-9]{1,5})")
@@ -46,27 +45,27 @@ class Archive:
         with suppress(OSError):
             matches = map(_NAME.fullmatch, sorted(await self._disk.names()))
             self._saved = {int(match[1]): _NEVER for match in matches if match}
-        for site in [site for site in intake.lacking() if site in self._saved]:
+        for site in [site for site in intake.lateness.lacking() if site in self._saved]:
             try:
                 update = await self._runtime.offload(_unpack, await self._disk.read(_name(site)))
             except (OSError, zstandard.ZstdError, msgspec.DecodeError) as error:
                 log.warning("cannot read the saved listing of site number %d: %s", site, error)
                 continue
-            if site in intake.live_sites:
+            if site in intake.lateness.live_sites:
                 update.as_of = self._runtime.clock.monotonic() - UNKNOWN_AGE_S
                 intake.index.apply(update)
 
     async def keep(self) -> None:
         """Save each site once it passes the bound, and otherwise from time to time."""
-        intake = self._intake
+        lateness = self._intake.lateness
         while True:
-            await asyncio.sleep(ROUND_S)
+            await asyncio.sleep(SILENT_S)
             try:
-                for retired in [site for site in self._saved if site not in intake.live_sites]:
+                for retired in [site for site in self._saved if site not in lateness.live_sites]:
                     await self._disk.remove(_name(retired))
                     del self._saved[retired]
-                await self._save(intake.lacking(), LAGGING_REFRESH_S, MAX_LAGGING_SAVES)
-                await self._save(list(intake.live_sites), REFRESH_S, MAX_OTHER_SAVES)
+                await self._save(lateness.lacking(), PATIENCE_S, MAX_LAGGING_SAVES)
+                await self._save(list(lateness.live_sites), REFRESH_S, MAX_OTHER_SAVES)
             except OSError as error:
                 log.warning("cannot save a site's listing: %s", error)
                 await asyncio.sleep(REFRESH_S)

@@ -2,11 +2,13 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 from skerry.listing.protocol import CONFIRM, LOOK_UP, Answer
 from skerry.listing.query import BOUND_MS
+from skerry.listing.rounds import RESEND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Group
@@ -29,18 +31,12 @@ class Patience(NamedTuple):
     """For the site's own region; another region is given twice as long."""
 
     timeout_s: float
-    hedge_after_s: float
+    # How long a sound index may take.
+    hedge_after_s: float | None
 
 
-# A lost packet is resent after about 240 ms, and asking the region's other node is quicker.
-FOR_A_PAGE = Patience(1.2, 0.12)
+FOR_A_PAGE = Patience(SILENT_S, RESEND_S)
 FOR_A_SEARCH = Patience(3.0, 1.0)
-MAX_ASKING_S = 7.0
-# With this many under way, further requests are spread over the nodes instead of hedged.
-BUSY_REQUESTS = 2
-SHUN_S = 5.0
-# While no near index answers, one more region is dialled this often.
-SEEK_EVERY_S = 2.0
 
 
 class Asked(NamedTuple):
@@ -53,9 +49,7 @@ class Indexes:
     def __init__(self, rpc: Rpc) -> None:
         self._rpc, self._clock = rpc, rpc.runtime.clock
         self._lines: list[tuple[str, list[str]]] | None = None
-        self._asking = 0
         self._waiting_on: Counter[str] = Counter()
-        self._failed_at: dict[str, float] = {}
         # How many far regions have been dialled since a near index last answered, and when.
         self._sought, self._sought_at = 0, -math.inf
         rpc.topology.watch(self._forget_lines)
@@ -64,111 +58,70 @@ class Indexes:
         self, method: Method[Request, Answer], request: Request, patience: Patience
     ) -> Asked | None:
         """The first answer from a node that is not behind, or else the best, or else None."""
-        deadline = self._clock.monotonic() + MAX_ASKING_S
-        is_busy = self._asking >= BUSY_REQUESTS
-        self._asking += 1
-        try:
-            asked = await self._ask_least_busy(method, request, patience) if is_busy else None
-            return asked or await self._ask_in_line(method, request, patience, deadline)
-        finally:
-            self._asking -= 1
-
-    async def _ask_least_busy(
-        self, method: Method[Request, Answer], request: Request, patience: Patience
-    ) -> Asked | None:
-        """Under loss one connection carries about 70 pages a second. Near that, a slow answer
-        means a queue and not a lost packet, so asking twice would only make it longer.
-        """
-        lines, asked_at = self._read_lines(), self._clock.monotonic()
-        members = [name for name in lines[0][1] if self._rpc.is_connected(name)] if lines else []
-        members = [
-            name for name in members if self._failed_at.get(name, -math.inf) < asked_at - SHUN_S
-        ]
-        if len(members) < 2:
-            return None
-        member = min(members, key=self._waiting_on.__getitem__)
-        self._waiting_on[member] += 1
-        try:
-            answer = await self._rpc.call(member, method, request, patience.timeout_s)
-            if not answer.is_behind:
-                return Asked(answer, asked_at)
-        except NO_ANSWER:
-            pass
-        finally:
-            self._waiting_on[member] -= 1
-        self._failed_at[member] = self._clock.monotonic()
-        return None
-
-    async def _ask_in_line(
-        self, method: Method[Request, Answer], request: Request, patience: Patience, deadline: float
-    ) -> Asked | None:
-        began_at, lines = self._clock.monotonic(), self._read_lines()
-        near = await self._ask_regions(lines[:NEAR_REGIONS], method, request, patience, deadline)
-        if near and not near.answer.is_outdated:
-            self._sought = 0
-            return near
-        # Only in the time that the near regions left over, so that a cut site waits no longer.
-        deadline = min(deadline, began_at + 3 * patience.timeout_s)
-        patience = Patience(2 * patience.timeout_s, 2 * patience.hedge_after_s)
-        far = await self._ask_regions(self._far_line(), method, request, patience, deadline)
-        return far or near
-
-    def _far_line(self) -> list[tuple[str, list[str]]]:
-        """A far region that is connected. Only the first to be dialled is worth waiting for."""
-        far, now = self._read_lines()[NEAR_REGIONS:], self._clock.monotonic()
-        if connected := [line for line in far if any(map(self._rpc.is_connected, line[1]))]:
-            return connected[:NEAR_REGIONS]
-        if far and now - self._sought_at > SEEK_EVERY_S:
-            for member in far[self._sought % len(far)][1]:
-                self._rpc.runtime.spawn(self._dial(member), "seek a listing index")
-            self._sought, self._sought_at = self._sought + 1, now
-        return far[:1] if self._sought <= 1 else []
-
-    async def _dial(self, member: str) -> None:
-        with suppress(SkerryError):
-            await self._rpc.call(member, CONFIRM, None, SEEK_EVERY_S)
-
-    async def _ask_regions(
-        self,
-        lines: list[tuple[str, list[str]]],
-        method: Method[Request, Answer],
-        request: Request,
-        patience: Patience,
-        deadline: float,
-    ) -> Asked | None:
-        best = None
-        for scale, (region, members) in enumerate(lines, start=1):
-            while members and (asked_at := self._clock.monotonic()) < deadline:
-                timeout_s = min(scale * patience.timeout_s, deadline - asked_at)
-                try:
-                    answer = await self._rpc.call_group(
-                        region, method, request, timeout_s, scale * patience.hedge_after_s, members
-                    )
-                except NO_ANSWER:
+        best: Asked | None = None
+        ends_at = self._clock.monotonic() + 3 * patience.timeout_s
+        for place, (region, members) in enumerate(self._regions()):
+            while members and (asked_at := self._clock.monotonic()) < ends_at:
+                timeout_s = ends_at - asked_at if place else patience.timeout_s
+                answer = await self._call(
+                    region, members, method, request, patience._replace(timeout_s=timeout_s)
+                )
+                if answer is None:
                     break
+                if place < NEAR_REGIONS and not answer.is_outdated:
+                    self._sought = 0
                 if not answer.is_behind:
                     return Asked(answer, asked_at)
                 is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
                 # A cut site must list its own servers, whatever state its own index node is in.
                 if is_better and not (answer.is_outdated and self._stands_here(answer.index)):
                     best = Asked(answer, asked_at)
-                others = [member for member in members if member != answer.index]
-                members = others if len(others) < len(members) else []
+                members = [n for n in members if n != answer.index and answer.index in members]
             self._rpc.runtime.counts["listing_regions_passed_over"] += 1
+            if place + 1 >= NEAR_REGIONS and best and not best.answer.is_outdated:
+                break
         return best
 
     async def ask_any(
-        self,
-        method: Method[Request, Reply],
-        request: Request,
-        patience: tuple[float, float | None] = FOR_A_PAGE,
+        self, method: Method[Request, Reply], request: Request, patience: Patience = FOR_A_PAGE
     ) -> Reply | None:
         for region, members in self._read_lines()[:NEAR_REGIONS]:
-            try:
+            with suppress(*NO_ANSWER):
                 return await self._rpc.call_group(region, method, request, *patience, members)
-            except NO_ANSWER:
-                continue
         return None
+
+    async def _call(
+        self,
+        region: str,
+        members: list[str],
+        method: Method[Request, Answer],
+        request: Request,
+        patience: Patience,
+    ) -> Answer | None:
+        """Under loss one connection carries about 70 pages a second, so the nodes share them."""
+        members = sorted(members, key=self._waiting_on.__getitem__)
+        self._waiting_on[members[0]] += 1
+        try:
+            return await self._rpc.call_group(region, method, request, *patience, members)
+        except NO_ANSWER:
+            return None
+        finally:
+            self._waiting_on[members[0]] -= 1
+
+    def _regions(self) -> Iterator[tuple[str, list[str]]]:
+        """The near ones, and then far ones that are connected, or the first to be dialled."""
+        yield from self._read_lines()[:NEAR_REGIONS]
+        far, now = self._read_lines()[NEAR_REGIONS:], self._clock.monotonic()
+        connected = [line for line in far if any(map(self._rpc.is_connected, line[1]))]
+        if far and not connected and now - self._sought_at > SILENT_S:
+            for member in far[self._sought % len(far)][1]:
+                self._rpc.runtime.spawn(self._dial(member), "seek a listing index")
+            self._sought, self._sought_at = self._sought + 1, now
+        yield from connected[:NEAR_REGIONS] or far[: self._sought <= 1]
+
+    async def _dial(self, member: str) -> None:
+        with suppress(SkerryError):
+            await self._rpc.call(member, CONFIRM, None, SILENT_S)
 
     def _stands_here(self, name: str) -> bool:
         member = self._rpc.topology.member(name)

@@ -68,7 +68,7 @@ class Assembly:
         self._homes, self._clock, self._number = homes, homes.runtime.clock, mirror.copy.number
         self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
-        self._kept = KeptRows(homes.rpc, indexes, codec)
+        self._kept = KeptRows(homes, indexes, codec)
         self.reuse = Reuse(homes.runtime, indexes, codec)
         self._retired = {group.number for group in homes.topology.groups() if group.retired}
         homes.topology.watch(self._note_retired)
@@ -161,7 +161,7 @@ class Assembly:
 
     async def _recall(self, wanted: Wanted, nothing: _Fetched) -> _Fetched:
         """What this node has kept, in place of an index that knows any of the other sites."""
-        kept = self._kept.of_project(wanted.query.project_id)
+        kept = await self._kept.of_project(wanted.query.project_id)
         if kept is None:
             return nothing
         is_outdated, ages, asked_at = not kept.is_current, kept.ages, kept.asked_at

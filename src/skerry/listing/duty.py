@@ -6,20 +6,18 @@ round, and a site whose replicas are all slow is still reached.
 
 import math
 
+from skerry.listing.index import EVERY_PROJECT
 from skerry.listing.protocol import UNSUBSCRIBE, Push
+from skerry.listing.rounds import MARGIN_S, ROUND_S, SILENT_S
 from skerry.listing.upstream import Intake, Upstream
 from skerry.net.topology import Group
-
-# A publisher that is silent for this long has missed three rounds.
-SILENT_S = 1.2
-# Just under a round, which is enough for a new connection within a region.
-HEDGE_S = 0.35
 
 
 class Duty:
     def __init__(self, intake: Intake, site: Group) -> None:
         self.site = site
-        self.earlier_collectors: list[str] = []
+        # The subscriptions to the index nodes that come before this one in the site's line.
+        self.earlier: list[Upstream] = []
         self.is_far = False
         self.pushed_at = -math.inf
         self.upstreams: dict[str, Upstream] = {}
@@ -34,19 +32,17 @@ class Duty:
         else:
             self._intake.rpc.send(sender, UNSUBSCRIBE, None)
 
-    def needs_a_replica(self, now: float, slack_s: float) -> bool:
-        return not any(self._is_awaited(each, now - slack_s) for each in self.upstreams.values())
-
-    def try_next_replica(self) -> None:
-        for _ in self.site.members:
-            name = self.site.members[self._turn % len(self.site.members)].name
-            self._turn += 1
-            if upstream := self.upstreams.get(name):
+    def tend(self, now: float, slack_s: float) -> None:
+        if not any(self._is_awaited(each, now - slack_s) for each in self.upstreams.values()):
+            for _ in self.site.members:
+                name = self.site.members[self._turn % len(self.site.members)].name
+                self._turn += 1
+                upstream = self.follow(name)
                 upstream.renew_now()
-            else:
-                self.follow(name)
-            if not (self._intake.rpc.is_down(name) or (upstream and upstream.is_being_introduced)):
-                return
+                if not (self._intake.rpc.is_down(name) or upstream.is_being_introduced):
+                    break
+        for upstream in self.upstreams.values():
+            upstream.tend(now)
 
     def spare_replica(self) -> str | None:
         """One that can be asked with no handshake, unless two are followed already."""
@@ -55,7 +51,8 @@ class Duty:
         return next(spares, None) if len(self.upstreams) == 1 else None
 
     def follow(self, name: str) -> Upstream:
-        self.upstreams[name] = Upstream(self._intake, name, only_site=self.site.number)
+        if name not in self.upstreams:
+            self.upstreams[name] = Upstream(self._intake, name, only_site=self.site.number)
         return self.upstreams[name]
 
     def give_up(self) -> None:
@@ -66,7 +63,8 @@ class Duty:
         number = self.site.number
         if upstream.is_being_introduced:
             # With no copy there is no bound to keep, and a starting fleet is short of CPU.
-            return number not in self._intake.index.copies or now - upstream.began_at < HEDGE_S
-        pulled_at = self._intake.pulling.get(number, {}).get(upstream, -math.inf)
+            is_new = now - upstream.asked_at < ROUND_S - MARGIN_S
+            return is_new or number not in self._intake.index.copies
+        pulled_at = self._intake.pulling.get((number, EVERY_PROJECT), {}).get(upstream, -math.inf)
         pushed_at = upstream.pushed_at.get(number, -math.inf)
         return now - max(upstream.introduced_at, pushed_at, pulled_at) < SILENT_S

@@ -8,26 +8,32 @@ Outdated rows are still listed, but do not show that any other server is absent.
 import asyncio
 import math
 from contextlib import suppress
-from dataclasses import dataclass
 
-from skerry.listing.asking import Indexes
+import msgspec
+
+from skerry.listing.asking import Indexes, Patience
 from skerry.listing.filters import Filters
 from skerry.listing.protocol import PROVIDE, Ages, Codec, Provide, Provided
-from skerry.listing.provisions import HOLD_S, key_of
+from skerry.listing.provisions import HOLD_S
 from skerry.listing.query import ListQuery
-from skerry.listing.upstream import RENEW_S
+from skerry.listing.rounds import BOUND_S
+from skerry.listing.rows import key_of
+from skerry.mapper import Homes
 from skerry.models.servers import Server
 from skerry.net.channel import encode
-from skerry.net.rpc import Rpc
+from skerry.net.rpc import Method
+from skerry.net.topology import Identity
 from skerry.runtime.errors import SkerryError
 
 # What one node's requests and their answers may take of the WAN, and how long that adds up unused.
 BYTES_PER_S = 1000
 SAVED_S = 120.0
+# Rows that are outdated at once are worth little, so the allowance shrinks with the share of
+# projects that are current, down to this.
+LEAST_SHARE = 0.04
 
 
-@dataclass(slots=True)
-class Kept:
+class Kept(msgspec.Struct, array_like=True):
     # None once an index has said that they are outdated.
     digest: int | None
     packed: bytes
@@ -40,15 +46,28 @@ class Kept:
         return self.digest is not None
 
 
+# From a node's API workers, which share its clock, and from the node itself.
+KEPT: Method[str, Kept | None] = Method("listing.kept", str, Kept | None)
+
+
 class KeptRows:
-    def __init__(self, rpc: Rpc, indexes: Indexes, codec: Codec) -> None:
+    def __init__(self, homes: Homes, indexes: Indexes, codec: Codec) -> None:
+        self._rpc = rpc = homes.rpc
         self._runtime, self._indexes, self._codec = rpc.runtime, indexes, codec
         # By the project's key, least recently sent first.
         self._projects: dict[int, Kept] = {}
-        rpc.runtime.spawn(self._follow(), "keep the rows of this site's projects")
+        if not homes.is_worker:
+            rpc.serve(KEPT, self._serve_kept, lambda peer: peer.name == rpc.name)
+            rpc.runtime.spawn(self._follow(), "keep the rows of this site's projects")
 
-    def of_project(self, project_id: str | None) -> Kept | None:
-        return None if project_id is None else self._projects.get(key_of(project_id.encode()))
+    async def of_project(self, project_id: str | None) -> Kept | None:
+        if project_id is not None:
+            with suppress(SkerryError):
+                return await self._rpc.call(self._rpc.name, KEPT, project_id, BOUND_S)
+        return None
+
+    async def _serve_kept(self, _node: Identity, project_id: str) -> Kept | None:
+        return self._projects.get(key_of(project_id.encode()))
 
     async def search(
         self, kept: Kept, query: ListQuery, filters: Filters, after: bytes | None
@@ -70,13 +89,17 @@ class KeptRows:
             held = {key: kept.digest for key, kept in self._projects.items()}
             request = Provide(held, max(paid_at - asked_at, 0.0))
             with suppress(SkerryError):
-                news = await self._indexes.ask_any(PROVIDE, request, (HOLD_S + RENEW_S, None))
+                news = await self._indexes.ask_any(
+                    PROVIDE, request, Patience(HOLD_S + BOUND_S, None)
+                )
             if news is None:
-                await asyncio.sleep(RENEW_S)
+                await asyncio.sleep(BOUND_S)
                 continue
             size = len(encode(request)) + len(encode(news))
             self._runtime.counts["listing_kept_bytes"] += size
-            paid_at = max(paid_at, clock.monotonic() - SAVED_S) + size / BYTES_PER_S
+            current = sum(digest is not None for digest in held.values())
+            per_s = BYTES_PER_S * max((current + 1) / (len(held) + 1), LEAST_SHARE)
+            paid_at = max(paid_at, clock.monotonic() - SAVED_S) + size / per_s
             self._take(news, asked_at)
 
     def _take(self, news: Provided, asked_at: float) -> None:

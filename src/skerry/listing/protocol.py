@@ -4,7 +4,7 @@ import msgspec
 import zstandard
 
 from skerry.listing import rows
-from skerry.listing.index import Update
+from skerry.listing.index import EVERY_PROJECT, Update
 from skerry.listing.query import ListQuery, Rendered, SiteSummary
 from skerry.models.servers import Server
 from skerry.net.channel import MALFORMED, encode
@@ -44,6 +44,11 @@ class Pull(msgspec.Struct, array_like=True):
     # After the first part: the transfer's number, and how many of its rows have arrived.
     transfer: int = 0
     offset: int = 0
+    # For one project, or else for all but those that are late at the asker.
+    project: bytes = EVERY_PROJECT
+    apart: tuple[bytes, ...] = ()
+    # The link has shown that it quickly carries a part this many times the least size.
+    stretch: int = 1
 
 
 class Part(msgspec.Struct, array_like=True):

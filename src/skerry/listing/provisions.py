@@ -8,11 +8,11 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from hashlib import blake2b
 
 from skerry.listing import rounds, rows
 from skerry.listing.index import Index
-from skerry.listing.protocol import Ages, Codec, Provide, Provided, Provision
+from skerry.listing.protocol import NO_AGES, Codec, Provide, Provided, Provision
+from skerry.listing.rows import key_of
 from skerry.listing.shelf import Tally
 from skerry.runtime import Clock
 
@@ -23,11 +23,6 @@ MAX_PROJECTS = 1000
 # An answer ends with the project that takes it past this.
 ANSWER_BYTES = 64 << 10
 HOLD_S = 240.0
-
-
-def key_of(project: bytes) -> int:
-    """A quarter of the id's size, for the request that names every project."""
-    return int.from_bytes(blake2b(project, digest_size=8).digest())
 
 
 @dataclass(slots=True)
@@ -43,25 +38,32 @@ class Provisions:
         self._clock, self._index, self._codec = clock, index, codec
         self._users: defaultdict[int, _Users] = defaultdict(_Users)
 
-    async def provide(self, site: int, request: Provide, date: Callable[[], Ages]) -> Provided:
-        """`date` raises once this node's silence would no longer show that nothing changed."""
+    async def provide(self, site: int, request: Provide, check: Callable[[], None]) -> Provided:
+        """`check` raises once this node's silence would no longer show that nothing changed."""
         began_at, held, seen = self._clock.monotonic(), request.held, None
         current = [key for key, digest in held.items() if digest is not None]
+        if not current and request.rows_in_s > 0:
+            await asyncio.sleep(min(request.rows_in_s, HOLD_S))
         while True:
-            ages, waited_s = date(), self._clock.monotonic() - began_at
+            check()
+            waited_s = self._clock.monotonic() - began_at
             may_send, is_overdue = waited_s >= request.rows_in_s, waited_s >= HOLD_S
-            if seen != (seen := (self._index.changes, may_send, is_overdue)):
+            late = [key_of(each) for copy in self._index.partial.values() for each in copy.late]
+            if seen != (seen := (self._index.changes, late, may_send, is_overdue)):
                 users = self._users_of(site)
                 # The busy projects are the costly ones to look at, and are known to be outdated.
                 due = self._due(site, users, list(users) if may_send else current)
                 # First what the site lacks, and then what it has held longest.
                 in_turn = [k for k in due if k not in held] + [k for k in held if k in due]
-                wanted = [key for key in in_turn if held.get(key) != due[key]]
-                sent = self._pack(site, [(users[k], due[k]) for k in wanted if may_send])
-                outdated = [key for key in wanted[len(sent) :] if held.get(key) is not None]
+                wanted = [key for key in in_turn if held.get(key) != due[key] or key in late]
+                fit = [key for key in wanted if may_send and key not in late]
+                sent = self._pack(site, [(users[key], due[key]) for key in fit])
+                outdated = [
+                    k for k in wanted if held.get(k) is not None and k not in fit[: len(sent)]
+                ]
                 dropped = [key for key in (held if may_send else current) if key not in due]
                 if sent or outdated or dropped or is_overdue:
-                    return Provided(ages, sent, outdated, dropped)
+                    return Provided(NO_AGES, sent, outdated, dropped)
             await asyncio.sleep(rounds.ROUND_S)
 
     def _pack(self, site: int, wanted: list[tuple[bytes, int]]) -> list[Provision]:
@@ -99,7 +101,7 @@ class Provisions:
             # A restore leaps to a far later revision, and brings back rows of earlier ones.
             is_later = 0 <= users.revision < copy.revision < users.revision + len(copy.rows)
             new = copy.since(users.revision).rows if is_later else copy.rows.values()
-            projects = dict.fromkeys(map(rows.project_of, new))
+            projects = dict.fromkeys([*map(rows.project_of, new), *copy.late])
             users.projects |= {key_of(project): project for project in projects}
             users.revision = copy.revision
         return users.projects

@@ -1,13 +1,16 @@
 """The sending end of a stream of updates, at a site or at an index node.
 
+No message keeps a link busy for long, so one project's burst cannot age the others' rows. A push
+that would be too large sets its bulky projects apart, and subscribers pull those a part at a time,
+as they pull whatever else they lack.
+
 Every subscriber that keeps up is pushed the same bytes, and nothing is resent. One whose link or
-processor is too slow is skipped until it has caught up, and then gets what it missed in one push,
-so old news never queues ahead of new. A subscriber that finds a gap pulls what it lacks, a part at
-a time, so that bulk never crowds a shared connection.
+processor is too slow is skipped until it has caught up, and then gets what it missed in one push.
 """
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -26,20 +29,18 @@ from skerry.listing.protocol import (
     Subscribe,
     Subscribed,
 )
+from skerry.listing.rounds import LEASE_S, SILENT_S
+from skerry.listing.rows import project_of
 from skerry.net.rpc import Allow, Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import SkerryError, Unavailable
 
-LEASE_S = 12.0
-# Both before compression. A change past the first is announced by its watermark, and pulled.
-MAX_PUSH_BYTES = 256 << 10
-PART_BYTES = 64 << 10
-# After compression: about a second's worth on the worst link.
+# After compression, these take half a second on the worst link.
+MAX_PUSH_BYTES = PART_BYTES = 32 << 10
 CONFIRM_EVERY_BYTES = 64 << 10
-CONFIRM_WITHIN_S = 1.5
-CONFIRM_TIMEOUT_S = 10.0
+# Before compression, which takes a few milliseconds for this much.
+MAX_PLAIN_BYTES = 2 << 20
 MAX_TRANSFERS = 128
-TRANSFER_IDLE_S = 30.0
 
 
 def index_nodes(topology: Topology) -> Allow:
@@ -68,8 +69,7 @@ class _Lease:
 
     def is_backed_up(self, now: float) -> bool:
         return self.unconfirmed_since <= now and (
-            self.pushed_bytes > CONFIRM_EVERY_BYTES
-            or now - self.unconfirmed_since > CONFIRM_WITHIN_S
+            self.pushed_bytes > CONFIRM_EVERY_BYTES or now - self.unconfirmed_since > SILENT_S
         )
 
 
@@ -81,7 +81,7 @@ class Publisher:
         self.run = int.from_bytes(rpc.runtime.secret_bytes(6))
         self._leases: dict[str, _Lease] = {}
         self._published: dict[int, int] = {}
-        self._transfers: dict[tuple[str, int], _Transfer] = {}
+        self._transfers: dict[tuple[str, int, bytes], _Transfer] = {}
         self._last_transfer = 0
         rpc.serve(PULL, self._serve_pull, index_nodes(rpc.topology))
 
@@ -112,24 +112,28 @@ class Publisher:
             elif shared:
                 self._push(subscriber, lease, shared, now)
 
-    def resume(self, copy: SiteCopy) -> None:
+    def restart(self, site: int) -> None:
         """Subscribers hold what this node does, so the next push can spare each of them a pull."""
-        self._published.setdefault(copy.number, copy.revision)
-
-    def forget(self, site: int) -> None:
-        """Another node publishes the site now, so subscribers will have had its changes."""
-        self._published.pop(site, None)
+        if copy := self._index.copies.get(site):
+            self._published[site] = copy.revision
 
     def _pack(self, revisions: dict[SiteCopy, int]) -> Push:
-        updates, room = [], MAX_PUSH_BYTES
-        for copy, revision in revisions.items():
-            update = copy.since(revision)
-            size = sum(map(len, update.rows)) + len(update.gone)
-            if size > room:
-                update, size = copy.watermark(), 0
-            room -= size
-            updates.append(update)
-        return Push(self.run, self._codec.pack_updates(updates))
+        """All the changes if they fit, else all but the bulky ones, else fewer sites' too."""
+        updates = [copy.since(revision) for copy, revision in revisions.items()]
+        if not (packed := self._pack_within(updates, MAX_PUSH_BYTES)):
+            self._counts["listing_pushes_thinned"] += 1
+            updates = sorted((_without_bulk(*each) for each in revisions.items()), key=_size)
+            kept = len(updates)
+            while not (packed := self._pack_within(updates, MAX_PUSH_BYTES if kept else math.inf)):
+                kept //= 2
+                updates[kept:] = (replace(update, rows=(), gone=b"") for update in updates[kept:])
+        return Push(self.run, packed)
+
+    def _pack_within(self, updates: list[Update], most_bytes: float) -> bytes | None:
+        if sum(map(_size, updates)) > MAX_PLAIN_BYTES:
+            return None
+        packed = self._codec.pack_updates(updates)
+        return packed if len(packed) <= most_bytes else None
 
     def _push(self, subscriber: str, lease: _Lease, push: Push, now: float) -> None:
         self._rpc.send(subscriber, PUSH, push)
@@ -141,45 +145,68 @@ class Publisher:
 
     async def _confirm(self, subscriber: str, lease: _Lease) -> None:
         with suppress(SkerryError):
-            await self._rpc.call(subscriber, CONFIRM, None, CONFIRM_TIMEOUT_S)
+            await self._rpc.call(subscriber, CONFIRM, None, LEASE_S)
         lease.unconfirmed_since = math.inf
 
     def _expire(self, now: float) -> None:
         self._leases = {name: lease for name, lease in self._leases.items() if lease.ends_at > now}
         if not self._leases:
             self.has_subscribers.clear()
-        for key in [k for k, t in self._transfers.items() if now - t.asked_at > TRANSFER_IDLE_S]:
+        for key in [k for k, t in self._transfers.items() if now - t.asked_at > LEASE_S]:
             del self._transfers[key]
 
     async def _serve_pull(self, peer: Identity, pull: Pull) -> Part:
-        key = peer.name, pull.site
+        key = peer.name, pull.site, pull.project
         transfer = self._transfers.pop(key, None) if pull.transfer else self._begin(pull)
         if transfer is None or pull.transfer not in (0, transfer.number):
             raise Unavailable(f"{self._rpc.name} no longer has that transfer. Start again.")
-        rows = transfer.update.rows
-        start = end = max(pull.offset, 0)
-        size = 0
-        while end < len(rows) and size < PART_BYTES:
-            size += len(rows[end])
-            end += 1
-        is_last = end >= len(rows)
-        if not is_last:
+        # How many rows fill a part is known only once some have been compressed.
+        size = most = min(PART_BYTES * max(pull.stretch, 1), MAX_PLAIN_BYTES)
+        part = self._part(transfer, pull.offset, size)
+        while not part.is_last and 2 * len(part.update) < most and size < MAX_PLAIN_BYTES:
+            size = min(size * most // len(part.update), MAX_PLAIN_BYTES)
+            if len((larger := self._part(transfer, pull.offset, size)).update) > 2 * most:
+                break
+            part = larger
+        if not part.is_last:
             if len(self._transfers) >= MAX_TRANSFERS:
                 del self._transfers[next(iter(self._transfers))]
             transfer.asked_at = self._clock.monotonic()
             self._transfers[key] = transfer
-        gone = transfer.update.gone if is_last else b""
-        packed = self._codec.pack_updates(
-            [replace(transfer.update, rows=rows[start:end], gone=gone)]
-        )
-        self._counts["listing_pulled_bytes"] += len(packed)
-        return Part(self.run, transfer.number, packed, is_last)
+        self._counts["listing_pulled_bytes"] += len(part.update)
+        return part
+
+    def _part(self, transfer: _Transfer, offset: int, size: int) -> Part:
+        update = transfer.update
+        start = end = max(offset, 0)
+        while end < len(update.rows) and size > 0:
+            size -= len(update.rows[end])
+            end += 1
+        is_last = end >= len(update.rows)
+        update = replace(update, rows=update.rows[start:end], gone=update.gone * is_last)
+        return Part(self.run, transfer.number, self._codec.pack_updates([update]), is_last)
 
     def _begin(self, pull: Pull) -> _Transfer:
         copy = self._index.copies.get(pull.site)
         if copy is None:
             raise Unavailable(f"{self._rpc.name} has no rows of site number {pull.site}.")
-        is_whole = pull.since is None or not 0 <= pull.since <= copy.revision
+        if pull.since is None or not 0 <= pull.since <= copy.late.get(pull.project, copy).revision:
+            update = copy.whole(pull.project)
+        elif pull.project:
+            update = copy.since(pull.since, pull.project)
+        else:
+            update = _without_bulk(copy, pull.since, pull.apart)
         self._last_transfer += 1
-        update = copy.whole() if is_whole else copy.since(pull.since or 0)
         return _Transfer(self._last_transfer, update, self._clock.monotonic())
+
+
+def _without_bulk(copy: SiteCopy, revision: int, apart: tuple[bytes, ...] = ()) -> Update:
+    update, sizes = copy.since(revision, apart=apart), Counter[bytes]()
+    for row in update.rows:
+        sizes[project_of(row)] += len(row)
+    bulky = [project for project, size in sizes.most_common() if size > PART_BYTES]
+    return copy.since(revision, apart=[*apart, *bulky]) if bulky else update
+
+
+def _size(update: Update) -> int:
+    return sum(map(len, update.rows)) + len(update.gone)

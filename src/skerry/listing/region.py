@@ -6,10 +6,10 @@ from typing import NamedTuple
 from skerry.directory import Tokens
 from skerry.listing import rows
 from skerry.listing.access import check_query, require_reader
-from skerry.listing.arrears import Lateness
 from skerry.listing.clocks import at_most_ms
-from skerry.listing.collection import LAGGING_S, Collection
-from skerry.listing.index import Index
+from skerry.listing.collection import Collection
+from skerry.listing.index import EVERY_PROJECT, Index
+from skerry.listing.lateness import LAGGING_S, PATIENCE_S
 from skerry.listing.protocol import (
     LOOK_UP,
     NO_AGES,
@@ -35,8 +35,6 @@ from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, Unavailable
 
-# Past the bound even when counted from the arrival of a request that then waited.
-AWAY_AGE_S = 2 * BOUND_MS / 1000
 # A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
 MAX_BYTES_TO_RENDER = 768 << 10
 
@@ -45,6 +43,8 @@ class _Standing(NamedTuple):
     held: bytes
     watermarks: dict[int, float]
     revisions: dict[int, int]
+    # Another node may know better.
+    is_behind: bool
 
 
 class RegionListing:
@@ -56,6 +56,7 @@ class RegionListing:
         self._codec = Codec()
         self.index = Index(self._clock)
         self.collection = Collection(homes.rpc, self.index, self._codec, disk)
+        self._lateness = self.collection.lateness
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
         self._provisions = Provisions(self._clock, self.index, self._codec)
@@ -66,25 +67,26 @@ class RegionListing:
         gauges = homes.runtime.gauges
         gauges["listing_index_servers"] = lambda: len(self.index)
         gauges["listing_index_ready"] = lambda: self.collection.is_ready
-        gauges["listing_unavailable_sites"] = lambda: len(self.collection.intake.lacking())
+        gauges["listing_unavailable_sites"] = lambda: len(self._lateness.lacking())
         gauges["listing_age_ms"] = self._age_of_available_ms
 
     async def _serve_page(self, peer: Identity, request: PageRequest) -> Answer:
         arrived_at = self._clock.monotonic()
         self._require_ready()
         require_reader(await self._tokens.authenticate(request.token), request.query.project_id)
-        if self._lateness() is Lateness.OUTDATED:
+        project = request.query.project_id.encode() if request.query.project_id else None
+        if self._lateness.is_outdated(project):
             self._runtime.counts["listing_pages_withheld"] += 1
             nothing = self._codec.pack_servers([])
             return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True)
         search = await self._searcher.prepare(request.query, check_query(request.query))
         # Read before the search's first turn, as that is the state which it lists.
-        standing = self._standing(peer, request.about_sites)
+        standing = self._standing(peer, project, request.about_sites)
         found = await search.run(request.after, request.count, request.without_site)
         standing.watermarks.pop(request.without_site, None)
         self._runtime.counts["listing_pages_served"] += 1
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
-        is_behind, ages = self._date(dated, arrived_at, standing)
+        is_behind, ages = standing.is_behind, _date(dated, arrived_at, standing)
         is_rendered = (
             request.style in self._renderings.styles
             and sum(map(len, found.rows)) <= MAX_BYTES_TO_RENDER
@@ -105,7 +107,8 @@ class RegionListing:
             raise Invalid(f"{request.server_id[:100]!r} is not a server's id.")
         row = self.index.get(rows.id_bytes(request.server_id))
         found = [row] if row and caller.has("reader", rows.project_of(row).decode()) else []
-        is_behind, ages = self._date(set(), arrived_at, self._standing(peer, [site]))
+        standing = self._standing(peer, rows.project_of(found[0]) if found else None, [site])
+        is_behind, ages = standing.is_behind, _date(set(), arrived_at, standing)
         # A peer's copy of the site may be newer, and have the row.
         is_behind |= not found and ages.by_site.get(site, math.inf) > LAGGING_S * 1000
         return Answer(self._rpc.name, is_behind, ages, self._codec.pack_servers(found), True)
@@ -113,22 +116,24 @@ class RegionListing:
     async def _serve_provide(self, peer: Identity, request: Provide) -> Provided:
         arrived_at, site = self._clock.monotonic(), self._rpc.topology.group(peer.site).number
 
-        def ages() -> Ages:
-            is_behind, ages = self._date(set(), arrived_at, self._standing(peer, []))
-            if is_behind or not self.collection.is_ready:
+        def check() -> None:
+            lateness = self._lateness
+            self._require_ready()
+            if lateness.is_behind(EVERY_PROJECT) or lateness.is_away(peer.site):
                 raise Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
-            return ages
 
-        return await self._provisions.provide(site, request, ages)
+        news = await self._provisions.provide(site, request, check)
+        news.ages = _date(set(), arrived_at, self._standing(peer, EVERY_PROJECT, []))
+        return news
 
     async def _serve_summaries(self, peer: Identity, token: str) -> list[SiteSummary]:
         self._require_ready()
         if peer.role != "operator":
             (await self._tokens.authenticate(token)).require("admin")
         now, summaries = self._clock.monotonic(), []
-        for number, name in self.collection.intake.live_sites.items():
+        for number, name in self._lateness.live_sites.items():
             copy = self.index.copies.get(number)
-            age_ms = at_most_ms(now - copy.as_of) if copy else None
+            age_ms = at_most_ms(now - copy.oldest().as_of) if copy else None
             summaries.append(SiteSummary(name, age_ms, len(copy.rows) if copy else 0))
         return summaries
 
@@ -136,44 +141,36 @@ class RegionListing:
         if not self.collection.is_ready:
             raise Unavailable(f"{self._rpc.name} is rebuilding its listing index.")
 
-    def _lateness(self) -> Lateness:
-        return self.collection.intake.arrears.lateness(self._clock.monotonic())
-
-    def _standing(self, asker: Identity, about_sites: list[int]) -> _Standing:
+    def _standing(self, asker: Identity, project: bytes | None, about: list[int]) -> _Standing:
+        """Of one project's rows, or with None of every project's."""
         copies, held, watermarks = self.index.copies, self.index.held, self.index.watermarks.copy()
-        if self.collection.is_away(asker.site):
+        revisions = {number: copies[number].revision for number in about if number in copies}
+        for number, copy in self.index.partial.items():
+            late = copy.oldest() if project is None else copy.late.get(project, copy)
+            watermarks[number] = late.as_of
+            if number in revisions:
+                revisions[number] = late.revision
+        if is_away := self._lateness.is_away(asker.site):
             # An age may be overstated. The asker then names every site, or asks another node.
-            past_bound = self._clock.monotonic() - AWAY_AGE_S
+            past_bound = self._clock.monotonic() - PATIENCE_S
             watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
+        is_behind = is_away or self._lateness.is_behind(project)
         return _Standing(
-            held.to_bytes(held.bit_length() // 8 + 1),
-            watermarks,
-            {number: copies[number].revision for number in about_sites if number in copies},
+            held.to_bytes(held.bit_length() // 8 + 1), watermarks, revisions, is_behind
         )
-
-    def _date(self, sites: set[int], arrived_at: float, standing: _Standing) -> tuple[bool, Ages]:
-        """Whether another node may know better, and the ages, with those of `sites` one by one."""
-        held, watermarks, revisions = standing
-        named = {*sites, *revisions}
-        oldest = min(watermarks.values(), default=arrived_at)
-        stale = 0
-        if oldest < arrived_at - LAGGING_S:
-            lagging = {n: at for n, at in watermarks.items() if at < arrived_at - LAGGING_S}
-            stale = sum(at < arrived_at - BOUND_MS / 1000 for at in lagging.values())
-            named.update(lagging)
-            oldest = min((at for n, at in watermarks.items() if n not in named), default=arrived_at)
-        by_site = {
-            n: at_most_ms(arrived_at - watermarks[n]) for n in sorted(named) if n in watermarks
-        }
-        ages = Ages(held, by_site, at_most_ms(arrived_at - oldest), revisions)
-        is_behind = (
-            2 * stale > len(watermarks)
-            or self._lateness() is not Lateness.NONE
-            or self.collection.may_lack_known_rows()
-        )
-        return is_behind, ages
 
     def _age_of_available_ms(self) -> float:
         now = self._clock.monotonic()
         ages = (at_most_ms(now - copy.as_of) for copy in self.index.copies.values())
         return max((age for age in ages if age <= BOUND_MS), default=0)
+
+
+def _date(sites: set[int], arrived_at: float, standing: _Standing) -> Ages:
+    """With the ages of `sites` one by one, and of any that the asker may find past the bound."""
+    watermarks, named = standing.watermarks, {*sites, *standing.revisions}
+    oldest = min(watermarks.values(), default=arrived_at)
+    if oldest < arrived_at - LAGGING_S:
+        named.update(n for n, at in watermarks.items() if at < arrived_at - LAGGING_S)
+        oldest = min((at for n, at in watermarks.items() if n not in named), default=arrived_at)
+    by_site = {n: at_most_ms(arrived_at - watermarks[n]) for n in sorted(named) if n in watermarks}
+    return Ages(standing.held, by_site, at_most_ms(arrived_at - oldest), standing.revisions)

@@ -4,13 +4,18 @@ Were the two hops not in step, a change would wait for both, and the same age wo
 messages. Only speed rests on this: a push that is out of step has a true watermark all the same.
 """
 
+from skerry.listing.query import BOUND_MS
+
 ROUND_S = 0.4
 # Left for a site's read and for jitter, between its push being due and its collector publishing.
 MARGIN_S = 0.03
 # A push that lost a packet comes about this much later, and is then published by itself.
 RESEND_S = 0.25
-# If it has not, another replica is given most of what is left of the round.
-OTHER_REPLICA_S = 0.1
+# Whoever has missed three rounds is taken to have failed.
+SILENT_S = 3 * ROUND_S
+BOUND_S = BOUND_MS / 1000
+# A subscription is renewed once in the bound. Whatever a peer asked or said is kept this long.
+LEASE_S = 2 * BOUND_S + SILENT_S
 
 
 def until_next(beat_at: float, now: float) -> float:

@@ -69,6 +69,11 @@ def project_of(row: Row) -> bytes:
     return row[PROJECT_AT : row.index(LABEL_MARK, PROJECT_AT)]
 
 
+def key_of(project: bytes) -> int:
+    """A quarter of the size of a project's id."""
+    return int.from_bytes(blake2b(project, digest_size=8).digest())
+
+
 def label_of(row: Row) -> bytes:
     return row[row.index(LABEL_MARK, PROJECT_AT) : row[32] << 8 | row[33]]
 

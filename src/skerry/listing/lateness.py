@@ -1,0 +1,131 @@
+"""Whether another index node may know better than this one, which then should be asked instead.
+
+A site that nobody hears from is no fault of the index: its last known rows are the best that there
+are. But if a peer has newer ones, a client may have seen servers there that are missing here, and
+clients read absence as deletion. So a node compares each old copy with its peers', and doubts it
+until most of them have answered and none has offered a newer one.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from skerry.listing.index import EVERY_PROJECT, Index, Key, Mark
+from skerry.listing.rounds import BOUND_S, LEASE_S, ROUND_S, SILENT_S
+from skerry.runtime import Clock
+
+# A copy is compared from the first age, and doubted from the second.
+LAGGING_S = 2.0
+DOUBTED_S = BOUND_S - 1
+# For peers that are silent, and for rows that are known to be missing.
+PATIENCE_S = 2 * BOUND_S
+
+
+@dataclass(slots=True)
+class _Offer:
+    first_at: float
+    last_at: float
+    as_of: float
+
+
+class Lateness:
+    def __init__(self, index: Index, clock: Clock) -> None:
+        self._index, self._now = index, clock.monotonic
+        self.live_sites: dict[int, str] = {}
+        # For each peer, when the last comparison that it answered was sent.
+        self.compared_at: dict[str, float] = {}
+        self._started_at = self._now()
+        self._heard_at = self._back_at = -math.inf
+        self._offers: dict[Key, _Offer] = {}
+
+    def lacking(self, age_s: float = BOUND_S) -> list[int]:
+        """The sites that this node has no copy of, or only an older one."""
+        held, oldest = self._index.watermarks, self._now() - age_s
+        if len(held) == len(self.live_sites) and min(held.values(), default=oldest) >= oldest:
+            return []
+        return [n for n in self.live_sites if held.get(n, -math.inf) < oldest]
+
+    def hear_another_site(self, is_listing: bool) -> None:
+        if is_listing:
+            self._back_at = self.cut_off_at()
+        self._heard_at = self._now()
+
+    def cut_off_at(self) -> float:
+        """When this node was last cut off or frozen, which may be now."""
+        return self._now() if self._now() - self._heard_at > SILENT_S else self._back_at
+
+    def note_offer(self, key: Key, offer: Mark) -> None:
+        """A peer has a state that this node could not apply."""
+        held, now = self._index.version(*key), self._now()
+        # A restored site has gone back, so the rows that are held here leave out nothing listed.
+        if held is None or offer.revision >= held.revision:
+            first_at = self._offers[key].first_at if self._owed_s(key) else now
+            as_of = max(offer.as_of, self._offers[key].as_of) if first_at < now else offer.as_of
+            self._offers[key] = _Offer(first_at, now, as_of)
+
+    def must_compare_since(self, age_s: float = LAGGING_S) -> float:
+        """A comparison that was sent after this time covered every copy of that age."""
+        held = self._index.watermarks
+        lagged = [held[n] + LAGGING_S if n in held else -math.inf for n in self.lacking(age_s)]
+        return max(*lagged, self._started_at, self._back_at) if lagged else -math.inf
+
+    def is_behind(self, project: bytes | None) -> bool:
+        """In the rows of one project, or with None in those of any."""
+        now = self._now()
+        if any(self._age_s(key) > DOUBTED_S for key in self.owed(project)):
+            return True
+        if (since := self.must_compare_since(DOUBTED_S)) == -math.inf:
+            return False
+        peers = self.compared_at.values()
+        answered = sum(at >= max(since, now - LEASE_S) for at in peers)
+        return answered < min(len(peers), max(len(peers) // 2, 1))
+
+    def is_outdated(self, project: bytes | None) -> bool:
+        """It has long known of far newer rows, so it must not list."""
+        lasted = (
+            min(self._owed_s(key), self._now() - self._offers[key].first_at)
+            for key in self.owed(project)
+        )
+        return max(lasted, default=0) > PATIENCE_S
+
+    def is_away(self, asking_site: str) -> bool:
+        """From when it hears no other site, until it has caught up with its peers.
+
+        Just after a cut it has some sites afresh and lacks what was launched at the others, and
+        its answer would pass for that of a node which had heard all along. An asker has its own
+        site's rows, so lacking those misleads nobody.
+        """
+        cut_off_at = self.cut_off_at()
+        awaits_peers = self._now() - cut_off_at < PATIENCE_S and any(
+            at < cut_off_at for at in self.compared_at.values()
+        )
+        if awaits_peers:
+            missed = self.lacking(PATIENCE_S)
+        else:
+            owed = self.owed(EVERY_PROJECT)
+            missed = [
+                key[0]
+                for key in owed
+                if self._offers[key].first_at < cut_off_at + PATIENCE_S
+                and self._age_s(key) > PATIENCE_S
+            ]
+        return any(self.live_sites.get(site, asking_site) != asking_site for site in missed)
+
+    def owed(self, project: bytes | None) -> Iterator[Key]:
+        for key in list(self._offers):
+            if not self._owed_s(key):
+                del self._offers[key]
+            elif project is None or key[1] in (EVERY_PROJECT, project):
+                yield key
+
+    def _age_s(self, key: Key) -> float:
+        held = self._index.version(*key)
+        return self._now() - held.as_of if held else 0 if key[1] else math.inf
+
+    def _owed_s(self, key: Key) -> float:
+        """How much older the copy is than a peer's, or 0 if that is little or the peer is gone."""
+        offer, now = self._offers.get(key), self._now()
+        if offer is None or now - offer.last_at > LEASE_S:
+            return 0
+        owed_s = self._age_s(key) - (now - offer.as_of)
+        return owed_s if owed_s > ROUND_S else 0

@@ -1,0 +1,92 @@
+"""One tenant's burst of large servers ages no other tenant's listings.
+
+Links follow the lab's model of TCP, and lose one packet in a hundred.
+"""
+
+import random
+
+import pytest
+
+from experiments.listing.stand_ins import Wan
+from simulation.world.network import End
+from skerry.listing import BOUND_MS
+
+SITE, READERS = "site-003", ("site-002", "site-005", "site-006")
+SERVERS = 300
+
+
+@pytest.fixture
+def fleet(make_fleet, monkeypatch):
+    fleet = make_fleet(sites=6, regions=2, replicas=1, hosts=40)
+    fleet.heavy = fleet.new_tenant("heavy", instances=1000, cores=1000, ram=10**7)
+    for tenant in (fleet.heavy, fleet.tenant):
+        tenant.at(SITE).boot(name="first")
+    monkeypatch.setattr(End, "_transmit", End._transmit)
+    Wan(fleet.world, 0.01)
+    fleet.world.run_for(5)
+    return fleet
+
+
+def burst(fleet, *, is_distinct):
+    """Megabytes of rows, in about a second. Returns when each was acknowledged, by name."""
+    acknowledged = {"first": fleet.world.now}
+    for number in range(SERVERS):
+        text = random.Random(number * is_distinct).randbytes
+        metadata = {f"key-{n}": text(127).hex() for n in range(60)}
+        fleet.heavy.at(SITE).launch(name=f"vm-{number}", metadata=metadata).expect(202)
+        acknowledged[f"vm-{number}"] = fleet.world.now
+    return acknowledged
+
+
+def age_ms(tenant, at):
+    (row,) = tenant.at(at).list("name=first&freshness=true").expect(200).json["servers"]
+    return row["skerry:age_ms"]
+
+
+def count(tenant, at):
+    ids = []
+    while True:
+        url = "/compute/v2.1/servers?limit=40" + (f"&marker={ids[-1]}" if ids else "")
+        if not (page := tenant.at(at).get(url).expect(200).json["servers"]):
+            return len(ids)
+        ids += [row["id"] for row in page]
+
+
+def test_a_burst_of_alike_servers_keeps_everybody_within_the_bound(fleet):
+    burst(fleet, is_distinct=False)
+    for _ in range(20):
+        for at in READERS:
+            assert max(age_ms(fleet.heavy, at), age_ms(fleet.tenant, at)) <= BOUND_MS
+        fleet.world.run_for(0.3)
+    assert {count(fleet.heavy, at) for at in READERS} == {SERVERS + 1}
+
+
+def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet):
+    acknowledged, worst_ms = burst(fleet, is_distinct=True), 0
+    for number in range(15):
+        fleet.tenant.at(SITE).launch(name=f"other-{number}").expect(202)
+        fleet.world.run_for(1)
+        for at in READERS:
+            assert age_ms(fleet.tenant, at) <= BOUND_MS
+            assert count(fleet.tenant, at) >= number - 2
+        reply = fleet.heavy.at(READERS[-1]).list("freshness=true&limit=1").expect(200, 503)
+        for newest in reply.json.get("servers", ()):
+            missed = [at for at in acknowledged.values() if at > acknowledged[newest["name"]]]
+            assert all(at >= fleet.world.now - newest["skerry:age_ms"] / 1000 for at in missed)
+            worst_ms = max(worst_ms, newest["skerry:age_ms"])
+    assert worst_ms > BOUND_MS
+    fleet.admin.at(READERS[-1]).list("all_tenants=1&complete=true&name=first").expect(503)
+    fleet.world.run_for(120)
+    for at in READERS:
+        assert count(fleet.heavy, at) == SERVERS + 1
+        assert age_ms(fleet.heavy, at) <= BOUND_MS
+
+
+def test_a_late_projects_rows_reach_every_index_after_its_site_is_cut(fleet):
+    burst(fleet, is_distinct=True)
+    collector = fleet["region-01/node-2"].program.listing.index
+    while len(collector) < SERVERS:
+        fleet.world.run_for(0.1)
+    fleet.cut(SITE)
+    fleet.world.run_for(120)
+    assert {count(fleet.heavy, at) for at in READERS} == {len(collector) - 1}
