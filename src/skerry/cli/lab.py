@@ -272,6 +272,7 @@ def grow(directory: Path, sites: int, new_region: bool) -> None:
     show_default=True,
     help="Whether relays add delay and loss, or the real network is left to.",
 )
+@click.option("--whole-sites", is_flag=True, help="Keep each site's processes on one machine.")
 def create(directory: Path, machines: str, **options: Any) -> None:
     """Make a lab to spread over several machines, without starting it.
 
@@ -287,7 +288,7 @@ def create(directory: Path, machines: str, **options: Any) -> None:
         raise click.UsageError("Missing option '--sites'.")
     hosts = tuple(host.strip() for host in machines.split(","))
     plan = launch.create(directory, progress(), machines=hosts, **_given(options))
-    if len(hosts) < plan.settings.replicas:
+    if len(hosts) < plan.settings.replicas and not plan.settings.whole_sites:
         click.echo("With so few machines, some replicas of a site share one.", err=True)
     click.echo(f"Copy {directory} to each machine, keeping its modes, and run on all at once:")
     for number, host in enumerate(hosts):

@@ -152,7 +152,8 @@ class _Builder:
         return max(len(self._settings.machines), 1)
 
     def _add_node(self, name: str, site: str, *, is_region: bool) -> None:
-        machine = self._placed % self._machine_count
+        turn = self._numbers[site] if self._settings.whole_sites else self._placed
+        machine = turn % self._machine_count
         self._placed += 1
         block, slot = self._plan.block, self._nodes_at[site]
         self._nodes_at[site] += 1

@@ -24,6 +24,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     relays: int | None = None
     # Addresses, for a lab over several machines.
     machines: tuple[str, ...] = ()
+    whole_sites: bool = False
     wan: Literal["relay", "direct"] = "relay"
 
 

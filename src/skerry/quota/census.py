@@ -21,13 +21,14 @@ from skerry.quota.picture import ONE_OF_EACH, Picture
 
 Send = Callable[[str, Note, bool], None]
 
-# Longer than the farthest round trip and a region's commit.
-PATIENCE_S = 0.8
+# Longer than the farthest round trip and a region's commit. It grows while answers come late.
+PATIENCE_S, MOST_PATIENCE_S = 0.8, 3.0
 GAP_S = 0.08
 GAP_S_PER_SITE = 0.001
 MAX_OPEN = 3
 # After so many in a row that find room but not the rights, it asks every site, and then recounts.
 WIDE_AFTER, RECOUNT_AFTER = 2, 3
+LOG_EVERY_S = 60.0
 log = logging.getLogger(__name__)
 
 
@@ -42,9 +43,9 @@ class _Asker:
 class _Round:
     number: int
     began: float
+    ends_at: float
     tickets: dict[str, int]
     awaited: dict[str, None]
-    is_wide: bool
     used: dict[str, Size] = field(default_factory=dict)
     standing: Standing | None = None
     has_paid: bool = False
@@ -57,7 +58,8 @@ class Census:
         self._uncounted: dict[str, int] = {}
         self._rounds: list[_Round] = []
         self._next_at = -math.inf
-        self._failures = 0
+        self._failures, self._failed_at = 0, -math.inf
+        self._patience_s, self._logged_at = PATIENCE_S, -math.inf
         self._has_asked_everybody = False
 
     @property
@@ -67,7 +69,7 @@ class Census:
     @property
     def due(self) -> float:
         may_begin = self._uncounted and len(self._rounds) < MAX_OPEN
-        ends_at = self._rounds[0].began + PATIENCE_S if self._rounds else math.inf
+        ends_at = self._rounds[0].ends_at if self._rounds else math.inf
         return min(ends_at, self._next_at if may_begin else math.inf)
 
     def enrol(self, ask: Ask) -> None:
@@ -80,7 +82,11 @@ class Census:
 
     def hear(self, sender: str, answer: Counted | Standing) -> None:
         """A later reading serves the earlier rounds too."""
-        if not self._rounds or not self._rounds[0].number <= answer.census <= self._number:
+        if not self._number - 2 * MAX_OPEN <= answer.census <= self._number:
+            return
+        if not self._rounds or answer.census < self._rounds[0].number:
+            # The holder is slow and not away, and asking it more often would make it slower.
+            self._patience_s = min(2 * PATIENCE_S + self._patience_s / 2, MOST_PATIENCE_S)
             return
         for round_ in self._rounds:
             if round_.number <= answer.census:
@@ -100,7 +106,7 @@ class Census:
         if self._rounds:
             self._fund(pool, now, send)
         while self._rounds and self._is_over(self._rounds[0], now):
-            self._conclude(self._rounds.pop(0), send)
+            self._conclude(self._rounds.pop(0), now, send)
         if self._uncounted and len(self._rounds) < MAX_OPEN and now >= self._next_at:
             self._begin(now, send)
 
@@ -116,17 +122,19 @@ class Census:
         has_room = self._failures or room is None or room.covers(ONE_OF_EACH)
         wants = (want for asker in self._askers.values() for want in asker.wants)
         recall = sum(needs, NOTHING).at_least(sum(wants, NOTHING)) if has_room else NOTHING
+        gap_s = max(GAP_S, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
         self._number += 1
-        self._rounds.append(_Round(self._number, now, self._uncounted, awaited, is_wide))
-        self._uncounted, self._next_at = {}, now + max(GAP_S, GAP_S_PER_SITE * len(awaited))
+        self._rounds.append(
+            _Round(self._number, now, now + self._patience_s, self._uncounted, awaited)
+        )
+        self._uncounted, self._next_at = {}, now + gap_s
         picture.runtime.counts["quota_censuses"] += 1
         count = Count(self._number, picture.entry(picture.centre).incarnation, recall)
         for group in awaited:
             send(group, count, True)
 
     def _is_over(self, round_: _Round, now: float) -> bool:
-        is_late = now >= round_.began + PATIENCE_S
-        return is_late or all(map(self._atlas.is_out_of_reach, round_.awaited))
+        return now >= round_.ends_at or all(map(self._atlas.is_out_of_reach, round_.awaited))
 
     def _fund(self, pool: Size, now: float, send: Send) -> None:
         for site, asker in self._askers.items():
@@ -146,11 +154,15 @@ class Census:
                 for round_ in self._rounds:
                     round_.has_paid = True
 
-    def _conclude(self, round_: _Round, send: Send) -> None:
+    def _conclude(self, round_: _Round, now: float, send: Send) -> None:
         picture, standing = self._picture, round_.standing
         silent = [group for group in round_.awaited if not self._atlas.is_retired(group)]
         picture.note_silence(silent)
-        if silent and self._failures == WIDE_AFTER:
+        is_away = all(map(self._atlas.is_out_of_reach, silent))
+        if not silent and now < round_.began + PATIENCE_S:
+            self._patience_s = PATIENCE_S
+        elif silent and now > self._logged_at + LOG_EVERY_S:
+            self._logged_at = now
             extra = {"project_id": picture.project_id, "awaited": silent}
             log.info("a quota census went unanswered", extra=extra)
         reserves = standing.reserves if standing else {}
@@ -160,8 +172,7 @@ class Census:
             if not self._atlas.is_retired(site)
         }
         total, is_short = sum(taken.values(), NOTHING), False
-        is_hopeless = bool(silent) and self._failures > WIDE_AFTER
-        is_hopeless = is_hopeless and all(map(self._atlas.is_out_of_reach, silent))
+        is_hopeless = bool(silent) and is_away and self._failures > WIDE_AFTER
         for site, asker in list(self._askers.items()):
             elsewhere, used = total - taken.get(site, NOTHING), round_.used.get(site, NOTHING)
             room = standing.limit - elsewhere - used if standing else None
@@ -180,7 +191,10 @@ class Census:
                 send(site, Verdict(ticket, limit, elsewhere, kept, silent, is_hopeless), True)
             if not is_counted_later:
                 del self._askers[site]
-        self._failures = self._failures + 1 if is_short and not round_.has_paid else 0
+        if round_.has_paid or not is_short:
+            self._failures = 0
+        elif is_away and round_.began >= self._failed_at:
+            self._failures, self._failed_at = self._failures + 1, now
         if self._failures >= RECOUNT_AFTER and not silent:
             self._failures, self._has_asked_everybody = 0, False
             send(picture.ledger, Recount(), True)
