@@ -22,6 +22,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "listing.index.MAX_TOMBSTONES_PER_SITE": (2,),
     "listing.publisher.PART_BYTES": (600,),
     "listing.publisher.MAX_PUSH_BYTES": (1500,),
+    "listing.reuse.BUSY_PAGES_PER_S": (0,),
     "listing.shelf.MAX_BLOCK_ROWS": (4,),
     "directory.log.MAX_BATCH_ENTRIES": (2,),
     "runtime.batches.BATCH_BYTES": (1, 1500),

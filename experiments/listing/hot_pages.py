@@ -1,7 +1,7 @@
 """How many pages one node of a site serves, and what each costs it, on real processes.
 
 Tenants follow Zipf's law. The listed site launches and deletes meanwhile, and has no index node.
-Start a lab first, with `skerry lab up --sites 7 --loss 1`.
+Start a lab first, with `skerry lab up --sites 6 --hosts 20 --loss 1`.
 """
 
 import argparse
@@ -17,7 +17,8 @@ from skerry.lab.bench import accounts
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
 from skerry.lab.bench.workload import zipf
 
-SITE, OTHER_SITE = -1, 0
+# With the default seed, it holds no node of the region.
+SITE, OTHER_SITE = 3, 0
 
 
 async def main(options: argparse.Namespace) -> None:

@@ -108,3 +108,12 @@ def test_a_query_travels_as_nodes_of_the_last_release_read_it():
         "updated_at >= 1",
         "updated_at <= 2",
     ]
+
+
+def test_use_is_exact_and_says_so_as_a_list_does(fleet):
+    fleet.tenant.at("site-002").launch(cores=2).expect(202)
+    limits = fleet.tenant.get("/compute/v2.1/limits").expect(200)
+    detail = fleet.tenant.get(f"/compute/v2.1/os-quota-sets/{fleet.tenant.project_id}/detail")
+    assert limits.json["limits"]["absolute"]["totalCoresUsed"] == 2
+    for reply in (limits, detail):
+        assert reply.headers["skerry-age-ms"] == reply.headers["skerry-unavailable-sites"] == "0"

@@ -6,6 +6,7 @@ paging: a page is empty only if no row follows, because stock clients stop at an
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from functools import lru_cache
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms
 from skerry.mapper.conditions import Condition
 from skerry.mapper.query import UnindexedQuery
 from skerry.mapper.schema import Record
-from skerry.mapper.selection import BY_ID, MAX_PAGE_ROWS, Selection
+from skerry.mapper.selection import MAX_PAGE_ROWS, Selection
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Invalid, Unavailable
 
@@ -111,15 +112,7 @@ class FleetQuery(Generic[R]):
 
     def order_by(self, *fields: str) -> Self:
         """Each ascending, or descending as "-field". Ties go by age, in the first's direction."""
-        descending, keys = fields[0][0] == "-", dict[str, str]()
-        for field in fields:
-            name, is_against = field.removeprefix("-"), (field[0] == "-") != descending
-            if "id" not in keys:
-                keys.setdefault(name, "-" * is_against + name)
-        sort = list(keys.values())
-        if len(sort) > 1 and sort[-1] == BY_ID[0]:
-            sort.pop()
-        return self._with(self._parts, sort=",".join(sort), descending=descending)
+        return self._with(self._parts, sort=_sort_of(fields), descending=fields[0][0] == "-")
 
     def with_deleted(self) -> Self:
         return self._with(self._parts, with_deleted=True)
@@ -189,3 +182,14 @@ class FleetQuery(Generic[R]):
     def _with(self, parts: tuple[Selection, ...], **fields: Any) -> Self:
         parts = tuple([replace(part, **fields) for part in parts])
         return type(self)(self._reader, parts, self._tests)
+
+
+@lru_cache(maxsize=64)
+def _sort_of(fields: tuple[str, ...]) -> str:
+    """Without the keys that could decide nothing."""
+    keys: dict[str, str] = {}
+    for field in fields:
+        name, is_against = field.removeprefix("-"), (field[0] == "-") != (fields[0][0] == "-")
+        if "id" not in keys:
+            keys.setdefault(name, "-" * is_against + name)
+    return ",".join(keys.values()).removesuffix(",created_at")

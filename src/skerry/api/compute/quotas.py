@@ -4,10 +4,12 @@ from typing import Any
 
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query
+from skerry.api.compute.server_view import age_headers
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.directory.rules import MAX_KEY_PAIRS_PER_USER, MAX_SERVER_GROUPS_PER_PROJECT
+from skerry.mapper.ages import Freshness
 from skerry.models.directory import MAX_PROPERTIES
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
@@ -15,6 +17,8 @@ from skerry.quota.usage import Limits
 from skerry.runtime.errors import Invalid, Unavailable
 
 UNLIMITED = -1
+# Use is read at every site that holds rights, or not at all.
+_EXACT = Freshness()
 _SETTABLE = {"instances": "instances", "cores": "cores", "ram": "ram_mb"}
 
 
@@ -58,7 +62,7 @@ async def show_usage(call: Call) -> Response:
         name: {"limit": limit, "in_use": used.get(name, 0), "reserved": 0}
         for name, limit in _quota_set(call, limits.enforced).items()
     }
-    return _reply(rows | {"id": project_id}, limits)
+    return _reply(rows | {"id": project_id}, limits, age_headers(_EXACT))
 
 
 async def update(call: Call) -> Response:
@@ -94,7 +98,7 @@ async def show_limits(call: Call) -> Response:
     } | {label: used.get(name, 0) for label, name in _USE_LABELS.items() if name in quota_set}
     if call.version < 39:
         absolute["maxImageMeta"] = MAX_PROPERTIES
-    return json_response({"limits": {"rate": [], "absolute": absolute}})
+    return json_response({"limits": {"rate": [], "absolute": absolute}}, 200, age_headers(_EXACT))
 
 
 _LIMIT_LABELS = {
@@ -160,9 +164,11 @@ async def _usage(call: Call, project_id: str) -> tuple[Limits, dict[str, int]]:
     return usage.limits, _amounts(usage.used) | {"server_groups": own_groups}
 
 
-def _reply(quota_set: dict[str, Any], limits: Limits) -> Response:
+def _reply(
+    quota_set: dict[str, Any], limits: Limits, ages: dict[str, str] | None = None
+) -> Response:
     """The body has the limits in force. A lower one that some site has yet to accept is apart."""
-    headers = {}
+    headers = ages or {}
     if limits.is_pending:
         pending = _amounts(limits.requested).items()
         headers["Skerry-Pending-Limits"] = ", ".join(f"{name}={limit}" for name, limit in pending)

@@ -1,7 +1,7 @@
 """Neutron's filters, paging and choice of fields, over rows that are already in memory."""
 
 from typing import Any
-from urllib.parse import urlencode
+from urllib.parse import quote, unquote
 
 from skerry.api.messages import Request
 from skerry.listing.query import MAX_PAGE_ROWS
@@ -23,8 +23,8 @@ def page_size(request: Request) -> int:
 
 
 def next_link(request: Request, marker: str) -> list[Row]:
-    kept = [pair for pair in request.query_pairs if pair[0] != "marker"]
-    fields = urlencode([*kept, ("marker", marker)])
+    kept = [part for part in request.query.split("&") if unquote(part.split("=")[0]) != "marker"]
+    fields = "&".join([*filter(None, kept), f"marker={quote(marker)}"])
     return [{"rel": "next", "href": f"{request.base_url}{request.path}?{fields}"}]
 
 
