@@ -18,6 +18,7 @@ from skerry.net.certificates import key_to_pem
 from skerry.node.config import parse_address
 from skerry.node.private_files import write_private
 from skerry.runtime.errors import Unavailable
+from tests.lab.crowding import needs_two_cores, start_workers
 from tests.lab.waiting import eventually
 from tests.node.installed import MACHINES, NODES, Installed
 
@@ -134,6 +135,25 @@ def test_sighup_loads_the_new_api_certificate_unless_it_is_unusable(fleet):
     assert ssl.get_server_certificate(address).encode() == second
     for command in (("rotate", "status"), ("doctor",)):
         eventually(lambda command=command: "certificate expires" in said_by(fleet, *command))
+
+
+@needs_two_cores
+def test_workers_serve_https_with_the_certificate_that_their_node_has_loaded(fleet):
+    fleet.install()
+    node, address = fleet.processes[NODES[0]], parse_address(fleet.apis[0].removeprefix("https://"))
+    folder = fleet.path / NODES[0]
+    trusting = ssl.create_default_context(cafile=fleet.path / "fleet" / "api-authority.crt")
+    workers = start_workers(node.pid, fleet.apis[0], trusting)
+    fleet.boot(fleet.apis[0])
+
+    bought, key = bought_certificate(days=90)
+    write_private(folder / "api.crt", bought)
+    write_private(folder / "api.key", key)
+    assert ssl.get_server_certificate(address).encode() != bought
+    node.send_signal(signal.SIGHUP)
+    eventually(lambda: "read the certificates again" in fleet.log(NODES[0]).read_text())
+    assert {ssl.get_server_certificate(address).encode() for _ in range(10)} == {bought}
+    assert all(worker.is_running() for worker in workers)
 
 
 def said_by(fleet, *words):

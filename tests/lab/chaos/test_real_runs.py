@@ -11,6 +11,7 @@ from skerry.lab.chaos.driver import Driver
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.recorder import Order
 from skerry.lab.chaos.run import SETTLE_S, Plan, run_chaos, under_load
+from tests.lab.crowding import needs_two_cores
 from tests.lab.waiting import eventually
 
 SMALL = {"hosts": 4, "host_size": (64, 262144, 1000)}
@@ -29,6 +30,16 @@ def test_a_fleet_keeps_its_promises_through_faults(make_real_fleet, tmp_path):
     assert "cut" in {episode.kind for episode in verdict.run.episodes}
     assert verdict.findings.counts["served at a cut site: change"] > 0
     assert check_history(tmp_path).findings == verdict.findings
+
+
+@pytest.mark.slow
+@needs_two_cores
+def test_a_fleet_keeps_its_promises_while_workers_come_and_go(make_real_fleet, tmp_path):
+    lab = make_real_fleet(loss=1.0, **SMALL).lab
+    plan = Plan(seed=1, seconds=25, faults=("kill_workers",))
+    verdict = run_chaos(lab.folder.path, tmp_path, plan)
+    assert verdict.is_clean, str(verdict)
+    assert any(outage.name.startswith("workers of") for outage in verdict.run.outages)
 
 
 @pytest.mark.slow

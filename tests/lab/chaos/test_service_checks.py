@@ -37,6 +37,15 @@ def test_a_site_that_restarts_has_a_few_seconds_to_serve_again(story):
     assert story.broken == {"service"}
 
 
+def test_a_workers_death_excuses_a_broken_connection_and_no_refusal(story):
+    story.launch(1, "a")
+    story.out("workers of site-0/node-0", "kill", 2, 3)
+    story.miss(2.5, "a", BROKEN)
+    assert not story.broken
+    story.miss(2.6, "a", 503)
+    assert story.broken == {"service"}
+
+
 def test_a_leaders_death_excuses_no_error_at_the_other_nodes(story):
     story.out("site-0/node-1", "kill", 2, 10)
     story.launch(2, "a", BROKEN, node=1)

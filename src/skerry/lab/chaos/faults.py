@@ -102,6 +102,15 @@ class Faults:
         await go(agent)
         return agent
 
+    async def kill_workers(self, site: int) -> list[str]:
+        """The workers that a crowd brings stay for a while, and so meet the next faults too."""
+        nodes = self._nodes(site)
+        await self._levers.crowd(nodes)
+        for how in ("kill", "pause"):
+            await self._wait(SHORT_S)
+            await self._levers.strike_worker(self.random.choice(nodes), how)
+        return await (self.kill_leader if self._coin() else self.pause_leader)(site)
+
     async def cut(self, site: int) -> list[str]:
         count = math.ceil(CUT_SHARE * len(self._run.sites))
         others = self.random.sample(self._run.sites, count - 1)
@@ -236,6 +245,7 @@ LOCAL = (
     "empty_disk",
     "forgetful_majority",
     "late_agent",
+    "kill_workers",
 )
 WIDE = (
     "cut",

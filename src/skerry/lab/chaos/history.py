@@ -137,6 +137,11 @@ class Outage(Struct):
     ended: float = NEVER
 
 
+def workers_name(node: str) -> str:
+    """The name of an outage of some of a node's API workers."""
+    return f"workers of {node}"
+
+
 class Episode(Struct):
     kind: str
     target: str

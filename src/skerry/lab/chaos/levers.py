@@ -11,13 +11,17 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
-from skerry.lab.chaos.history import Outage
+import psutil
+
+from skerry.lab.chaos.history import Outage, workers_name
 from skerry.lab.control import Lab
-from skerry.lab.status import lab_status, leader_of
+from skerry.lab.crowd import crowd
+from skerry.lab.status import lab_status, leader_of, workers_of
 from skerry.runtime.errors import SkerryError, Unavailable
 
 MEND_WITHIN_S = 60.0
 LOOK_EVERY_S = 0.5
+CROWD_FOR_S = 10.0
 
 
 class Levers:
@@ -47,6 +51,25 @@ class Levers:
         os.kill(process.pid, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
         yield self._open[name].began
         await asyncio.to_thread(self._lab.kill if how == "kill" else self._lab.pause, name)
+
+    async def crowd(self, names: Sequence[str]) -> None:
+        """On a machine with no core to spare, the nodes start no workers even so."""
+        nodes = [node for site in self._lab.cluster["sites"] for node in site["nodes"]]
+        await asyncio.gather(*(crowd(n["api"], CROWD_FOR_S) for n in nodes if n["name"] in names))
+
+    async def strike_worker(self, name: str, how: Literal["kill", "pause"]) -> None:
+        """Its node must be rid of a frozen one by itself."""
+        (node,) = await asyncio.to_thread(self._lab.processes, name)
+        for worker in workers_of(node.pid)[:1] if node.pid else ():
+            self.outages.append(outage := Outage(workers_name(name), how, self._now()))
+            with contextlib.suppress(psutil.NoSuchProcess):
+                worker.send_signal(signal.SIGKILL if how == "kill" else signal.SIGSTOP)
+            while worker.is_running():
+                if self._now() > outage.began + MEND_WITHIN_S:
+                    worker.kill()
+                    raise Unavailable(f"{name} has kept a frozen worker for {MEND_WITHIN_S:g} s.")
+                await asyncio.sleep(LOOK_EVERY_S)
+            outage.ended = self._now()
 
     async def start(self, names: Sequence[str], rebooted: bool = False) -> None:
         await asyncio.to_thread(self._lab.start, *names, rebooted=rebooted)

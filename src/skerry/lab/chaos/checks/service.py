@@ -6,7 +6,17 @@ from collections.abc import Iterable
 
 from skerry.lab.bench.client import BROKEN, NOT_SENT
 from skerry.lab.chaos.checks.findings import Findings
-from skerry.lab.chaos.history import Call, Census, Change, Launch, Limit, Login, Read, Run
+from skerry.lab.chaos.history import (
+    Call,
+    Census,
+    Change,
+    Launch,
+    Limit,
+    Login,
+    Read,
+    Run,
+    workers_name,
+)
 
 ANSWER_WITHIN_S = 10.0
 RESUME_WITHIN_S = 1.0
@@ -61,11 +71,15 @@ class Service:
             return Spans((s for node in nodes for s in Spans(out[node]).spans), len(nodes) // 2 + 1)
 
         self._node_out = [[Spans(out[node]) for node in site.nodes] for site in run.sites]
+        # The loss of a worker excuses a broken connection to its node, and nothing else.
+        self._worker_out = [
+            [Spans(out.pop(workers_name(node), ())) for node in site.nodes] for site in run.sites
+        ]
         self._site_out = [without_majority(site.nodes) for site in run.sites]
         self._cut = [Spans(out[site.name]) for site in run.sites]
         split = self._site_out + self._cut + [without_majority(n) for n in run.regions.values()]
         self._split = Spans((a, b + HEAL_S) for spans in split for a, b in spans.spans)
-        self._any_fault = Spans((o.began, o.ended + HEAL_S) for o in run.outages)
+        self._any_fault = Spans((o.began, o.ended + HEAL_S) for o in run.outages if o.name in out)
 
     def take(self, call: Call, may_find_nothing: bool = False) -> None:
         """A cut site may refuse a listing of the fleet in which it finds nothing."""
@@ -78,6 +92,8 @@ class Service:
         is_late = call.answered - call.sent > ANSWER_WITHIN_S
         findings.counts["calls that took over 10 s"] += is_late
         if not self._run.knows_faults or self._node_out[call.site][call.node].touch(call):
+            return
+        if call.status == BROKEN and self._worker_out[call.site][call.node].touch(call):
             return
         if is_late or call.status in (NOT_SENT, BROKEN):
             findings.violation("answers", f"a healthy node did not answer in time: {call}")
