@@ -62,6 +62,9 @@ def test_a_burst_of_alike_servers_keeps_everybody_within_the_bound(fleet):
 
 
 def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet):
+    # Or it would be answered by the collector, which has the rows first.
+    near = [node.name for node in fleet.nodes("region-01")]
+    fleet.world.internet.partition([f"{READERS[-1]}/node-1"], near)
     acknowledged, worst_ms = burst(fleet, is_distinct=True), 0
     for number in range(15):
         fleet.tenant.at(SITE).launch(name=f"other-{number}").expect(202)
