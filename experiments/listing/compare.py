@@ -53,7 +53,7 @@ class Trial:
                 identity = Identity(group.kind, member.site, member.name)
                 if group.kind == "site":
                     self.endpoints[group.number] = world.add(identity, self._main)
-                elif design != "fan-out":
+                elif design != "fan-out" and member.keeps_index:
                     self.indexes.append(world.add(identity, self._main))
 
     def _time_processes(self) -> None:

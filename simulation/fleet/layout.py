@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres, site_position
 from skerry.net.topology import Group, Member
+from skerry.node.install.index_places import choose_index_regions
 
 
 @dataclass(frozen=True)
@@ -30,15 +31,18 @@ class Layout:
 
     def groups(self) -> list[Group]:
         groups = []
-        for number, centre in enumerate(region_centres(self.geography, self.regions), start=1):
-            region = f"region-{number:02}"
+        places = enumerate(region_centres(self.geography, self.regions), start=1)
+        centres = {f"region-{number:02}": centre for number, centre in places}
+        with_index = choose_index_regions([], centres)
+        for number, (region, centre) in enumerate(centres.items(), start=1):
+            index_nodes = self.index_nodes if region in with_index else 0
             sites = [
                 self._site(index + 1, region, centre)
                 for index in range(self.sites)
                 if index * self.regions // self.sites == number - 1
             ]
             members = tuple(
-                member(f"{region}/node-{n + 1}", sites[n % len(sites)].name, n < self.index_nodes)
+                member(f"{region}/node-{n + 1}", sites[n % len(sites)].name, n < index_nodes)
                 for n in range(self.region_replicas)
             )
             groups += [*sites, Group(region, "region", number, region, members, True, centre)]

@@ -12,6 +12,7 @@ from simulation.world.network import Weather
 from skerry.listing.protocol import PUSH
 from skerry.listing.rounds import ROUND_S
 from skerry.listing.routes import index_line
+from skerry.node.install import index_places
 
 SITE = "site-003"
 
@@ -161,3 +162,20 @@ def test_site_whose_connection_stalls_is_fed_by_another_replica_within_the_round
     hold_back_pushes(feeder, 1.6)
     assert worst_age_s(fleet, [collector], 3) < 2 * ROUND_S + 0.1
     assert subscriptions(fleet) == len(fleet.sites)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_regions_that_keep_no_index_use_the_nearest_and_outlive_it(make_fleet, monkeypatch, fault):
+    monkeypatch.setattr(index_places, "INDEX_REGIONS", 2)
+    monkeypatch.setattr(index_places, "FAR_MS", 1000)
+    fleet = make_fleet(sites=8, regions=4, replicas=1)
+    nodes = [node for region in fleet.regions for node in fleet.nodes(region)]
+    indexes = [node for node in nodes if node.program.listing]
+    assert len(indexes) == 4
+    fleet.servers = {site: fleet.tenant.at(site).boot(name=site) for site in fleet.sites}
+    fleet.world.run_for(5)
+    for node in indexes[:2]:
+        getattr(node, fault)()
+    assert worst_age_s(fleet, indexes[2:], 9) < 4.5
+    for site in fleet.sites:
+        assert len(fleet.tenant.at(site).list("complete=true").expect(200).json["servers"]) == 8

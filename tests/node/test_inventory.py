@@ -1,8 +1,10 @@
+import math
 from pathlib import Path
 
 import pytest
 
 from skerry.compute.orders import HostSpec
+from skerry.lab.geography import region_centres
 from skerry.net.topology import Topology
 from skerry.node.install.inventory import Inventory, Machine, Site
 from skerry.node.install.new_groups import plan_additions
@@ -134,3 +136,39 @@ def test_the_most_central_site_of_a_new_region_gets_its_pool():
     ]
     groups, _ = plan_additions([], [], Inventory(sites, nodes))
     assert [sites[0] for sites in Atlas(Topology(groups), str).regions.values()] == ["mid"]
+
+
+def regions_at(positions, first=0, naming=()):
+    """An inventory with one site in each region."""
+    sites, machines = [], []
+    for number, position in enumerate(positions, first):
+        site, region = f"s{number}", f"r{number}"
+        sites.append(Site(site, region, position))
+        for group, role in ((site, "site"), (region, "region")):
+            for n in (1, 2, 3):
+                is_named = number in naming and role == "region" and n == 1
+                address = f"{group}.example:{n}"
+                machines.append(
+                    Machine(f"{group}/node-{n}", role, site, address, keeps_index=is_named)
+                )
+    return Inventory(tuple(sites), tuple(machines))
+
+
+def index_positions(groups):
+    return [g.position for g in groups if any(member.keeps_index for member in g.members)]
+
+
+@pytest.mark.parametrize("count", [3, 15, 50, 150])
+def test_copies_of_the_index_stop_multiplying_and_stay_near_every_region(count):
+    centres = region_centres(1, count)
+    places = index_positions(plan_additions([], [], regions_at(centres))[0])
+    assert len(places) == min(count, 15)
+    ways = [min(math.dist(centre, place) for place in places) for centre in centres]
+    assert max(ways) < 60 and sum(ways) / count < 25
+
+
+def test_a_large_fleets_new_region_gets_an_index_only_if_it_is_far_unplaced_or_names_one():
+    groups, machines = plan_additions([], [], regions_at(region_centres(1, 20)))
+    later = regions_at([(1.0, 1.0), (500.0, 0.0), (510.0, 0.0), (), (2.0, 2.0)], 20, naming=[24])
+    added = plan_additions(groups, machines, later)[0]
+    assert index_positions(added) == [(500.0, 0.0), (), (2.0, 2.0)]

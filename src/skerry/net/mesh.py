@@ -2,8 +2,9 @@
 
 Everything here follows from the fleet map, so both ends of a link agree without being told. Two
 sites are joined at one node of each, its door to the other. Every node of a site is also joined to
-all members of its region, and to one member of each other region. Only sites of nearby regions are
-joined, so a site has about as many links in a fleet of any size (see journal/one-way-across.md).
+all members of its region, to the nearest index nodes, and to one member of each other region. Only
+sites of nearby regions are joined, so a site has about as many links in a fleet of any size (see
+journal/one-way-across.md).
 """
 
 from collections import Counter
@@ -62,9 +63,17 @@ class Mesh:
             *(name for name in topology.names_in(home.name) if name != self._name),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and is_near),
             *topology.names_in(home.region),
+            *(name for name in self._nearest_index if group_of(name) != home.region),
             *(name for region in regions for name in self.relays_in(region)[:1]),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and not is_near),
         ]
+
+    @cached_property
+    def _nearest_index(self) -> list[str]:
+        topology, own = self._topology, self._home.region
+        regions = topology.nearest(own, topology.regions()) if topology.find(own) else []
+        keepers = ([m.name for m in region.members if m.keeps_index] for region in regions)
+        return next(filter(None, keepers), [])
 
     @cached_property
     def _joined_regions(self) -> set[str]:

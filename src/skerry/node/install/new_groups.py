@@ -4,7 +4,10 @@ import math
 from collections import Counter, defaultdict
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from skerry.net.topology import Group, Member
+from skerry.node.install.index_places import choose_index_regions
 from skerry.node.install.inventory import GROUP_SIZES, Inventory, Machine, Site
 from skerry.runtime.errors import Conflict, Invalid
 
@@ -54,6 +57,7 @@ def plan_additions(
             added.append(
                 Group(region, "region", numbers["region"], region, members, not groups, centre)
             )
+    added = _with_indexes(groups, added)
     for number, site in enumerate(new_sites, numbers["site"] + 1):
         members = _members(site.name, nodes[site.name], is_region=False)
         added.append(Group(site.name, "site", number, site.region, members, False, site.position))
@@ -86,11 +90,25 @@ def _members(group: str, nodes: list[Machine], *, is_region: bool) -> tuple[Memb
     if len(nodes) not in GROUP_SIZES:
         kind = "region nodes" if is_region else "nodes"
         raise Invalid(f"{group} has {len(nodes)} {kind}, and needs 3 or 5.")
-    indexes = [node for node in nodes if node.keeps_index] or nodes[-INDEX_NODES:]
     return tuple(
-        Member(n.name, n.site, n.address, n.wan_address or n.address, is_region and n in indexes)
+        Member(n.name, n.site, n.address, n.wan_address or n.address, is_region and n.keeps_index)
         for n in nodes
     )
+
+
+def _with_indexes(groups: list[Group], regions: list[Group]) -> list[Group]:
+    """A new region that names no index node may be chosen to keep the index on its last nodes."""
+    keepers = [
+        g for g in groups + regions if not g.retired and any(m.keeps_index for m in g.members)
+    ]
+    others = {region.name: region.position for region in regions if region not in keepers}
+    chosen = choose_index_regions([keeper.position for keeper in keepers], others)
+
+    def with_index(region: Group) -> Group:
+        last = (replace(member, keeps_index=True) for member in region.members[-INDEX_NODES:])
+        return replace(region, members=(*region.members[:-INDEX_NODES], *last))
+
+    return [with_index(region) if region.name in chosen else region for region in regions]
 
 
 def most_central(sites: list[Site]) -> Site:
