@@ -1,6 +1,6 @@
 """What a server's life (launch, report, delete, report) costs a busy site's leader.
 
-    python -m benchmarks.lives [--per-s 2000] [--profile]
+    python -m benchmarks.lives [--per-s 2000] [--agent-a-host] [--profile]
 
 The fleet is the production code in the simulator, where work takes the CPU time that it really
 used; sockets, TLS and disks are left out. Calls enter at a follower, as they do at an API worker.
@@ -10,12 +10,17 @@ import argparse
 import cProfile
 import gc
 import pstats
+from functools import partial
 from unittest.mock import patch
 
 from benchmarks.busy_loop import BusyLoop
 from benchmarks.floods import is_served, p99_ms
 from simulation.fleet import Fleet, Layout
 from simulation.world import World
+from skerry.agent.agent import Agent
+from skerry.agent.fake import FakeHypervisor, Faults
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Identity, Topology
 from tests.api.things import SITE
 
 TENANTS = 50
@@ -37,16 +42,30 @@ def run(fleet, tenants, per_s, seconds):
     return launches
 
 
+def give_each_host_an_agent(fleet):
+    async def run_agent(spec, process):
+        rpc = Rpc(process.runtime, process.network, Topology(fleet.groups.values()))
+        return Agent(rpc, FakeHypervisor([spec], record=None, faults=Faults()))
+
+    fleet.agent(SITE).kill()
+    for spec in fleet.layout.host_specs(SITE):
+        fleet.world.add(Identity("agent", SITE, spec.name), partial(run_agent, spec)).start()
+    fleet.wait_until_serving()
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("--per-s", type=int, default=2000, help="lives a second")
     parser.add_argument("--seconds", type=float, default=3)
+    parser.add_argument("--agent-a-host", action="store_true", help="in place of one for the site")
     parser.add_argument("--profile", action="store_true", help="of the leader; work takes no time")
     options = parser.parse_args()
     hosts = {"hosts": 400, "host_vcpus": 144, "host_ram_mb": 589_824, "host_disk_gb": 4000}
     with patch("simulation.world.process.Loop", BusyLoop), World(seed=1) as world:
         gc.disable()
         fleet = Fleet(world, Layout(sites=1, **hosts)).start()
+        if options.agent_a_host:
+            give_each_host_an_agent(fleet)
         limits = {"instances": 10**5, "cores": 10**6, "ram": 10**9}
         tenants = [fleet.new_tenant(f"tenant-{n}", **limits) for n in range(TENANTS)]
         run(fleet, tenants, options.per_s, 2)
