@@ -1,7 +1,10 @@
 import pytest
 
+from skerry.runtime import long_work
 from skerry.store import transfer
+from skerry.store.files import ReplicaFiles
 from skerry.store.interface import Change
+from skerry.store.snapshot import read_snapshot
 from tests.store.group import TABLE
 
 pytestmark = pytest.mark.usefixtures("short_logs")
@@ -173,3 +176,27 @@ def test_a_view_shows_the_state_that_a_snapshot_brings(group):
     group.settle()
     assert installs(follower) == 1
     assert dict(view.scan(TABLE, b"u")) == group.values(leader)
+
+
+def test_a_snapshot_that_is_gathered_during_writes_holds_exactly_its_own_state(
+    group, short_logs, monkeypatch
+):
+    monkeypatch.setattr(long_work, "SLICE_ITEMS", 1)
+    made, prepare = [], ReplicaFiles.prepare
+
+    async def keep(files, pieces):
+        made.append(pieces := list(pieces))
+        await prepare(files, pieces)
+
+    monkeypatch.setattr(ReplicaFiles, "prepare", keep)
+    state, states = {}, {}
+    for n in range(400):
+        key, value = b"%d" % (n * 7 % 90), b"%d" % n * 20
+        if n % 4:
+            revision, state[TABLE + key] = group.do("put", key + b"=" + value), value
+        else:
+            revision, _ = group.do("delete", key), state.pop(TABLE + key, None)
+        states[int(revision)] = dict(state)
+    snapshots = [read_snapshot(b"".join(pieces)) for pieces in made]
+    assert len(snapshots) > 5
+    assert all(each.values == states[each.head.base.index] for each in snapshots)

@@ -17,7 +17,7 @@ from skerry.runtime.errors import SkerryError
 from skerry.store.files import ReplicaFiles
 from skerry.store.machine import Machine
 from skerry.store.raft import Raft
-from skerry.store.snapshot import Snapshot, SnapshotHead
+from skerry.store.snapshot import Snapshot, SnapshotHead, chunks_of, pieces_of
 from skerry.store.transfer import Exports, download
 
 # A log is compacted when it outgrows both this and its snapshot, which bounds the extra writing.
@@ -36,6 +36,8 @@ RETRY_S = 1.0
 # An attempt on a full disk takes whatever room the log had left, so it is made less often.
 DISK_RETRY_S = 5.0
 SWITCH_POLL_S = 0.02
+# A key starts with its table's name.
+PAST_EVERY_KEY = b"\xff"
 logger = logging.getLogger(__name__)
 
 
@@ -86,15 +88,16 @@ class Compaction:
         return self._files.log_bytes > limit
 
     def _capture(self) -> Snapshot:
-        tables = self._machine.tables
-        head = SnapshotHead(
+        return Snapshot(self._head(), self._machine.tables.values.copy())
+
+    def _head(self) -> SnapshotHead:
+        return SnapshotHead(
             self._rpc.group,
             self._raft.log.base_at(self._machine.applied),
             self._raft.state.term,
             self._machine.outcomes.highest_ms,
-            len(tables.values),
+            len(self._machine.tables.values),
         )
-        return Snapshot(head, tables.values.copy())
 
     def _start(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self._is_busy = True
@@ -115,10 +118,15 @@ class Compaction:
         self._is_busy, self._pinned, self.is_installing = False, math.inf, False
 
     async def _compact(self) -> None:
-        snapshot = self._capture()
-        self._pinned = snapshot.head.base.index
-        await self._files.prepare(snapshot.pieces(self._files.new_salt()))
-        self._raft.stable.rebase(snapshot.head.base)
+        head, pairs = self._head(), self._machine.tables.frozen().scan(b"", PAST_EVERY_KEY)
+        self._pinned = head.base.index
+        chunks = await self._runtime.long_work.collect("snapshot", chunks_of(pairs))
+        assert sum(map(len, chunks)) == head.keys, "the snapshot would not open"
+        # Each chunk is freed once it is written, and not all in one go.
+        drained = (chunks.pop() for _ in range(len(chunks)))
+        chunks.reverse()
+        await self._files.prepare(pieces_of(head, drained, self._files.new_salt()))
+        self._raft.stable.rebase(head.base)
         self._runtime.counts["store_snapshots_made"] += 1
         await self._switch()
 

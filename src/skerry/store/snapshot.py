@@ -1,6 +1,6 @@
 """A group's whole state at one index. The same bytes serve as a file, a transfer and a backup."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -31,19 +31,29 @@ class Snapshot(NamedTuple):
     values: dict[bytes, bytes]
 
     def pieces(self, salt: bytes) -> Iterator[bytes]:
-        """Small enough that making one on another thread does not hold up the event loop."""
-        writer = FrameWriter(salt)
-        yield writer.header(MAGIC) + writer.frame(self.head)
-        chunk: dict[bytes, bytes] = {}
-        size = 0
-        for key, value in self.values.items():
-            chunk[key] = value
-            size += len(key) + len(value)
-            if size >= CHUNK_BYTES:
-                yield writer.frame(chunk)
-                chunk, size = {}, 0
-        if chunk:
-            yield writer.frame(chunk)
+        return pieces_of(self.head, chunks_of(self.values.items()), salt)
+
+
+def chunks_of(pairs: Iterable[tuple[bytes, bytes]]) -> Iterator[dict[bytes, bytes]]:
+    chunk: dict[bytes, bytes] = {}
+    size = 0
+    for key, value in pairs:
+        chunk[key] = value
+        size += len(key) + len(value)
+        if size >= CHUNK_BYTES:
+            yield chunk
+            chunk, size = {}, 0
+    if chunk:
+        yield chunk
+
+
+def pieces_of(
+    head: SnapshotHead, chunks: Iterable[dict[bytes, bytes]], salt: bytes
+) -> Iterator[bytes]:
+    """Small enough that making one on another thread does not hold up the event loop."""
+    writer = FrameWriter(salt)
+    yield writer.header(MAGIC) + writer.frame(head)
+    yield from map(writer.frame, chunks)
 
 
 class SnapshotReader:
