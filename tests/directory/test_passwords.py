@@ -52,3 +52,14 @@ def test_a_storm_is_shed_and_remembered_logins_pass_through_it(world):
         assert await passwords.hash("afterwards")
 
     run(world, story)
+
+
+def test_a_slow_machine_refuses_new_users_before_hashing_has_used_up_their_time(fleet):
+    async def slowly(work, *arguments):
+        await asyncio.sleep(0.5)
+        return work(*arguments)
+
+    fleet.endpoint(fleet.admin.endpoint).runtime.offload = slowly
+    users = [{"user": {"name": f"user-{n}", "password": "a password"}} for n in range(60)]
+    calls = [fleet.admin.begin("POST", "/identity/v3/users", user) for user in users]
+    assert {call.result().status for call in calls} == {201, 429}

@@ -16,6 +16,8 @@ RANDOM_SECRET_COST = 1
 MAX_PASSWORD_CHARS = 4096
 MAX_HASHING = 2
 MAX_WAITING = 64
+# On a slow machine a full queue would use up a request's time, and its write would end in doubt.
+MAX_WAIT_S = 3.0
 MAX_WAITING_PER_ACCOUNT = 8
 MAX_REMEMBERED = 4096
 
@@ -24,7 +26,7 @@ class Passwords:
     def __init__(self, runtime: Runtime, cost: int = DEFAULT_COST) -> None:
         self._runtime, self._cost = runtime, cost
         self._threads = asyncio.Semaphore(MAX_HASHING)
-        self._running: dict[bytes, asyncio.Task[bytes]] = {}
+        self._running: dict[bytes, asyncio.Task[bytes | None]] = {}
         self._running_for: Counter[bytes] = Counter()
         # The stock client logs in for every command, so right answers are remembered, under a
         # key that never leaves this process.
@@ -56,16 +58,25 @@ class Passwords:
         if attempt not in self._running:
             is_full = len(self._running) >= MAX_WAITING
             if is_full or self._running_for[salt] >= MAX_WAITING_PER_ACCOUNT:
-                self._runtime.counts["logins_shed"] += 1
-                raise Overloaded("Too many passwords are being checked here. Try again shortly.")
+                raise self._overloaded()
             self._running_for[salt] += 1
             work = self._in_turn(attempt, password, salt, cost)
             self._running[attempt] = self._runtime.spawn(work, "hash a password")
-        return await asyncio.shield(self._running[attempt])
+        if (digest := await asyncio.shield(self._running[attempt])) is None:
+            raise self._overloaded()
+        return digest
 
-    async def _in_turn(self, attempt: bytes, password: str, salt: bytes, cost: int) -> bytes:
+    def _overloaded(self) -> Overloaded:
+        self._runtime.counts["logins_shed"] += 1
+        return Overloaded("Too many passwords are being checked here. Try again shortly.")
+
+    async def _in_turn(self, attempt: bytes, password: str, salt: bytes, cost: int) -> bytes | None:
+        now = self._runtime.clock.monotonic
+        too_late_at = now() + MAX_WAIT_S
         try:
             async with self._threads:
+                if now() > too_late_at:
+                    return None
                 self._runtime.counts["passwords_hashed"] += 1
                 return await self._runtime.offload(_scrypt, _utf8(password), salt, cost)
         finally:
