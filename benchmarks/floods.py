@@ -41,6 +41,8 @@ class Result(NamedTuple):
     name: str
     stall_ms: float
     status_p99_ms: float
+    # After the flood's first second, by when the node has seen what its calls cost.
+    later_p99_ms: float
     launch_p99_ms: float
     elections: int
     others_failed: int
@@ -179,6 +181,7 @@ def flood(name):
         name,
         1000 * max(node.loop.longest_turn_s for node in fleet.nodes(SITE)),
         p99_ms(statuses),
+        p99_ms(statuses[round(1 / STATUS_GAP_S) :]),
         p99_ms(launches),
         sum(node.runtime.counts["store_terms_led"] for node in nodes) - terms,
         sum(not is_served(call) for call in statuses + launches),
