@@ -27,8 +27,8 @@ def most_reads(monkeypatch):
         return asyncio.get_running_loop().timeline.steps
 
     def counting(scan):
-        def counted(*arguments):
-            for pair in scan(*arguments):
+        def counted(*arguments, **options):
+            for pair in scan(*arguments, **options):
                 reads[step()] += 1
                 yield pair
 

@@ -19,14 +19,33 @@ T = TypeVar("T")
 SLICE_S = 0.001
 # Simulated work takes no time, so only this ends its slices.
 SLICE_ITEMS = 1000
+# Anything longer was a pause of the whole process, which earns no longer rest.
+LONGEST_STEP_S = 0.05
+
+
+class _Lane:
+    """Lets one in at a time, each after a rest in proportion to the time that the last one took."""
+
+    def __init__(self, now: Callable[[], float]) -> None:
+        self._now, self._lock, self._rested_at = now, asyncio.Lock(), now()
+
+    @asynccontextmanager
+    async def enter(self, rest_factor: float) -> AsyncIterator[None]:
+        async with self._lock:
+            await asyncio.sleep(max(self._rested_at - self._now(), SLICE_S))
+            began = self._now()
+            try:
+                yield
+            finally:
+                ended = self._now()
+                self._rested_at = ended + rest_factor * min(ended - began, LONGEST_STEP_S)
 
 
 class LongWork:
     def __init__(self, now: Callable[[], float]) -> None:
         self._now = now
-        self._lane = asyncio.Lock()
+        self._slices, self._steps = _Lane(now), _Lane(now)
         self._owners: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        self._rested_at = now()
 
     async def collect(self, owner: str, items: Iterable[T | None]) -> list[T]:
         """Draw the items in slices, the first at once. None stands for a step that found nothing.
@@ -38,7 +57,7 @@ class LongWork:
         if has_more := self._slice(rest, found):
             async with self._of(owner):
                 while has_more:
-                    async with self._in_lane(1.0):
+                    async with self._slices.enter(1.0):
                         has_more = self._slice(rest, found)
         return found
 
@@ -60,25 +79,13 @@ class LongWork:
         return [item for _, item in kept]
 
     @asynccontextmanager
-    async def turn(self, owner: str, rest_factor: float = 1.0) -> AsyncIterator[None]:
-        """For one step that cannot be cut. The body must not await."""
-        async with self._of(owner), self._in_lane(rest_factor):
+    async def turn(self, owner: str, rest_factor: float) -> AsyncIterator[None]:
+        """For a step that cannot be cut, and must not await. Slices go on during its rest."""
+        async with self._of(owner), self._steps.enter(rest_factor):
             yield
 
     def _of(self, owner: str) -> asyncio.Lock:
         return self._owners.setdefault(owner, asyncio.Lock())
-
-    @asynccontextmanager
-    async def _in_lane(self, rest_factor: float) -> AsyncIterator[None]:
-        async with self._lane:
-            await asyncio.sleep(max(self._rested_at - self._now(), SLICE_S))
-            began = self._now()
-            try:
-                yield
-            finally:
-                ended = self._now()
-                # A pause of the whole process is no work, and earns no long rest.
-                self._rested_at = ended + rest_factor * min(ended - began, 50 * SLICE_S)
 
     def _slice(self, items: Iterator[T | None], found: list[T]) -> bool:
         now = self._now
