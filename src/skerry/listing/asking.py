@@ -1,24 +1,18 @@
 """A site's request to the nearest index node that can answer it well."""
 
-import math
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 from typing import NamedTuple, TypeVar
 
-from skerry.listing.protocol import CONFIRM, LOOK_UP, Answer
+from skerry.listing.protocol import LOOK_UP, Answer
 from skerry.listing.query import BOUND_MS
 from skerry.listing.rounds import RESEND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Group
-from skerry.runtime.errors import (
-    Forbidden,
-    OutcomeUnknown,
-    SkerryError,
-    Unauthenticated,
-    Unavailable,
-)
+from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unauthenticated, Unavailable
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -28,7 +22,7 @@ NO_ANSWER = (Unavailable, OutcomeUnknown, Unauthenticated, Forbidden)
 
 
 class Patience(NamedTuple):
-    """For the site's own region; another region is given twice as long."""
+    """For the site's own region; the others together are given twice as long."""
 
     timeout_s: float
     # How long a sound index may take.
@@ -50,8 +44,6 @@ class Indexes:
         self._rpc, self._clock = rpc, rpc.runtime.clock
         self._lines: list[tuple[str, list[str]]] | None = None
         self._waiting_on: Counter[str] = Counter()
-        # How many far regions have been dialled since a near index last answered, and when.
-        self._sought, self._sought_at = 0, -math.inf
         rpc.topology.watch(self._forget_lines)
 
     async def ask(
@@ -63,13 +55,17 @@ class Indexes:
         for place, (region, members) in enumerate(self._regions()):
             while members and (asked_at := self._clock.monotonic()) < ends_at:
                 timeout_s = ends_at - asked_at if place else patience.timeout_s
-                answer = await self._call(
-                    region, members, method, request, patience._replace(timeout_s=timeout_s)
-                )
-                if answer is None:
+                # Under loss a connection carries about 70 pages a second, so the nodes share them.
+                members = sorted(members, key=self._waiting_on.__getitem__)
+                self._waiting_on[first := members[0]] += 1
+                try:
+                    answer = await self._rpc.call_group(
+                        region, method, request, timeout_s, patience.hedge_after_s, members
+                    )
+                except NO_ANSWER:
                     break
-                if place < NEAR_REGIONS and not answer.is_outdated:
-                    self._sought = 0
+                finally:
+                    self._waiting_on[first] -= 1
                 if not answer.is_behind:
                     return Asked(answer, asked_at)
                 is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
@@ -90,38 +86,17 @@ class Indexes:
                 return await self._rpc.call_group(region, method, request, *patience, members)
         return None
 
-    async def _call(
-        self,
-        region: str,
-        members: list[str],
-        method: Method[Request, Answer],
-        request: Request,
-        patience: Patience,
-    ) -> Answer | None:
-        """Under loss one connection carries about 70 pages a second, so the nodes share them."""
-        members = sorted(members, key=self._waiting_on.__getitem__)
-        self._waiting_on[members[0]] += 1
-        try:
-            return await self._rpc.call_group(region, method, request, *patience, members)
-        except NO_ANSWER:
-            return None
-        finally:
-            self._waiting_on[members[0]] -= 1
-
     def _regions(self) -> Iterator[tuple[str, list[str]]]:
-        """The near ones, and then far ones that are connected, or the first to be dialled."""
-        yield from self._read_lines()[:NEAR_REGIONS]
-        far, now = self._read_lines()[NEAR_REGIONS:], self._clock.monotonic()
-        connected = [line for line in far if any(map(self._rpc.is_connected, line[1]))]
-        if far and not connected and now - self._sought_at > SILENT_S:
-            for member in far[self._sought % len(far)][1]:
-                self._rpc.runtime.spawn(self._dial(member), "seek a listing index")
-            self._sought, self._sought_at = self._sought + 1, now
-        yield from connected[:NEAR_REGIONS] or far[: self._sought <= 1]
-
-    async def _dial(self, member: str) -> None:
-        with suppress(SkerryError):
-            await self._rpc.call(member, CONFIRM, None, SILENT_S)
+        """The near ones, and then the next that this node has a link to and may find alive."""
+        rpc, lines = self._rpc, self._read_lines()
+        yield from lines[:NEAR_REGIONS]
+        far = (
+            (region, members)
+            for region, members in lines[NEAR_REGIONS:]
+            if any(map(rpc.is_connected, rpc.topology.names_in(region)))
+            and not all(map(rpc.is_down, members))
+        )
+        yield from islice(far, NEAR_REGIONS)
 
     def _stands_here(self, name: str) -> bool:
         member = self._rpc.topology.member(name)
