@@ -18,6 +18,7 @@ from skerry.lab.geography import round_trip_ms
 from skerry.listing import ListQuery, RegionListing, Showing, SiteListing, collection
 from skerry.listing.routes import index_line
 from skerry.mapper import Homes, replace
+from skerry.net.mesh import Mesh
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 
@@ -33,6 +34,8 @@ DETAILED = Showing(style_name(is_detailed=True, version=79, is_admin=False))
 class Trial:
     def __init__(self, design: str, sites: int, loss: float, seed: int, replicas: int = 1) -> None:
         self.design, self.scale = design, sites / 300
+        # Of the links that a node keeps open, only those to its index are a cost of listings.
+        Mesh.peers = property(lambda mesh: mesh._nearest_index * (mesh._home.kind == "site"))
         self.world = world = World(seed)
         self.wan = Wan(world, loss)
         self.load = Load(seed, sites, int(TENANTS * self.scale), int(SERVERS * self.scale))

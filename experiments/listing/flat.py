@@ -14,7 +14,6 @@ import gc
 from experiments.listing.compare import LAUNCHES_PER_S, PAGES_PER_S, SERVERS, Trial, _summary
 from skerry.listing import ListQuery
 from skerry.listing.kept import KeptRows
-from skerry.net.mesh import Mesh
 from skerry.node.install import index_places
 
 # Of the long-lived servers and of the pages, which keeps a run within one machine.
@@ -37,7 +36,6 @@ def main() -> None:
     gc.disable()
     # Only the streams and the pages are compared.
     KeptRows._follow = _nothing
-    Mesh.peers = property(lambda mesh: mesh._nearest_index if mesh._home.kind == "site" else [])
     if options.design == "every-region":
         index_places.INDEX_REGIONS = options.sites
     parts = max(round(options.sites / 300), 1) if options.design == "split" else 1
