@@ -10,6 +10,7 @@ import random
 import time
 from pathlib import Path
 
+import psutil
 import uvloop
 
 from experiments.listing.on_and_off import cpu_s
@@ -19,6 +20,11 @@ from skerry.lab.bench.workload import zipf
 
 # With the default seed, it holds no node of the region.
 SITE, OTHER_SITE = 3, 0
+
+
+def node_cpu_s(pid: int) -> float:
+    """With its API workers."""
+    return cpu_s([pid, *(child.pid for child in psutil.Process(pid).children(recursive=True))])
 
 
 async def main(options: argparse.Namespace) -> None:
@@ -58,15 +64,16 @@ async def main(options: argparse.Namespace) -> None:
     for rate in options.rates:
         for query in ("", f"&availability_zone={fleet.sites[SITE]['name']}"):
             await endpoint.open_ahead(100)
-            before = cpu_s([node["pid"]])
+            before = node_cpu_s(node["pid"])
             await asyncio.sleep(2)
-            idle, before = (cpu_s([node["pid"]]) - before) / 2, cpu_s([node["pid"]])
+            idle, before = (node_cpu_s(node["pid"]) - before) / 2, node_cpu_s(node["pid"])
             results, pages, began = [], [], time.monotonic()
             while (passed := time.monotonic() - began) < options.seconds:
                 due = int(passed * rate) - len(pages)
                 pages += (asyncio.create_task(page(query, results)) for _ in range(due))
                 await asyncio.sleep(0.001)
-            served, spent = len(results), cpu_s([node["pid"]]) - before - idle * options.seconds
+            served = len(results)
+            spent = node_cpu_s(node["pid"]) - before - idle * options.seconds
             await asyncio.gather(*pages)
             took, ages = (sorted(column) for column in zip(*results, strict=True))
             half, tail = len(took) // 2, len(took) * 99 // 100
