@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.listing import reuse
+from skerry.models.servers import Server
 
 NODE = "site-001/node-2"
 
@@ -97,3 +98,29 @@ def test_rows_are_the_same_when_the_endpoint_is_quiet_again_and_keeps_nothing(fl
     fleet.world.run_for(3)
     assert tenant.list().expect(200).json == busy
     assert (kept._renderings, kept._answers) == (None, {})
+
+
+def test_late_reply_does_not_hide_a_newer_row_of_a_reused_answer(fleet, tenant, monkeypatch):
+    monkeypatch.setattr(reuse, "REUSE_AT_LEAST_S", 60)
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    (old,) = fleet.leader("site-002").program.homes.local.query(Server).all()
+    renamed = {"server": {"name": "renamed"}}
+    fleet.tenant.at("site-002").put(f"/compute/v2.1/servers/{old.id}", renamed).expect(200)
+    fleet.world.run_for(2)
+    assert names(tenant) == ["near", "renamed"]
+    fleet[NODE].call(fleet[NODE].program.listing.note_write, old)
+    assert names(tenant) == ["near", "renamed"]
+
+
+def test_page_stays_full_when_a_reused_answers_rows_are_deleted(fleet, tenant, monkeypatch):
+    monkeypatch.setattr(reuse, "REUSE_AT_LEAST_S", 60)
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    monkeypatch.setattr(reuse, "SPARE_ROWS", 0)
+    doomed = [fleet.tenant.at("site-002").boot(name="doomed") for _ in range(4)]
+    fleet.world.run_for(2)
+    stop_feeding(fleet, "site-002")
+    for server_id in reversed(doomed):
+        assert names(tenant, "limit=1") == ["doomed"]
+        tenant.destroy(server_id).expect(204)
+        tenant.wait_for(server_id, "DELETED")
+    assert names(tenant, "limit=1") == ["near"]
