@@ -66,7 +66,7 @@ class SiteListing:
         self, caller: Caller, query: ListQuery, showing: Showing = AS_STORED
     ) -> MixedPage:
         require_reader(caller, query.project_id)
-        filters = check_query(query)
+        filters = self._check(query)
         self._assembly.reuse.count_page()
         page = await self._page_in_time(caller, query, filters, showing)
         if names := page.freshness.unavailable_sites:
@@ -158,6 +158,10 @@ class SiteListing:
             )
         return page
 
+    def _check(self, query: ListQuery) -> Filters:
+        """Every row that is searched for this site is of it, so none need be read to see that."""
+        return check_query(replace(query, site=None) if query.site == self._rpc.site else query)
+
     def _route(self, query: ListQuery) -> str:
         """What `_page` does while all is well."""
         if query.site == self._rpc.site:
@@ -189,8 +193,6 @@ class SiteListing:
     async def _from_site(self, wanted: Wanted, site: Group) -> MixedPage | None:
         caller, query, filters, after, _ = wanted
         if site.number == self._number:
-            # Every row here is of this site, so none needs to be read to see that.
-            filters = check_query(replace(query, site=None))
             found = await self._mirror.search(query, filters, after)
             if found is None:
                 return None
@@ -209,7 +211,7 @@ class SiteListing:
     async def _serve_site_page(self, _peer: Identity, request: PageRequest) -> SitePage:
         query = request.query
         require_reader(await self._tokens.authenticate(request.token), query.project_id)
-        found = await self._mirror.search(query, check_query(query), request.after)
+        found = await self._mirror.search(query, self._check(query), request.after)
         if found is None:
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
         return SitePage(self._codec.pack_servers(found.rows), found.is_all)

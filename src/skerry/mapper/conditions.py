@@ -5,6 +5,7 @@ Patterns run on RE2, in time linear in the text, so none can stall a node.
 
 import operator
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple, Self
 
 from skerry.runtime.errors import Invalid
@@ -15,19 +16,19 @@ MAX_PATTERN_MEMORY_BYTES = 256 << 10
 MAX_VALUES = 64
 
 _SPECIAL = frozenset("\\^$.|?*+()[]{}")
-# How each is written in a plan, and its test of a field's value against the wanted one.
-_TESTS: dict[str, tuple[str, Callable[[Any, Any], Any]]] = {
-    "eq": ("=", operator.eq),
-    "gt": (">", operator.gt),
-    "gte": (">=", operator.ge),
-    "lt": ("<", operator.lt),
-    "lte": ("<=", operator.le),
-    "in": ("in", lambda value, wanted: value in wanted),
-    "matches": ("matches", lambda value, pattern: pattern.matches(value)),
-    "has_all": ("has all of", lambda values, wanted: set(wanted).issubset(values)),
-    "has_any": ("has any of", lambda values, wanted: not set(wanted).isdisjoint(values)),
-    "lacks_all": ("lacks all of", lambda values, wanted: set(wanted).isdisjoint(values)),
-    "lacks_any": ("lacks any of", lambda values, wanted: not set(wanted).issubset(values)),
+# How each is written in a plan, and what makes a test of a field's value from the wanted one.
+_TESTS: dict[str, tuple[str, Callable[[Any], Callable[[Any], Any]]]] = {
+    "eq": ("=", lambda wanted: partial(operator.eq, wanted)),
+    "gt": (">", lambda bound: partial(operator.lt, bound)),
+    "gte": (">=", lambda bound: partial(operator.le, bound)),
+    "lt": ("<", lambda bound: partial(operator.gt, bound)),
+    "lte": ("<=", lambda bound: partial(operator.ge, bound)),
+    "in": ("in", lambda wanted: partial(operator.contains, wanted)),
+    "matches": ("matches", lambda pattern: pattern.matches),
+    "has_all": ("has all of", lambda wanted: set(wanted).issubset),
+    "has_any": ("has any of", lambda wanted: set(wanted).intersection),
+    "lacks_all": ("lacks all of", lambda wanted: set(wanted).isdisjoint),
+    "lacks_any": ("lacks any of", lambda wanted: set(wanted).difference),
 }
 
 
@@ -47,9 +48,9 @@ class Condition(NamedTuple):
         value = Pattern(value, field) if how == "matches" else value
         return cls(field.replace("__", "."), how, value)
 
-    def test(self) -> Callable[[Any], bool]:
-        read, holds, wanted = operator.attrgetter(self.field), _TESTS[self.how][1], self.value
-        return lambda record: holds(read(record), wanted)
+    def test(self) -> Callable[[Any], object]:
+        read, holds = operator.attrgetter(self.field), _TESTS[self.how][1](self.value)
+        return lambda record: holds(read(record))
 
     def __str__(self) -> str:
         return f"{self.field} {_TESTS[self.how][0]} {self.value!r}"

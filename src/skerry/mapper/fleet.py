@@ -141,7 +141,9 @@ class FleetQuery(Generic[R]):
             limit = MAX_PAGE_ROWS if number else min(size + 1, MAX_PAGE_ROWS)
             parts = [replace(part, limit=limit, marker=after) for part in self._parts]
             pages, order = await asyncio.gather(*map(read, parts)), parts[0]
-            rows, _ = await reader.in_slices(self._kept(row) for page in pages for row in page.rows)
+            rows = [row for page in pages for row in page.rows]
+            for test in self._tests:
+                rows, _ = await reader.in_slices(row if test(row) else None for row in rows)
             rows, after = order.cut(rows, [order.position_at(p.cursor) for p in pages if p.cursor])
             found += rows
             if after is None or len(found) >= size:
@@ -175,9 +177,6 @@ class FleetQuery(Generic[R]):
                 steps.append(f"test {' and '.join(map(str, tested))} there")
         steps += [f"merge {len(self._parts)} pages"] * (len(self._parts) > 1)
         return "; ".join(steps + ["test each row here"] * bool(self._tests)) or "read nothing"
-
-    def _kept(self, row: R) -> R | None:
-        return row if all(test(row) for test in self._tests) else None
 
     def _with(self, parts: tuple[Selection, ...], **fields: Any) -> Self:
         parts = tuple([replace(part, **fields) for part in parts])

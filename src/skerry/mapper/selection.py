@@ -7,6 +7,7 @@ creation. It breaks ties, and in the default order it is the whole position.
 
 import base64
 from collections.abc import Iterable
+from functools import lru_cache
 from operator import attrgetter
 from typing import Any, ClassVar, TypeVar
 
@@ -115,10 +116,15 @@ def id_bytes(record_id: str) -> bytes:
 
 def position_of(record: Any, sort: str) -> bytes:
     """Bytes that compare as the records do. In the default order it reads only the id."""
-    position = b""
-    for key in () if sort in BY_ID else sort.split(","):
-        value = getattr(record, key.removeprefix("-"))
-        is_number = isinstance(value, int)
-        packed = (value + 2**64).to_bytes(9) if is_number else (value or "").encode() + b"\0"
-        position += packed.translate(_INVERTED) if key[0] == "-" else packed
-    return position + id_bytes(record.id)
+    position = id_bytes(record.id)
+    for field, is_against in _keys_from_last(sort):
+        value = getattr(record, field)
+        key = (value + 2**64).to_bytes(9) if type(value) is int else (value or "").encode() + b"\0"
+        position = (key.translate(_INVERTED) if is_against else key) + position
+    return position
+
+
+@lru_cache(maxsize=64)
+def _keys_from_last(sort: str) -> list[tuple[str, bool]]:
+    keys = [] if sort in BY_ID else sort.split(",")
+    return [(key.removeprefix("-"), key[0] == "-") for key in reversed(keys)]

@@ -78,7 +78,9 @@ class _Search:
             found, marker = await self._named(fleet)
         else:
             page = await self._query(fleet).page(self._limit, self._after)
-            found, marker = [Listed(s, *page.age_of(s.id)) for s in page.rows], page.cursor
+            is_dated = wants_ages(self._request) or page.freshness.unavailable_sites
+            age_of = page.age_of if is_dated else lambda _: (page.freshness.age_ms, False)
+            found, marker = [Listed(s, *age_of(s.id)) for s in page.rows], page.cursor
         ports, late_ms = await fleet.in_slices(map(self._shown, found))
         ages = [listed.age_ms and listed.age_ms + late_ms for listed in found]
         aged = list(zip(ports, ages, strict=True))
