@@ -1,4 +1,4 @@
-"""Runs a group's side of the protocol at its leader, and carries its notes.
+"""Runs a group's side of the protocol at its leader.
 
 Each step is a transaction, and its notes follow the commit. A step that writes nothing and sends
 only advice needs none. The party is made anew for each spell of leadership, so a deposed leader's
@@ -9,24 +9,20 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import islice
 from typing import Generic, TypeVar
 
 from skerry.mapper import UNCONFIRMED, Homes, RecordChange, Transaction
 from skerry.models.directory import Project
-from skerry.net.rpc import Method, any_node
-from skerry.net.topology import Identity, group_of
 from skerry.quota import upgrade
+from skerry.quota.mail import Mail
 from skerry.quota.notes import Envelope
 from skerry.quota.step import Party, Step
 
 P = TypeVar("P", bound=Party)
 OVERLOAD_RETRY_S = 0.1
-
-# An id, by which a second copy is dropped, and the envelope.
-Post = tuple[int, Envelope]
-POST: Method[Post, None] = Method("quota.post", Post, None)
-TO_LEADER: Method[tuple[str, Post], None] = Method("quota.to_leader", tuple[str, Post], None)
-POSTS_REMEMBERED = 4096
+# Few enough that heartbeats and launches get their turns in between.
+STEPS_A_TURN = 8
 
 
 class Desk(Generic[P]):
@@ -35,12 +31,9 @@ class Desk(Generic[P]):
         self._party: P | None = None
         self._timers: dict[str, tuple[float, asyncio.TimerHandle]] = {}
         self._due: dict[str, None] = {}
-        self._inbox: list[tuple[str, Envelope]] = []
-        self._seen: dict[int, None] = {}
+        self._mail = Mail(homes, self._next_turn)
         self._is_turn_due = self._is_upgraded = False
         upgrade.serve_version(homes)
-        homes.rpc.receive(POST, self._receive, any_node)
-        homes.rpc.receive(TO_LEADER, lambda _, passed: self._take(*passed), homes.rpc.own_group)
         homes.watch(Project, self._note_deletions)
 
     @property
@@ -63,7 +56,7 @@ class Desk(Generic[P]):
         finally:
             for _, timer in self._timers.values():
                 timer.cancel()
-            self._party, self._timers, self._due, self._inbox = None, {}, {}, []
+            self._party, self._timers, self._due = None, {}, {}
 
     def wake_by(self, project_id: str, at: float = -math.inf) -> None:
         """No later than that, and not before the running transaction is over."""
@@ -83,7 +76,7 @@ class Desk(Generic[P]):
 
         def post(commit: asyncio.Future[None]) -> None:
             if not commit.cancelled() and commit.exception() is None:
-                self._post(step)
+                self._mail.send(step.mail)
 
         def confirm() -> None:
             # Under the same leader, an entry that commits proves that all before it have.
@@ -112,22 +105,6 @@ class Desk(Generic[P]):
             if change.stored.after is None and (project := change.before):
                 self.wake_by(project.id)
 
-    def _receive(self, peer: Identity, post: Post) -> None:
-        homes = self._homes
-        if homes.is_leader:
-            self._take(group_of(peer.name), post)
-        elif (leader := homes.leader) and leader != homes.rpc.name:
-            homes.rpc.send(leader, TO_LEADER, (group_of(peer.name), post))
-
-    def _take(self, sender: str, post: Post) -> None:
-        post_id, envelope = post
-        if self._homes.is_leader and post_id not in self._seen:
-            self._seen[post_id] = None
-            if len(self._seen) > POSTS_REMEMBERED:
-                self._seen = dict.fromkeys(list(self._seen)[POSTS_REMEMBERED // 2 :])
-            self._inbox.append((sender, envelope))
-            self._next_turn()
-
     def _next_turn(self) -> None:
         """All that comes up in one turn of the event loop shares one commit."""
         if not self._is_turn_due:
@@ -135,12 +112,14 @@ class Desk(Generic[P]):
             asyncio.get_running_loop().call_soon(self._take_turn)
 
     def _take_turn(self) -> None:
-        inbox, due = self._inbox, list(self._due)
-        self._is_turn_due, self._inbox, self._due = False, [], {}
-        for sender, envelope in inbox:
+        self._is_turn_due = False
+        for sender, envelope in self._mail.take(STEPS_A_TURN):
             self._run(envelope.project_id, partial(self._hear, sender, envelope))
-        for project_id in due:
+        for project_id in list(islice(self._due, STEPS_A_TURN)):
+            del self._due[project_id]
             self._wake(project_id)
+        if self._due or self._mail.is_waiting:
+            self._next_turn()
 
     def _hear(self, sender: str, envelope: Envelope, step: Step) -> None:
         self.party.receive(step, sender, envelope)
@@ -162,7 +141,7 @@ class Desk(Generic[P]):
 
         def finish(commit: asyncio.Future[object]) -> None:
             if not commit.cancelled() and commit.exception() is None and steps:
-                self._post(steps[0])
+                self._mail.send(steps[0].mail)
 
         commit = self._homes.write_now(transaction)
         commit.add_done_callback(finish)
@@ -176,9 +155,3 @@ class Desk(Generic[P]):
         for resumed, idle in steps[0].resumes.items():
             self.party.resume(resumed, idle)
             self._wake(resumed)
-
-    def _post(self, step: Step) -> None:
-        for group, envelope, is_urgent in step.mail:
-            self._runtime.counts["quota_notes"] += 1
-            post = self._runtime.random.getrandbits(63), envelope
-            self._homes.rpc.post(group, POST, post, is_urgent=is_urgent)

@@ -1,0 +1,81 @@
+"""Carries a group's quota notes to and from the others' leaders.
+
+Notes for one group share a post. Those that a launch waits for go at once and are read first. The
+rest linger while this process is short of CPU, and are the ones dropped if it falls far behind.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Iterator
+
+from skerry.mapper import Homes
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Identity, group_of
+from skerry.quota.notes import Envelope
+
+# An id, by which a second copy is dropped; whether it is urgent; and the envelopes.
+Post = tuple[int, bool, list[Envelope]]
+POST: Method[Post, None] = Method("quota.post", Post, None)
+TO_LEADER: Method[tuple[str, Post], None] = Method("quota.to_leader", tuple[str, Post], None)
+
+POSTS_REMEMBERED = 4096
+MAX_UNREAD = 8192
+MAX_ENVELOPES_A_POST = 64
+
+
+class Mail:
+    def __init__(self, homes: Homes, on_arrival: Callable[[], None]) -> None:
+        self._homes, self._runtime, self._on_arrival = homes, homes.runtime, on_arrival
+        self._urgent: deque[tuple[str, Envelope]] = deque(maxlen=MAX_UNREAD)
+        self._other: deque[tuple[str, Envelope]] = deque(maxlen=MAX_UNREAD)
+        self._outboxes: dict[bool, dict[str, list[Envelope]]] = {True: {}, False: {}}
+        self._seen: dict[int, None] = {}
+        homes.rpc.receive(POST, self._receive, any_node)
+        homes.rpc.receive(TO_LEADER, lambda _, passed: self._accept(*passed), homes.rpc.own_group)
+
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._urgent or self._other)
+
+    def take(self, most: int) -> Iterator[tuple[str, Envelope]]:
+        """One place is kept for the other notes, since they prevent urgent ones."""
+        for turn in range(most):
+            queue = self._other if turn == most - 1 and self._other else self._urgent or self._other
+            if queue:
+                yield queue.popleft()
+
+    def send(self, mail: list[tuple[str, Envelope, bool]]) -> None:
+        loop = asyncio.get_running_loop()
+        for group, envelope, is_urgent in mail:
+            if not (outbox := self._outboxes[is_urgent]):
+                if linger_s := 0 if is_urgent else self._runtime.strain.late_s:
+                    loop.call_later(linger_s, self._flush, is_urgent)
+                else:
+                    loop.call_soon(self._flush, is_urgent)
+            outbox.setdefault(group, []).append(envelope)
+        self._runtime.counts["quota_notes"] += len(mail)
+
+    def _flush(self, is_urgent: bool) -> None:
+        outbox, self._outboxes[is_urgent] = self._outboxes[is_urgent], {}
+        for group, envelopes in outbox.items():
+            for start in range(0, len(envelopes), MAX_ENVELOPES_A_POST):
+                post_id = self._runtime.random.getrandbits(63)
+                post = post_id, is_urgent, envelopes[start : start + MAX_ENVELOPES_A_POST]
+                self._homes.rpc.post(group, POST, post, is_urgent=is_urgent)
+
+    def _receive(self, peer: Identity, post: Post) -> None:
+        homes = self._homes
+        if homes.is_leader:
+            self._accept(group_of(peer.name), post)
+        elif (leader := homes.leader) and leader != homes.rpc.name:
+            homes.rpc.send(leader, TO_LEADER, (group_of(peer.name), post))
+
+    def _accept(self, sender: str, post: Post) -> None:
+        post_id, is_urgent, envelopes = post
+        if self._homes.is_leader and post_id not in self._seen:
+            self._seen[post_id] = None
+            if len(self._seen) > POSTS_REMEMBERED:
+                self._seen = dict.fromkeys(list(self._seen)[POSTS_REMEMBERED // 2 :])
+            queue = self._urgent if is_urgent else self._other
+            queue.extend((sender, envelope) for envelope in envelopes[:MAX_ENVELOPES_A_POST])
+            self._on_arrival()
