@@ -3,7 +3,6 @@ import pytest
 from skerry.runtime.errors import (
     Conflict,
     Forbidden,
-    Invalid,
     NoCapacity,
     OutcomeUnknown,
     Overloaded,
@@ -45,7 +44,7 @@ def test_a_handler_sees_who_first_asked_however_the_request_travelled(group):
 
 
 def test_an_unknown_procedure_is_refused(group):
-    with pytest.raises(Invalid, match="no procedure 'newer'"):
+    with pytest.raises(Unavailable, match="no procedure 'newer'"):
         group.do("newer")
 
 

@@ -73,6 +73,11 @@ class _Procedure(NamedTuple, Generic[Handler]):
     allow: Allow
 
 
+def _not_understood(group: str, error: Invalid) -> Unavailable:
+    """A procedure's own refusal comes as an outcome. This is 0.3.0's word for one that it lacks."""
+    return Unavailable(f"{group} cannot take this request yet. Nothing was done. {error}")
+
+
 class RoutingStore:
     def __init__(self, runtime: Runtime, rpc: Rpc, replica: Replica | None) -> None:
         self._runtime, self._rpc, self.replica = runtime, rpc, replica
@@ -120,6 +125,8 @@ class RoutingStore:
             except OutcomeUnknown:
                 await outlast(self._clock, deadline)
                 raise
+            except Invalid as error:
+                raise _not_understood(group, error) from None
             except Overloaded as error:
                 if not isinstance(present_ms := error.details.get("stamp_ms"), int):
                     raise
@@ -140,14 +147,20 @@ class RoutingStore:
             return run(replica.view, rpc.identity, argument)
         request = ReadRequest(name, argument, timeout_s * (1 - HOP_MARGIN))
         try:
-            return (await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)).unwrap()
+            outcome = await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)
         except OutcomeUnknown as error:
             raise Unavailable(f"Cannot read from {group}: {error}") from None
+        except Invalid as error:
+            raise _not_understood(group, error) from None
+        return outcome.unwrap()
 
     def _find(self, table: dict[str, _Procedure[Handler]], name: str, caller: Identity) -> Handler:
         procedure = table.get(name)
         if procedure is None:
-            raise Invalid(f"{self._rpc.name} has no procedure {name[:100]!r}. Is it up to date?")
+            raise Unavailable(
+                f"{self._rpc.name} has no procedure {name[:100]!r}, as it runs another version of "
+                "Skerry. Nothing was done."
+            )
         if not procedure.allow(caller):
             raise Forbidden(f"The certificate of {caller.name} does not allow {name}.")
         return procedure.run
@@ -180,6 +193,7 @@ class RoutingStore:
 
     async def _serve_write(self, peer: Identity, request: WriteRequest) -> Outcome:
         deadline = deadline_within(self._clock, request.timeout_s)
+        self._find(self._writes, request.name, peer)
         return await self._write_here(self._receiver(peer), peer, request, deadline)
 
     def _serve_forwarded(
