@@ -3,8 +3,9 @@
     skerry lab up --sites 20 --regions 3 --loss 1 && python benchmarks/cuts.py --dir lab
 
 First each site is cut in turn, and tenants that have no server there launch elsewhere. Then tenants
-lose their busiest site, and take all that they can at another. Exits with 1 if a launch of the
-first part was refused, or if a tenant passed its limit.
+lose their busiest site, and take all that they can at another. Last, new tenants launch a
+whole reserve at a cut site. Exits with 1 if a launch of the first part was refused, if a tenant
+passed its limit, or if a reserve could not all be launched.
 """
 
 import argparse
@@ -21,12 +22,14 @@ import uvloop
 
 from skerry.lab.bench.accounts import IMAGE_ID, flavor_id, open_project, prepare, set_quota
 from skerry.lab.bench.fleet import SERVERS, Fleet
+from skerry.lab.bench.workload import RAM_MB_PER_CORE
 from skerry.lab.control import Lab
 
 # Of each sort, for each cut.
 TENANTS = 4
+RESERVED_CUTS = 5
 SETTLE_S, INTO_CUT_S, AFTER_HEAL_S = 10, 1, 3
-BYSTANDER_CORES, LOSER_CORES = 100, 500
+BYSTANDER_CORES, LOSER_CORES, RESERVED_CORES = 100, 500, 24
 
 
 class Cuts:
@@ -38,7 +41,8 @@ class Cuts:
         self.access = await prepare(self.fleet)
         victims = self.random.sample(self.sites, min(most_cuts, len(self.sites)))
         blocked = await self.cut_bystanders(victims)
-        return blocked + await self.lose_the_busiest_site(victims[0])
+        blocked += await self.lose_the_busiest_site(victims[0])
+        return blocked + await self.launch_reserves(victims[:RESERVED_CUTS])
 
     async def cut_bystanders(self, victims):
         async def unused(_victim):
@@ -84,6 +88,34 @@ class Cuts:
                 f"a median of {median(own):g} of the {LOSER_CORES - size} spare: {sorted(own)}"
             )
         return sum(cores + vms > LOSER_CORES for cores, vms in zip(taken, sizes, strict=True))
+
+    async def launch_reserves(self, victims):
+        async def reserved(victim):
+            where = self.fleet, self.access, self.random.choice(self.sites)
+            project_id, token = await open_project(*where, next(self.numbers))
+            await set_quota(*where, project_id, BYSTANDER_CORES, BYSTANDER_CORES)
+            path = f"/fleet/v1/quotas/{project_id}/reserves/{self.fleet.sites[victim]['name']}"
+            size = {"instances": RESERVED_CORES, "cores": RESERVED_CORES}
+            body = {"reserve": size | {"ram": RESERVED_CORES * RAM_MB_PER_CORE}}
+            await self.fleet.insist(where[2], "PUT", path, self.access.admin_token, body, [200])
+            return token
+
+        here, elsewhere, refusals = [], [], Counter()
+        for victim in victims:
+            tokens = await asyncio.gather(*(reserved(victim) for _ in range(TENANTS)))
+            await asyncio.sleep(SETTLE_S)
+            async with self.cut(victim):
+                other = self.other_than(victim)
+                elsewhere += await asyncio.gather(*(self.take(t, other) for t in tokens))
+                refusals.update(await asyncio.gather(*(self.launch(t, other, 1) for t in tokens)))
+                here += await asyncio.gather(*(self.take(t, victim) for t in tokens))
+        print(
+            f"with {RESERVED_CORES} of {BYSTANDER_CORES} cores reserved, a new tenant launches "
+            f"{min(here)} to {max(here)} at the cut site and {min(elsewhere)} to {max(elsewhere)} "
+            f"at another, which then answers {dict(refusals)}"
+        )
+        both = zip(here, elsewhere, strict=True)
+        return sum(own < RESERVED_CORES or own + rest > BYSTANDER_CORES for own, rest in both)
 
     async def take(self, token, site):
         """The cores launched, in ever smaller VMs, until each size has been refused."""

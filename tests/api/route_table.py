@@ -308,5 +308,11 @@ CASES = [
     Case("admin", 200, "GET", f"/fleet/v1/groups/{SITE}"),
     Case("admin", 200, "GET", f"/fleet/v1/groups/{SITE}/audit"),
     Case("reader", 200, "GET", "/fleet/v1/quotas/{project}", stranger=403),
+    Case("reader", 200, "GET", "/fleet/v1/quotas/{project}/reserves", stranger=403),
+    Case("reader", 404, "GET", f"/fleet/v1/quotas/{{project}}/reserves/{SITE}", stranger=403),
+    Case("admin", 404, "DELETE", f"/fleet/v1/quotas/{{project}}/reserves/{SITE}"),
+    Case("admin", 200, "PUT", f"/fleet/v1/quotas/{{project}}/reserves/{SITE}",
+         {"reserve": {"instances": 1, "cores": 1, "ram": 512}}),
+    Case("admin", 200, "GET", f"/fleet/v1/groups/{SITE}/if-cut"),
 ]
 # fmt: on

@@ -139,14 +139,32 @@ def test_the_quota_at_a_cut_site_is_shown_as_perhaps_used_and_the_parts_make_the
     tenant = real.new_tenant("split", cores=100)
     tenant.boot("site-001", "c4")
     tenant.boot("site-002", "c8")
+    eventually(lambda: len(tenant.statuses("site-001")) == 2)
     real.lab.cut("site-002")
     console.log_in("site-001", **tenant.account)
     console.click('nav a[href="#quota"]')
     console.wait_for(".live .banner", "The use at site-002 is not known")
-    console.wait_for("tr", "site-002", "at most")
+    console.wait_for("tr", "site-002", "as of", "1 server, 8 cores")
     used, idle, silent, free = map(int, console.texts(".units .panel:first-child strong"))
-    assert (used, used + idle + silent + free) == (4, 100)
-    assert silent >= 8
+    assert (used, used + idle + silent + free) == (12, 100)
+
+
+@pytest.mark.slow
+def test_a_cut_sites_console_says_what_it_can_launch(real, console):
+    real.wait_until_healthy()
+    tenant = real.new_tenant("remote", cores=24)
+    (project,) = real.admin.get("/identity/v3/projects?name=remote").json["projects"]
+    body = {"reserve": {"instances": 8, "cores": 24, "ram": 98_304}}
+    real.admin.send("PUT", f"/fleet/v1/quotas/{project['id']}/reserves/site-004", body).expect(200)
+    tenant.boot("site-004", "c8")
+    console.log_in("site-004", **real.lab.cluster["admin"])
+    console.wait_for(".figure", "4 of 4")
+    real.lab.cut("site-004")
+    console.go("#group?name=site-004")
+    console.wait_for("tr", "remote", "16 cores", "1 server, 8 cores", "8 servers, 24 cores")
+    console.click('td a[href="#quota?project=remote"]')
+    console.wait_for(".live .banner", "The limit was last known to be 24 cores")
+    console.wait_for("tr", "site-004", "16 cores", "8 servers, 24 cores")
 
 
 @pytest.mark.slow

@@ -78,7 +78,8 @@ RIGHTS = {
     "monitoring.group": NODES | OPERATOR | ADMIN,
     "monitoring.survey": NODES | ADMIN,
     "quota.change_limits": NODES | ADMIN,
-    "quota.set_reserve": NODES | ADMIN,
+    "quota.set_reserve": NODES | OPERATOR | ADMIN,
+    "monitoring.headroom": NODES | OPERATOR | ADMIN,
     # For a user, within that user's roles.
     "directory.change": NODES | OPERATOR | USER,
     "compute.launch": NODES | USER,
@@ -97,8 +98,8 @@ RIGHTS = {
     "listing.look_up": NODES | USER,
     "listing.site_page": NODES | USER,
     "listing.poll": NODES | USER,
-    "quota.read_site": NODES | USER,
-    "quota.read_ledger": NODES | USER,
+    "quota.read_site": NODES | OPERATOR | USER,
+    "quota.read_ledger": NODES | OPERATOR | USER,
     # These check the user's password or credential themselves.
     "directory.countersign": NODES,
     "directory.change_password": NODES,

@@ -16,6 +16,7 @@ COMMANDS = {
     "group": ("skerry.cli.group:group", "Repair, resize, back up and restore a site or a region."),
     "host": ("skerry.cli.host:host", "Disable, drain, fence and evacuate hosts."),
     "site": ("skerry.cli.site:site", "Change a site's settings, or retire it."),
+    "quota": ("skerry.cli.quota:quota", "Reserve quota, and see what a cut site could launch."),
     "restart": ("skerry.cli.restart:restart", "Restart or upgrade nodes one at a time."),
     "rotate": ("skerry.cli.rotate:rotate", "Replace certificates and keys, with no restart."),
     "revoke": ("skerry.cli.rotate:revoke", "Bar machines or a whole site from the fleet."),

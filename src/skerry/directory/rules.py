@@ -24,6 +24,7 @@ from skerry.models.directory import (
     ServerGroup,
     User,
 )
+from skerry.models.quota import DEFAULT_LIMIT
 from skerry.net.topology import Group, Topology, group_of
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQuota
 
@@ -70,6 +71,8 @@ def vet(
                 rule(context, record, record is after and before is None)
         return after
     context.require("admin")
+    if isinstance(after, Project):
+        after = replace(after, limit=before.limit if isinstance(before, Project) else DEFAULT_LIMIT)
     match after:
         case User() | Project() | Grant():
             is_voiding = before is None or _voids_tokens(before, after)

@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from skerry.mapper import Record, model
+from skerry.models.size import Size
 from skerry.net.topology import Group
 
 MAX_PROPERTIES = 128
@@ -60,6 +61,8 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     tags: Tags = ()
     tokens_from: int = 0
     """Tokens issued from a state older than this sequence are void."""
+    limit: Size | None = None
+    """A copy of its ledger's, for a cut site to show. It decides nothing."""
 
     @property
     def unique_name(self) -> str:

@@ -1,7 +1,7 @@
 """An amount of quota. Rights are handed out, spent and returned in all three units together."""
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import asdict, astuple
 
 
 class Size(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -74,3 +74,8 @@ class Size(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """How many of this fit in the whole."""
         units = zip(astuple(whole), astuple(self), strict=True)
         return max(0, min([most, *(held // each for held, each in units if each > 0)]))
+
+
+def spelt_out(row: msgspec.Struct) -> dict[str, object]:
+    """For JSON: its fields, with each size's units by name."""
+    return {name: asdict(v) if isinstance(v, Size) else v for name, v in asdict(row).items()}

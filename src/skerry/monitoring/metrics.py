@@ -12,7 +12,9 @@ from msgspec import Struct
 
 from skerry.mapper import Homes
 from skerry.models.hosts import Host
+from skerry.models.size import Size
 from skerry.monitoring.access import Onlookers
+from skerry.monitoring.headroom import headrooms
 from skerry.monitoring.reports import Room
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
@@ -30,6 +32,7 @@ ALWAYS_COUNTED = (
     "quota_waits",
     "store_terms_led",
 )
+UNITS = (("instances", "instances", 1), ("cores", "cores", 1), ("ram_bytes", "ram_mb", 1 << 20))
 
 Labels = dict[str, str]
 # A request's method, route and status, and whether it waited for rights.
@@ -103,6 +106,7 @@ class Meter:
             families.append(Family(name, "gauge", [("", {}, float(value))]))
         if self._homes.rpc.identity.role == "site":
             families += self._requests()
+            families += await self._headroom() if self._homes.is_leader else []
         return sorted(families, key=lambda family: family.name)
 
     def _gauges(self) -> Iterator[tuple[str, float]]:
@@ -126,6 +130,24 @@ class Meter:
                 yield f"{name}_vcpus", shape.vcpus
                 yield f"{name}_ram_bytes", shape.ram_mb << 20
                 yield f"{name}_disk_bytes", shape.disk_gb << 30
+
+    async def _headroom(self) -> list[Family]:
+        """Only reserves get a series each, as there may be thousands of projects."""
+        homes = self._homes
+        rows = await homes.runtime.long_work.collect("metrics", headrooms(homes.local))
+        reserved = [row for row in rows if row.reserve]
+        idle = sum((row.idle for row in rows), Size())
+        short = sum(not (row.used + row.idle).covers(row.reserve) for row in reserved)
+        families = [Family("quota_reserves_short", "gauge", [("", {}, short)])]
+        for name, unit, scale in UNITS:
+            each = [
+                ("", {"project_id": row.project_id}, getattr(row.idle, unit) * scale)
+                for row in reserved
+            ]
+            total: tuple[str, Labels, float] = ("", {}, getattr(idle, unit) * scale)
+            families.append(Family(f"quota_if_cut_{name}", "gauge", [total]))
+            families.append(Family(f"quota_reserved_project_if_cut_{name}", "gauge", each))
+        return families
 
     def _requests(self) -> list[Family]:
         self.add_up()

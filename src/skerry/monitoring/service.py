@@ -7,6 +7,7 @@ from skerry.monitoring.audit.search import Searches
 from skerry.monitoring.audit.trail import Trail
 from skerry.monitoring.audit.witness import Witness
 from skerry.monitoring.books import serve_books
+from skerry.monitoring.headroom import serve_headroom
 from skerry.monitoring.metrics import Meter
 from skerry.monitoring.overview import RegionSurveyor
 from skerry.monitoring.reports import Reporter
@@ -25,3 +26,5 @@ class Monitoring:
         serve_books(homes)
         if homes.rpc.identity.role == "region":
             RegionSurveyor(homes, onlookers)
+        else:
+            serve_headroom(homes, tokens)

@@ -2,26 +2,28 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory import Tokens, project_region
-from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.directory import Tokens, log, project_region
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED, Ledger, NoticedRestore
 from skerry.models.size import Size
-from skerry.net.rpc import any_node
+from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
 from skerry.quota.desk import Desk
 from skerry.quota.ledger import Books, Ledgers, read_ledger
 from skerry.quota.step import Step
-from skerry.quota.usage import READ_LEDGER, Inquiry, LedgerView, Limits, ledger_view
+from skerry.quota.usage import READ_LEDGER, Inquiry, LedgerView, Limits, ledger_view, require
 from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 
 MAX_LIMIT = 2**31 - 1
+ROWS_A_TURN = 500
 # After a restore every ledger asks every site, so a new leader takes them one at a time.
 RECOUNT_GAP_S_PER_SITE = 0.001
 
@@ -48,10 +50,16 @@ class LimitChange(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReserveChange(msgspec.Struct, frozen=True, array_like=True):
-    token: str
+    token: str | None
     project_id: str
     site: str
-    reserve: Size
+    reserve: Size | None
+    """None changes nothing, and tells the site of its reserve again."""
+
+
+def check_reserve(reserve: Size) -> None:
+    if not (reserve.covers(NOTHING) and max(astuple(reserve)) <= MAX_LIMIT):
+        raise Invalid(f"Each part of a reserve must be from 0 to {MAX_LIMIT}. Nothing was changed.")
 
 
 SET_LIMITS: Procedure[LimitChange, Limits] = Procedure("quota.change_limits", LimitChange, Limits)
@@ -64,9 +72,32 @@ class RegionQuota:
         self._atlas = atlas = Atlas(homes.topology, partial(project_region, homes.topology))
         self._desk = Desk(homes, lambda: Ledgers(homes.group, atlas))
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
-        homes.serve_write(SET_RESERVE, self._set_reserve, any_node)
-        homes.serve_read(READ_LEDGER, self._read_ledger, any_node)
+        homes.serve_write(SET_RESERVE, self._set_reserve, nodes_and_operators)
+        homes.serve_read(READ_LEDGER, self._read_ledger, nodes_and_operators)
         homes.while_leading(partial(self._desk.lead, self._take_up))
+        homes.while_leading(self._publish_missing_limits)
+
+    async def _publish_missing_limits(self) -> None:
+        """Those set by version 0.3.0, or while this region's directory was being restored."""
+        homes, after = self._homes, ""
+        while rows := homes.local.query(Project).where(id__gt=after).limit(ROWS_A_TURN).all():
+            with suppress(SkerryError):
+                if upgrade.is_upgraded(homes.local) and not log.is_restoring(homes.local):
+                    if stale := [row.id for row in rows if self._is_unpublished(homes.local, row)]:
+                        await homes.write_now(partial(self._publish, stale))
+                    after = rows[-1].id
+            await asyncio.sleep(upgrade.ASK_EVERY_S)
+
+    def _is_unpublished(self, reader: Reader, project: Project) -> bool:
+        is_homed_here = self._atlas.ledger_of(project.id) == self._homes.group
+        return is_homed_here and read_ledger(reader, project.id).limit != project.limit
+
+    def _publish(self, project_ids: list[str], tx: Transaction) -> None:
+        origin = self._homes.topology.group(self._homes.group).number
+        for project in filter(None, (tx.get(Project, project_id) for project_id in project_ids)):
+            if self._is_unpublished(tx, project) and not log.is_restoring(tx):
+                limit = read_ledger(tx, project.id).limit
+                log.append(tx, origin, Project, (project.id,), replace(project, limit=limit))
 
     async def _take_up(self) -> None:
         homes = self._homes
@@ -90,6 +121,7 @@ class RegionQuota:
             ledger.project_id
             for ledger in tx.query(Ledger)
             if ledger.is_counting
+            or ledger.reserves
             or ledger.enforced != ledger.limit
             or ledger.incarnation < tx.restored_at
             or not ledger.limit.covers(ledger.out)
@@ -102,19 +134,20 @@ class RegionQuota:
         def edit(books: Books) -> None:
             books.set_limit(change.applied_to(books.ledger.limit))
 
-        return Limits.of(self._change(tx, change.project_id, edit))
+        ledger = self._change(tx, change.project_id, edit)
+        self._publish([change.project_id], tx)
+        return Limits.of(ledger)
 
     def _set_reserve(self, tx: Transaction, change: ReserveChange) -> None:
-        self._tokens.check(change.token).require("admin")
-        if not self._atlas.is_site(change.site):
-            raise NotFound(f"There is no site {change.site[:100]!r}.")
-        if not (change.reserve.covers(NOTHING) and max(astuple(change.reserve)) <= MAX_LIMIT):
-            raise Invalid(f"Each part of a reserve must be from 0 to {MAX_LIMIT}.")
-        self._change(
-            tx,
-            change.project_id,
-            lambda b: b.set_reserve(change.site, change.reserve),
-        )
+        require(self._tokens, tx, change.token, "admin")
+        site, size = change.site, change.reserve
+        if not self._atlas.is_site(site):
+            raise NotFound(f"There is no site {site[:100]!r}.")
+        if size is None:
+            self._change(tx, change.project_id, Books.remind)
+        else:
+            check_reserve(size)
+            self._change(tx, change.project_id, lambda books: books.set_reserve(site, size))
 
     def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
         self._require_project(tx, project_id)
@@ -135,7 +168,7 @@ class RegionQuota:
         return books.ledger
 
     def _read_ledger(self, reader: Reader, inquiry: Inquiry) -> LedgerView:
-        self._tokens.check(inquiry.token).require("reader", inquiry.project_id)
+        require(self._tokens, reader, inquiry.token, "reader", inquiry.project_id)
         self._require_project(reader, inquiry.project_id)
         return ledger_view(reader, inquiry.project_id)
 

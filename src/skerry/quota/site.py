@@ -1,44 +1,26 @@
 """The quota service of a site's node: what transactions spend, and what the API asks."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Callable
 from functools import partial
-from typing import TypeVar
 
 from skerry.directory import Caller, Tokens, project_region
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.models.directory import Project
 from skerry.models.quota import DEFAULT_LIMIT, NOTHING, Rights
 from skerry.models.size import Size
-from skerry.net.rpc import any_node
+from skerry.net.rpc import nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
 from skerry.quota.desk import Desk
 from skerry.quota.holder import Holder
 from skerry.quota.policy import Policy
-from skerry.quota.region import SET_LIMITS, SET_RESERVE, LimitChange, ReserveChange
+from skerry.quota.region import SET_LIMITS, LimitChange
 from skerry.quota.rights import read_rights
 from skerry.quota.step import Site
-from skerry.quota.usage import (
-    READ_LEDGER,
-    READ_SITE,
-    Holding,
-    Inquiry,
-    LedgerView,
-    Limits,
-    Usage,
-    site_view,
-    survey,
-)
-from skerry.runtime.errands import deadline_within
-from skerry.runtime.errors import OutcomeUnknown, SkerryError
+from skerry.quota.usage import CHECK_EVERY_S, READ_SITE, Inquirer, Limits, Usage, site_view, watch
+from skerry.runtime.errors import OutcomeUnknown
 
-T = TypeVar("T")
-
-CHECK_EVERY_S = 0.1
-# Leaves time for a survey of the holders.
-LEDGER_TIMEOUT_S = 3.0
 ROWS_A_TURN = 100
 
 
@@ -51,7 +33,7 @@ class SiteQuota:
         self._atlas = Atlas(homes.topology, ledger_of, homes.rpc.is_out_of_reach)
         site = Site(homes.group, self._atlas, Policy(), homes.runtime, knows_its_use)
         self._desk: Desk[Holder] = Desk(homes, lambda: Holder(site, self._desk.wake_by))
-        homes.serve_read(READ_SITE, partial(site_view, tokens, homes.group), any_node)
+        homes.serve_read(READ_SITE, partial(site_view, tokens, homes.group), nodes_and_operators)
         homes.while_leading(partial(self._desk.lead, self._take_up))
 
     def spend(self, tx: Transaction, project_id: str, size: Size) -> None:
@@ -93,21 +75,17 @@ class SiteQuota:
         used = former | {rights.project_id: rights.used for rights in reader.query(Rights)}
         return {project_id: size for project_id, size in used.items() if size}
 
-    async def ledger(self, caller: Caller, project_id: str) -> LedgerView:
+    def inquirer(self, caller: Caller, project_id: str) -> Inquirer:
         caller.require("reader", project_id)
-        region, inquiry = self._atlas.ledger_of(project_id), Inquiry(caller.token, project_id)
-        return await self._homes.read(region, READ_LEDGER, inquiry, LEDGER_TIMEOUT_S)
+        return Inquirer(self._homes, self._atlas, caller.token, project_id)
 
     async def limits(self, caller: Caller, project_id: str) -> Limits:
-        return (await self.ledger(caller, project_id)).limits
-
-    async def holding(self, caller: Caller, project_id: str, site: str) -> Holding:
-        return (await self._homes.read(site, READ_SITE, Inquiry(caller.token, project_id))).holding
+        return (await self.inquirer(caller, project_id).ledger()).limits
 
     async def show(self, caller: Caller, project_id: str) -> Usage:
         """The limits, and what each holder uses and has idle. It asks every one of them."""
-        ledger = await self.ledger(caller, project_id)
-        return await survey(self._homes, self._atlas, Inquiry(caller.token, project_id), ledger)
+        inquirer = self.inquirer(caller, project_id)
+        return await inquirer.survey(await inquirer.ledger())
 
     async def set_limits(
         self,
@@ -128,7 +106,8 @@ class SiteQuota:
         limits = await self._homes.write(region, SET_LIMITS, change)
         if limits.is_pending:
             read = partial(self.limits, caller, project_id)
-            limits = await self._await(read, lambda found: not found.is_pending) or limits
+            clock = self._homes.runtime.clock
+            limits = await watch(clock, read, lambda found: not found.is_pending) or limits
         if limits.is_pending:
             sites = limits.blocked_by or (region,)
             raise OutcomeUnknown(
@@ -138,36 +117,6 @@ class SiteQuota:
                 sites=list(sites),
             )
         return limits
-
-    async def set_reserve(self, caller: Caller, project_id: str, site: str, reserve: Size) -> None:
-        """Return once the site holds that much, and keeps it. No reserve is one of nothing."""
-        caller.require("admin")
-        change = ReserveChange(caller.token, project_id, site, reserve)
-        await self._homes.write(self._atlas.ledger_of(project_id), SET_RESERVE, change)
-
-        def is_held(holding: Holding) -> bool:
-            return holding.reserve == reserve and (holding.used + holding.idle).covers(reserve)
-
-        holding = await self._await(partial(self.holding, caller, project_id, site), is_held)
-        if holding is None or not is_held(holding):
-            cause = "the rest of the quota is in use or out of reach" if holding else "it is silent"
-            raise OutcomeUnknown(
-                f"The reserve is recorded, but {site} does not hold it yet, as {cause}. It takes "
-                "effect by itself once that changes.",
-                sites=[site],
-            )
-
-    async def _await(
-        self, read: Callable[[], Awaitable[T]], is_done: Callable[[T], bool]
-    ) -> T | None:
-        """The last reading before it was done, or the time ran out."""
-        clock, found = self._homes.runtime.clock, None
-        deadline = deadline_within(clock)
-        while clock.monotonic() + CHECK_EVERY_S < deadline and not (found and is_done(found)):
-            await asyncio.sleep(CHECK_EVERY_S)
-            with suppress(SkerryError):
-                found = await read()
-        return found
 
     async def _take_up(self) -> None:
         """Find the rights of deleted projects, a restore's inherited use, and unfilled reserves."""

@@ -1,20 +1,31 @@
 """A project's limits and use, as the API and operators see them. Reading them moves no rights."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import astuple
 
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader
+from skerry.models.directory import Role
 from skerry.models.quota import NOTHING, UNLIMITED, Account, Ledger, Pair
 from skerry.models.size import Size
+from skerry.net.rpc import operators
 from skerry.quota.atlas import Atlas
 from skerry.quota.ledger import read_ledger, uncounted_sites
 from skerry.quota.rights import read_rights
-from skerry.runtime.errors import SkerryError
+from skerry.runtime import Clock
+from skerry.runtime.errands import deadline_within
+from skerry.runtime.errors import Forbidden, SkerryError
 
-SITE_TIMEOUT_S = 1.5
+T = TypeVar("T")
+
+CHECK_EVERY_S = 0.1
+# These leave time to fill the gaps from a listing.
+LEDGER_TIMEOUT_S, SITE_TIMEOUT_S = 3.0, 1.5
 
 
 class Limits(msgspec.Struct, frozen=True):
@@ -32,7 +43,7 @@ class Limits(msgspec.Struct, frozen=True):
 
     @classmethod
     def of(cls, ledger: Ledger, blocked_by: tuple[str, ...] = ()) -> "Limits":
-        return cls(_shown(ledger.limit), _shown(ledger.enforced), blocked_by)
+        return cls(shown(ledger.limit), shown(ledger.enforced), blocked_by)
 
 
 class Holding(msgspec.Struct, frozen=True):
@@ -40,8 +51,13 @@ class Holding(msgspec.Struct, frozen=True):
     used: Size
     idle: Size
     is_unavailable: bool = False
-    """If so, all that it may hold is shown as used, since it may have been."""
     reserve: Size = NOTHING
+    age_ms: int | None = 0
+    """None if nothing is known of it."""
+
+    @property
+    def held(self) -> Size:
+        return self.used + self.idle
 
 
 class Usage(msgspec.Struct, frozen=True):
@@ -49,6 +65,8 @@ class Usage(msgspec.Struct, frozen=True):
     unassigned: Size
     """What the ledger has not minted; -1 if unlimited."""
     holdings: list[Holding]
+    unaccounted: Size = NOTHING
+    """Minted, and in none of the holdings: on its way, or at a silent site and perhaps in use."""
 
     @property
     def used(self) -> Size:
@@ -60,7 +78,7 @@ class Usage(msgspec.Struct, frozen=True):
 
 
 class Inquiry(msgspec.Struct, frozen=True, array_like=True):
-    token: str
+    token: str | None
     project_id: str
 
 
@@ -95,52 +113,82 @@ def ledger_view(reader: Reader, project_id: str) -> LedgerView:
     return LedgerView(limits, ledger.out, unassigned, ledger.reserves, sites, is_unsure)
 
 
+def require(tokens: Tokens, reader: Reader, token: str | None, role: Role, *project: str) -> None:
+    """A token of None stands for the asker's operator certificate."""
+    if token is not None:
+        tokens.check(token).require(role, *project)
+    elif not operators(reader.peer):
+        raise Forbidden("This needs a token or an operator's certificate.")
+
+
 def site_view(tokens: Tokens, site: str, reader: Reader, inquiry: Inquiry) -> SiteView:
-    tokens.check(inquiry.token).require("reader", inquiry.project_id)
+    require(tokens, reader, inquiry.token, "reader", inquiry.project_id)
     rights = read_rights(reader, inquiry.project_id)
     pairs = reader.query(Pair).where(project_id=inquiry.project_id)
     holding = Holding(site, rights.used, rights.idle, reserve=rights.reserve)
     return SiteView(holding, list(dict.fromkeys(pair.peer for pair in pairs if pair.paid)))
 
 
-async def survey(homes: Homes, atlas: Atlas, inquiry: Inquiry, ledger: LedgerView) -> Usage:
-    """Read the ledger's sites, and whomever they paid."""
-    found: dict[str, Holding | None] = {}
+class Inquirer:
+    """Asks about one project, from any process of the fleet."""
 
-    async def read(site: str) -> None:
-        try:
-            view = await homes.read(site, READ_SITE, inquiry, SITE_TIMEOUT_S)
-        except SkerryError:
-            return
-        found[site] = view.holding
-        await read_all(view.peers)
+    def __init__(self, homes: Homes, atlas: Atlas, token: str | None, project_id: str) -> None:
+        self._homes, self._atlas, self._inquiry = homes, atlas, Inquiry(token, project_id)
+        self.region = atlas.ledger_of(project_id)
 
-    async def read_all(sites: list[str]) -> None:
-        new = [site for site in dict.fromkeys(sites) if site not in found and atlas.is_site(site)]
-        found.update(dict.fromkeys(new))
-        await asyncio.gather(*map(read, new))
+    async def ledger(self) -> LedgerView:
+        return await self._homes.read(self.region, READ_LEDGER, self._inquiry, LEDGER_TIMEOUT_S)
 
-    def unseen() -> Size:
-        return ledger.out.beyond(sum((h.used + h.idle for h in found.values() if h), NOTHING))
+    async def site(self, name: str) -> SiteView:
+        return await self._homes.read(name, READ_SITE, self._inquiry, SITE_TIMEOUT_S)
 
-    await read_all(ledger.sites)
-    holders = [site for site, holding in found.items() if holding is None]
-    if ledger.asks_everybody or (
-        unseen() and (holders or not all(map(atlas.is_site, filter(None, ledger.sites))))
-    ):
-        # A site that is silent or retired cannot say whom it paid.
-        await read_all(atlas.sites())
-    holdings, left = [], unseen()
-    for site, holding in sorted(found.items()):
-        if holding is None and (left or site in holders):
-            holding, left = (
-                Holding(site, left, NOTHING, True, ledger.reserves.get(site, NOTHING)),
-                NOTHING,
-            )
-        if holding and (holding.used or holding.idle or holding.reserve or holding.is_unavailable):
-            holdings.append(holding)
-    return Usage(ledger.limits, ledger.unassigned, holdings)
+    async def survey(self, ledger: LedgerView, is_thorough: bool = True) -> Usage:
+        """Read the ledger's sites, and whomever they paid.
+
+        A silent site cannot say whom it paid. Only a thorough survey then asks every site.
+        """
+        atlas, found = self._atlas, dict[str, Holding | None]()
+
+        async def read(site: str) -> None:
+            with suppress(SkerryError):
+                view = await self.site(site)
+                found[site] = view.holding
+                await read_all(view.peers)
+
+        async def read_all(sites: list[str]) -> None:
+            new = [s for s in dict.fromkeys(sites) if s not in found and atlas.is_site(s)]
+            found.update(dict.fromkeys(new))
+            await asyncio.gather(*map(read, new))
+
+        def unseen() -> Size:
+            return ledger.out.beyond(sum((h.held for h in found.values() if h), NOTHING))
+
+        await read_all(ledger.sites)
+        silent = [site for site, holding in found.items() if holding is None]
+        has_gaps = (is_thorough and silent) or any(map(atlas.is_retired, ledger.sites))
+        if ledger.asks_everybody or (has_gaps and unseen()):
+            await read_all(atlas.sites())
+        holdings, left = [], unseen()
+        for site, holding in sorted(found.items()):
+            if holding is None and (left or site in silent):
+                reserve = ledger.reserves.get(site, NOTHING)
+                holdings.append(Holding(site, NOTHING, NOTHING, True, reserve, age_ms=None))
+            elif holding and (holding.held or holding.reserve):
+                holdings.append(holding)
+        return Usage(ledger.limits, ledger.unassigned, holdings, left)
 
 
-def _shown(limit: Size) -> Size:
+async def watch(
+    clock: Clock, read: Callable[[], Awaitable[T]], is_done: Callable[[T], bool]
+) -> T | None:
+    """The last reading before it was done, or the time ran out."""
+    found, deadline = None, deadline_within(clock)
+    while clock.monotonic() + CHECK_EVERY_S < deadline and not (found and is_done(found)):
+        await asyncio.sleep(CHECK_EVERY_S)
+        with suppress(SkerryError):
+            found = await read()
+    return found
+
+
+def shown(limit: Size) -> Size:
     return Size(*(-1 if amount >= UNLIMITED else amount for amount in astuple(limit)))

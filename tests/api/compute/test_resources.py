@@ -27,7 +27,8 @@ def test_usage_counts_every_site_or_says_that_it_cannot(fleet):
     url = f"{COMPUTE}/os-quota-sets/{tenant.project_id}/detail"
     assert tenant.get(url).json["quota_set"]["cores"] == {"limit": 20, "in_use": 6, "reserved": 0}
     fleet.cut("site-003")
-    assert b"site-003" in tenant.get(url).expect(503).body
+    assert b"site-003" in tenant.get(f"{url}?complete=true").expect(503).body
+    assert tenant.get(url).expect(200).headers["skerry-unavailable-sites"] == "1"
 
 
 def test_a_generated_key_pair_matches_and_its_secret_is_shown_once(fleet):

@@ -2,14 +2,14 @@
 
 from typing import Any
 
+from skerry.api.compute.ages import AGE_PARAMETERS
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query
-from skerry.api.compute.server_view import age_headers
+from skerry.api.compute.quota_use import KnownUse, known_use, use_response
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.directory.rules import MAX_KEY_PAIRS_PER_USER, MAX_SERVER_GROUPS_PER_PROJECT
-from skerry.mapper.ages import Freshness
 from skerry.models.directory import MAX_PROPERTIES
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
@@ -17,8 +17,6 @@ from skerry.quota.usage import Limits
 from skerry.runtime.errors import Invalid, Unavailable
 
 UNLIMITED = -1
-# Use is read at every site that holds rights, or not at all.
-_EXACT = Freshness()
 _SETTABLE = {"instances": "instances", "cores": "cores", "ram": "ram_mb"}
 
 
@@ -31,13 +29,15 @@ class _Whose(Fields):
     project_id: Text | None = None
     # Nothing is ever reserved, so counting reservations or not gives the same answer.
     reserved: Text | None = None
+    freshness: Text | None = None
+    complete: Text | None = None
 
 
 def add_routes(routes: ComputeRoutes) -> None:
     path = "/os-quota-sets/{project}"
     # Each user may use all of the project's limits, so they are also the answer for a user.
     routes.add("GET", path, show, Access.READER, takes=("user_id",))
-    routes.add("GET", path + "/detail", show_usage, Access.READER)
+    routes.add("GET", path + "/detail", show_usage, Access.READER, takes=AGE_PARAMETERS)
     routes.add("GET", path + "/defaults", show_defaults, Access.READER)
     routes.add("PUT", path, update, Access.ADMIN)
     routes.add("DELETE", path, reset, Access.ADMIN)
@@ -57,12 +57,15 @@ async def show_defaults(call: Call) -> Response:
 
 async def show_usage(call: Call) -> Response:
     project_id = call.request.params["project"]
-    limits, used = await _usage(call, project_id)
+    found, used = await _usage(call, project_id)
+    limits = found.usage.limits
     rows = {
         name: {"limit": limit, "in_use": used.get(name, 0), "reserved": 0}
         for name, limit in _quota_set(call, limits.enforced).items()
     }
-    return _reply(rows | {"id": project_id}, limits, age_headers(_EXACT))
+    reply = use_response(call.request, {"quota_set": rows | {"id": project_id}}, found)
+    reply.headers |= _pending(limits)
+    return reply
 
 
 async def update(call: Call) -> Response:
@@ -91,14 +94,14 @@ async def reset(call: Call) -> Response:
 async def show_limits(call: Call) -> Response:
     whose = query(call.request, _Whose)
     project_id = whose.tenant_id or whose.project_id or call.request.caller.project_id
-    limits, used = await _usage(call, project_id)
-    quota_set = _quota_set(call, limits.enforced)
+    found, used = await _usage(call, project_id)
+    quota_set = _quota_set(call, found.usage.limits.enforced)
     absolute = {
         label: quota_set[name] for label, name in _LIMIT_LABELS.items() if name in quota_set
     } | {label: used.get(name, 0) for label, name in _USE_LABELS.items() if name in quota_set}
     if call.version < 39:
         absolute["maxImageMeta"] = MAX_PROPERTIES
-    return json_response({"limits": {"rate": [], "absolute": absolute}}, 200, age_headers(_EXACT))
+    return use_response(call.request, {"limits": {"rate": [], "absolute": absolute}}, found)
 
 
 _LIMIT_LABELS = {
@@ -151,28 +154,23 @@ async def _set(call: Call, changes: dict[str, int]) -> Limits:
     )
 
 
-async def _usage(call: Call, project_id: str) -> tuple[Limits, dict[str, int]]:
-    caller = call.request.caller
-    usage = await call.services.quota.show(caller, project_id)
-    if usage.unavailable:
-        raise Unavailable(
-            f"The project's use cannot be counted without {', '.join(usage.unavailable)}. "
-            "Try again later; its limits alone are at /os-quota-sets/PROJECT."
-        )
-    groups = call.services.directory.server_groups.of_project(caller, project_id)
+async def _usage(call: Call, project_id: str) -> tuple[KnownUse, dict[str, int]]:
+    found = await known_use(call.services, call.request, project_id, is_thorough=False)
+    groups = call.services.directory.server_groups.of_project(call.request.caller, project_id)
     own_groups = sum(group.project_id == project_id for group in groups)
-    return usage.limits, _amounts(usage.used) | {"server_groups": own_groups}
+    return found, _amounts(found.usage.used) | {"server_groups": own_groups}
 
 
-def _reply(
-    quota_set: dict[str, Any], limits: Limits, ages: dict[str, str] | None = None
-) -> Response:
-    """The body has the limits in force. A lower one that some site has yet to accept is apart."""
-    headers = ages or {}
-    if limits.is_pending:
-        pending = _amounts(limits.requested).items()
-        headers["Skerry-Pending-Limits"] = ", ".join(f"{name}={limit}" for name, limit in pending)
-    return json_response({"quota_set": quota_set}, 200, headers)
+def _reply(quota_set: dict[str, Any], limits: Limits) -> Response:
+    return json_response({"quota_set": quota_set}, 200, _pending(limits))
+
+
+def _pending(limits: Limits) -> dict[str, str]:
+    """A body has the limits in force. A lower one that some site has yet to accept is apart."""
+    if not limits.is_pending:
+        return {}
+    pending = _amounts(limits.requested).items()
+    return {"Skerry-Pending-Limits": ", ".join(f"{name}={limit}" for name, limit in pending)}
 
 
 def _amounts(size: Size) -> dict[str, int]:

@@ -4,6 +4,7 @@ from functools import partial
 
 from skerry.api.fleet.healthz import check_health
 from skerry.api.fleet.metrics import MetricsRoutes
+from skerry.api.fleet.quotas import QuotaRoutes
 from skerry.api.fleet.resources import FleetRoutes
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
@@ -13,3 +14,4 @@ def add_routes(routes: Routes, services: Services) -> None:
     routes.add("GET", "/healthz", partial(check_health, services.homes), Access.PUBLIC)
     MetricsRoutes(services).add_to(routes)
     FleetRoutes(services).add_to(routes)
+    QuotaRoutes(services).add_to(routes)

@@ -5,11 +5,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict
 
-from skerry.api.compute.ages import aged_response, wants_every_site
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
-from skerry.listing.query import Freshness
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape
 from skerry.monitoring.audit.search import Search, search_groups
@@ -18,8 +16,7 @@ from skerry.monitoring.overview import GROUP_TIMEOUT_S, Overviews, Standing, hos
 from skerry.monitoring.reports import Ask, NodeReport, Room, ask_group
 from skerry.monitoring.troubles import group_troubles
 from skerry.net.topology import Group
-from skerry.quota.usage import Holding
-from skerry.runtime.errors import Invalid, NotFound, Unavailable
+from skerry.runtime.errors import Invalid, NotFound
 
 ROOT = "/fleet/v1"
 
@@ -34,7 +31,6 @@ class FleetRoutes:
         routes.add("GET", f"{ROOT}/login", self._login, Access.READER)
         routes.add("GET", f"{ROOT}/groups/{{name}}", self._group, Access.ADMIN)
         routes.add("GET", f"{ROOT}/groups/{{name}}/audit", self._audit, Access.ADMIN)
-        routes.add("GET", f"{ROOT}/quotas/{{project_id}}", self._quota, Access.READER)
 
     async def _overview(self, request: Request) -> Response:
         overview = await self._overviews.overview(request.caller)
@@ -75,33 +71,6 @@ class FleetRoutes:
         token = request.caller.token
         return json_response(await search_groups(self._homes, token, [group.name], search))
 
-    async def _quota(self, request: Request) -> Response:
-        caller, project_id = request.caller, request.params["project_id"]
-        try:
-            usage = await self._services.quota.show(caller, project_id)
-        except Unavailable as error:
-            if wants_every_site(request):
-                raise
-            # A cut site can still say what it holds, which is all that it can spend.
-            here = await self._services.quota.holding(caller, project_id, self._homes.site)
-            others = (s.name for s in self._homes.topology.sites() if s.name != self._homes.site)
-            own = {
-                "fault": error.message,
-                "holdings": _holdings([here] if here.used or here.idle else []),
-            }
-            return aged_response(request, own, Freshness(unavailable_sites=tuple(others)))
-        if usage.unavailable and wants_every_site(request):
-            raise Unavailable(f"Cannot count the use at {', '.join(usage.unavailable)}.")
-        body = {
-            "limit": asdict(usage.limits.requested),
-            "enforced": asdict(usage.limits.enforced),
-            "blocked_by": usage.limits.blocked_by,
-            "used": asdict(usage.used),
-            "unassigned": asdict(usage.unassigned),
-            "holdings": _holdings(usage.holdings),
-        }
-        return aged_response(request, body, Freshness(unavailable_sites=tuple(usage.unavailable)))
-
     def _named_group(self, request: Request) -> Group:
         name = request.params["name"]
         group = self._homes.topology.find(name)
@@ -112,13 +81,6 @@ class FleetRoutes:
 
 def _standing(standing: Standing) -> dict[str, Any]:
     return asdict(standing) | {"room": _room(standing.room)}
-
-
-def _holdings(holdings: list[Holding]) -> list[dict[str, Any]]:
-    return [
-        asdict(h) | {part: asdict(getattr(h, part)) for part in ("used", "idle", "reserve")}
-        for h in holdings
-    ]
 
 
 def _room(room: Room | None) -> dict[str, Any] | None:

@@ -4,6 +4,7 @@ import {
   age, badge, counted, div, el, figure, gauge, link, number, panel, percent, span, table,
   troubleTable,
 } from "./parts.js";
+import { ifCut } from "./quota.js";
 import { get } from "./session.js";
 
 const CHANGES_SHOWN = 12;
@@ -19,16 +20,18 @@ export async function groupPage({ name = "" }) {
       get(`${path}/audit`, { limit: CHANGES_SHOWN }),
     ]);
     servers.hidden = group.kind !== "site";
-    return draw(group, audit);
+    const headroom = group.room && (await get(`${path}/if-cut`).catch(() => null));
+    return draw(group, audit, headroom);
   };
   // The link stays when the site does not answer, as the index still lists its servers.
   return { fixed: [div("title", el("h1", {}, name), servers)], load };
 }
 
-function draw(group, audit) {
+function draw(group, audit, headroom) {
   return [
     group.room && figures(group),
     group.troubles.length > 0 && panel("Needs attention", troubleTable(group.troubles)),
+    headroom && ifCut(headroom.projects),
     panel("Replicas", replicas(group.replicas)),
     group.room && panel("Hosts", hosts(group.hosts)),
     panel(

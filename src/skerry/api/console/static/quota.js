@@ -1,12 +1,14 @@
-// Where a project's quota sits: with its ledger, in regions' pools, and at sites.
+// Where a project's quota sits: with its ledger, and at sites.
 
 import {
-  badge, bar, div, el, form, link, number, panel, projectField, projectId, route, span, table,
+  age, badge, bar, counted, div, el, form, link, number, panel, projectField, projectId, route,
+  span, table,
 } from "./parts.js";
 import { get, projectNames, session } from "./session.js";
 
 const UNITS = { cores: "Cores", instances: "Servers", ram_mb: "Memory, MiB" };
 const UNLIMITED = -1;
+const PROJECTS_SHOWN = 20;
 
 export async function quotaPage({ project = session().project.name }) {
   const names = await projectNames();
@@ -22,33 +24,32 @@ export async function quotaPage({ project = session().project.name }) {
 
 function draw(quota) {
   if (quota.fault) {
+    const limit = quota.limit.cores === UNLIMITED ? "none" : `${number(quota.limit.cores)} cores`;
     return [
-      div("banner warning", `Only this site's rights are shown. ${quota.fault}`),
+      div("banner warning", `The limit was last known to be ${limit}. ${quota.fault}`),
       panel("Holders", holders(quota.holdings, "This site holds no rights.")),
     ];
   }
   const isPending = Object.keys(UNITS).some((unit) => quota.limit[unit] !== quota.enforced[unit]);
   const awaited = quota.blocked_by.join(", ") || "every holder";
   const silent = quota.holdings.filter((holding) => holding.is_unavailable);
-  const names = [...new Set(silent.map(({ holder }) => holder.split("/")[0]))].join(", ");
+  const names = silent.map(({ holder }) => holder).join(", ");
   return [
-    names && div("banner warning", `The use at ${names} is not known, and may be all that it holds.`),
+    silent.length > 0 &&
+      div("banner warning", `The use at ${names} is not known, and may be more than is shown.`),
     isPending && div("banner warning", `A lowered limit is not enforced until ${awaited} answers.`),
     div("units", Object.keys(UNITS).map((unit) => shares(quota, unit))),
     panel("Holders", holders(quota.holdings, "The ledger has all the rights.")),
   ];
 }
 
-function shares({ limit, unassigned, holdings }, unit) {
-  const total = (part, isUnavailable) =>
-    holdings
-      .filter((holding) => holding.is_unavailable === isUnavailable)
-      .reduce((sum, holding) => sum + holding[part][unit], 0);
+function shares({ limit, used, unassigned, unaccounted, holdings }, unit) {
   const isUnlimited = limit[unit] === UNLIMITED;
+  const isSilent = holdings.some((holding) => holding.is_unavailable);
   const parts = [
-    ["used", "in use", total("used", false)],
-    ["idle", "idle at sites and pools", total("idle", false)],
-    ["stranded", "at silent sites, perhaps in use", total("used", true) + total("idle", true)],
+    ["used", "in use", used[unit]],
+    ["idle", "idle at sites", holdings.reduce((sum, { idle }) => sum + idle[unit], 0)],
+    ["stranded", isSilent ? "at silent sites, perhaps in use" : "on its way", unaccounted[unit]],
     ...(isUnlimited ? [] : [["free", "with the ledger", unassigned[unit]]]),
   ];
   const whole = parts.reduce((sum, [, , amount]) => sum + amount, 0);
@@ -67,23 +68,44 @@ function holders(holdings, whenEmpty) {
   const ordered = holdings.toSorted(
     (a, b) => b.is_unavailable - a.is_unavailable || held(b) - held(a),
   );
-  const rows = ordered.map(({ holder, used, idle, is_unavailable: isSilent }) => {
-    const [site, pool] = holder.split("/");
+  const rows = ordered.map((holding) => {
+    const { holder, used, idle, reserve, age_ms: ageMs, is_unavailable: isSilent } = holding;
     return [
       [
-        session().isAdmin ? link(site, "group", { name: site }) : site,
-        pool && span("note", " its region's pool "),
-        isSilent && " ",
-        isSilent && badge("unreachable"),
+        session().isAdmin ? link(holder, "group", { name: holder }) : holder,
+        ...(isSilent ? [" ", badge("unreachable")] : []),
+        isSilent && ageMs != null && span("note", ` as of ${age(ageMs)} ago`),
       ],
       bar([isSilent ? "stranded" : "used", used.cores / most], ["idle", idle.cores / most]),
-      ...["cores", "instances"].flatMap((unit) =>
-        isSilent
-          ? [`at most ${number(used[unit] + idle[unit])}`, null]
-          : [number(used[unit]), number(idle[unit])],
-      ),
+      amount(used),
+      ageMs === 0 ? amount(idle, "nothing") : null,
+      amount(reserve),
     ];
   });
-  const headings = ["Holder", "Cores held", "#Cores in use", "#Idle", "#Servers", "#Idle"];
+  const headings = ["Holder", "Cores held", "In use", "Could launch if cut now", "Reserve"];
   return table(headings, rows, whenEmpty);
+}
+
+// What each project could launch at one site.
+export function ifCut(projects) {
+  const rows = projects
+    .toSorted((a, b) => b.reserve.cores - a.reserve.cores || b.idle.cores - a.idle.cores)
+    .slice(0, PROJECTS_SHOWN)
+    .map(({ project, used, idle, reserve }) => [
+      link(project, "quota", { project }),
+      amount(idle, "nothing"),
+      amount(used),
+      amount(reserve),
+    ]);
+  const more = projects.length - rows.length;
+  return panel(
+    ["If it is cut now", span("note", "only a reserve is sure to stay")],
+    table(["Project", "Could launch", "In use", "Reserve"], rows, "No project could launch here."),
+    more > 0 && el("p", { className: "note" }, `${counted(more, "more project")} with less.`),
+  );
+}
+
+function amount({ instances, cores, ram_mb: ramMb }, whenNone = null) {
+  if (!(instances && cores && ramMb)) return whenNone;
+  return `${counted(instances, "server")}, ${counted(cores, "core")}, ${number(ramMb)} MiB`;
 }

@@ -1,0 +1,129 @@
+"""A project's use of its quota, also while sites or its ledger are out of reach.
+
+A holder that answers gives its exact use. For any other, the listing's last known rows stand in,
+with their age, and the answer names the site. Without the ledger, the directory gives the limit.
+"""
+
+from typing import Any, NamedTuple
+
+from msgspec.structs import astuple, replace
+
+from skerry.api.compute.ages import aged_response, wants_every_site
+from skerry.api.messages import Request, Response
+from skerry.api.services import Services
+from skerry.mapper.ages import Freshness, at_most_ms
+from skerry.mapper.fleet import FleetReader
+from skerry.mapper.selection import MAX_PAGE_ROWS
+from skerry.models.directory import Project
+from skerry.models.quota import NOTHING, UNLIMITED
+from skerry.models.servers import Server
+from skerry.models.size import Size
+from skerry.quota.usage import Holding, Limits, Usage, shown
+from skerry.runtime.errors import Unavailable
+
+MAX_SITES_NAMED = 10
+
+
+class KnownUse(NamedTuple):
+    usage: Usage
+    freshness: Freshness = Freshness()
+    # Why the ledger could not be read, if it could not.
+    fault: str | None = None
+
+
+async def known_use(
+    services: Services, request: Request, project_id: str, is_thorough: bool
+) -> KnownUse:
+    """If thorough, it looks at every site for idle rights that a silent one may have paid."""
+    inquirer, fault = services.quota.inquirer(request.caller, project_id), None
+    try:
+        usage = await inquirer.survey(await inquirer.ledger(), is_thorough)
+        if not usage.unavailable:
+            return KnownUse(_fitted(usage))
+    except Unavailable as error:
+        project = services.homes.local.get(Project, project_id)
+        if wants_every_site(request) or project is None or project.limit is None:
+            raise
+        here, limit = (await inquirer.site(services.homes.site)).holding, shown(project.limit)
+        usage, fault = Usage(Limits(limit, limit), NOTHING, [here]), error.message
+    if usage.unavailable and wants_every_site(request):
+        raise Unavailable(
+            f"The project's use cannot be counted without "
+            f"{', '.join(usage.unavailable[:MAX_SITES_NAMED])}. Leave out complete=true to get "
+            "the last known use."
+        )
+    fleet = services.listing.fleet(request.caller, False)
+    try:
+        listed, freshness = await fleet.answer(lambda reader: _listed_use(reader, project_id))
+    except Unavailable:
+        everywhere = tuple(site.name for site in services.homes.topology.sites())
+        listed, freshness = {}, Freshness(unavailable_sites=everywhere)
+    return _filled_in(usage, listed, freshness, fault is None)._replace(fault=fault)
+
+
+def use_response(request: Request, body: dict[str, Any], found: KnownUse) -> Response:
+    reply = aged_response(request, body, found.freshness)
+    if ages := [h.age_ms for h in found.usage.holdings if h.is_unavailable and h.age_ms]:
+        reply.headers["Skerry-Last-Known-Age-Ms"] = str(max(ages))
+    return reply
+
+
+async def _listed_use(fleet: FleetReader, project_id: str) -> dict[str, Holding]:
+    query, cursor = fleet.query(Server).where(project_id=project_id), None
+    used: dict[str, Size] = {}
+    true_at: dict[str, float] = {}
+    while True:
+        page = await query.page(MAX_PAGE_ROWS, cursor)
+        now = fleet.now()
+        for server in page.rows:
+            used[server.site] = used.get(server.site, NOTHING) + server.charge
+            at = now - page.age_of(server.id)[0] / 1000
+            true_at[server.site] = min(at, true_at.get(server.site, at))
+        if not (cursor := page.cursor):
+            break
+    return {
+        site: Holding(site, size, NOTHING, age_ms=at_most_ms(now - true_at[site]))
+        for site, size in used.items()
+    }
+
+
+def _filled_in(
+    usage: Usage, listed: dict[str, Holding], freshness: Freshness, has_ledger: bool
+) -> KnownUse:
+    holdings = {holding.holder: holding for holding in usage.holdings}
+    exact = {site for site, holding in holdings.items() if not holding.is_unavailable}
+    unavailable = {*usage.unavailable, *freshness.unavailable_sites} - exact
+    # Rows of different ages may show one right twice, at its old site and at its new one.
+    room, unaccounted = _ceiling(usage.limits).beyond(usage.used), usage.unaccounted
+    is_within = has_ledger and _ceiling(usage.limits).covers(usage.used + unaccounted)
+    for site in sorted(listed.keys() - exact, key=lambda site: (listed[site].age_ms, site)):
+        used = listed[site].used.at_most(room) if is_within else listed[site].used
+        room, unaccounted = room.beyond(used), unaccounted.beyond(used)
+        reserve = holdings[site].reserve if site in holdings else NOTHING
+        holdings[site] = replace(
+            listed[site], used=used, is_unavailable=site in unavailable, reserve=reserve
+        )
+    ordered = [holding for _, holding in sorted(holdings.items())]
+    return KnownUse(
+        _fitted(replace(usage, holdings=ordered, unaccounted=unaccounted)),
+        replace(freshness, unavailable_sites=tuple(sorted(unavailable))),
+    )
+
+
+def _fitted(usage: Usage) -> Usage:
+    """Holders answer at different moments, so rights that moved meanwhile may be seen twice."""
+    room = _ceiling(usage.limits).beyond(usage.used)
+
+    def take(size: Size) -> Size:
+        nonlocal room
+        size = size.at_most(room)
+        room -= size.at_least(NOTHING)
+        return size
+
+    unassigned = take(usage.unassigned)
+    holdings = [replace(holding, idle=take(holding.idle)) for holding in usage.holdings]
+    return Usage(usage.limits, unassigned, holdings, take(usage.unaccounted))
+
+
+def _ceiling(limits: Limits) -> Size:
+    return Size(*(UNLIMITED if limit < 0 else limit for limit in astuple(limits.enforced)))

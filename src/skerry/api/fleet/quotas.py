@@ -1,0 +1,102 @@
+"""/fleet/v1: where a project's quota is, its reserves, and what a site could launch if cut."""
+
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import asdict, astuple
+
+from skerry.api.compute.quota_use import known_use, use_response
+from skerry.api.fleet.resources import ROOT
+from skerry.api.messages import Request, Response, json_response
+from skerry.api.routing import Access, Routes
+from skerry.api.services import Services
+from skerry.models.size import Size, spelt_out
+from skerry.monitoring.headroom import headroom_at
+from skerry.monitoring.reserves import UNITS, Reserve, Reserves, atlas_of
+from skerry.runtime.errors import Invalid, NotFound
+
+
+class _Amounts(Struct, forbid_unknown_fields=True):
+    """A launch needs all three, so a reserve without one would be of no use."""
+
+    instances: int
+    cores: int
+    ram: int
+
+
+class _Put(Struct, forbid_unknown_fields=True):
+    reserve: _Amounts
+
+
+class QuotaRoutes:
+    def __init__(self, services: Services) -> None:
+        self._services, self._homes = services, services.homes
+        self._atlas = atlas_of(services.homes)
+
+    def add_to(self, routes: Routes) -> None:
+        quota = f"{ROOT}/quotas/{{project_id}}"
+        routes.add("GET", quota, self._quota, Access.READER)
+        routes.add("GET", quota + "/reserves", self._list, Access.READER)
+        routes.add("GET", quota + "/reserves/{site}", self._show, Access.READER)
+        routes.add("PUT", quota + "/reserves/{site}", self._set, Access.ADMIN)
+        routes.add("DELETE", quota + "/reserves/{site}", self._delete, Access.ADMIN)
+        routes.add("GET", f"{ROOT}/groups/{{site}}/if-cut", self._if_cut, Access.ADMIN)
+
+    async def _quota(self, request: Request) -> Response:
+        project_id = request.params["project_id"]
+        found = await known_use(self._services, request, project_id, is_thorough=True)
+        usage = found.usage
+        body: dict[str, Any] = {
+            "limit": asdict(usage.limits.requested),
+            "used": asdict(usage.used),
+            "holdings": [
+                spelt_out(h) for h in usage.holdings if h.held or h.reserve or h.age_ms != 0
+            ],
+        }
+        if found.fault:
+            body["fault"] = found.fault
+        else:
+            body |= {
+                "enforced": asdict(usage.limits.enforced),
+                "blocked_by": usage.limits.blocked_by,
+                "unassigned": asdict(usage.unassigned),
+                "unaccounted": asdict(usage.unaccounted),
+            }
+        return use_response(request, body, found)
+
+    async def _list(self, request: Request) -> Response:
+        return json_response({"reserves": list(map(_reserve, await self._of(request).all()))})
+
+    async def _show(self, request: Request) -> Response:
+        reserve = await self._of(request).get(request.params["site"])
+        return json_response({"reserve": _reserve(reserve)})
+
+    async def _set(self, request: Request) -> Response:
+        size = Size(*astuple(request.json(_Put).reserve))
+        if not size:
+            raise Invalid("A reserve cannot be empty. To remove one, use DELETE.")
+        reserve = await self._of(request).set(request.params["site"], size)
+        return json_response({"reserve": _reserve(reserve)})
+
+    async def _delete(self, request: Request) -> Response:
+        await self._of(request).delete(request.params["site"])
+        return Response(204)
+
+    async def _if_cut(self, request: Request) -> Response:
+        if not self._atlas.is_site(site := request.params["site"]):
+            raise NotFound(f"There is no site {site[:100]!r}.")
+        rows = await headroom_at(self._homes, request.caller.token, site)
+        return json_response({"projects": list(map(spelt_out, rows))})
+
+    def _of(self, request: Request) -> Reserves:
+        request.caller.require("reader", project_id := request.params["project_id"])
+        return Reserves(self._homes, self._atlas, request.caller.token, project_id)
+
+
+def _reserve(reserve: Reserve) -> dict[str, Any]:
+    used = None if reserve.used is None else _amounts(reserve.used)
+    return _amounts(reserve.size) | {"site": reserve.site, "used": used, "is_held": reserve.is_held}
+
+
+def _amounts(size: Size) -> dict[str, Any]:
+    return dict(zip(UNITS, astuple(size), strict=True))

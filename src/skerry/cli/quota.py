@@ -1,0 +1,128 @@
+"""`skerry quota`."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+import click
+from msgspec.structs import astuple
+
+from skerry.cli.fleet import fleet_option
+from skerry.cli.output import echo_json, echo_table, json_option
+from skerry.cli.repairs import finish, with_crew
+from skerry.directory.placement import home_of
+from skerry.directory.procedures import CLAIMANT, Address
+from skerry.models.directory import Project
+from skerry.models.size import Size, spelt_out
+from skerry.monitoring.headroom import Headroom, headroom_at
+from skerry.monitoring.reserves import Reserves, atlas_of
+from skerry.node.repair.crew import Crew
+from skerry.quota.region import MAX_LIMIT
+
+T = TypeVar("T")
+
+AMOUNT = click.IntRange(1, MAX_LIMIT)
+project_argument, site_argument = click.argument("project"), click.argument("site")
+
+
+@click.group()
+def quota() -> None:
+    """Reserve quota for a site, and see what a site could launch if it were cut.
+
+    A PROJECT is given by its name or its id.
+    """
+
+
+@quota.command("if-cut")
+@fleet_option
+@json_option
+@site_argument
+def if_cut(fleet_dir: Path, as_json: bool, site: str) -> None:
+    """Show what each project could launch at SITE, if that were cut off now.
+
+    A project that is not listed could launch nothing. Only what is reserved is sure to stay.
+
+    \b
+    Example:
+      skerry quota if-cut oslo
+    """
+
+    async def work(crew: Crew) -> list[Headroom]:
+        crew.site(site)
+        return await headroom_at(crew.operator.homes, None, site)
+
+    rows = sorted(with_crew(fleet_dir, work), key=lambda row: row.project)
+    if as_json:
+        echo_json(list(map(spelt_out, rows)))
+    elif rows:
+        echo_table(
+            ("project", "could launch", "in use", "reserve"),
+            [(_safe(r.project), *map(_words, (r.idle, r.used, r.reserve))) for r in rows],
+        )
+    else:
+        click.echo(f"No project could launch at {site}. `skerry quota reserve` changes that.")
+
+
+@quota.command()
+@fleet_option
+@json_option
+@project_argument
+@site_argument
+@click.option("--instances", type=AMOUNT, required=True)
+@click.option("--cores", type=AMOUNT, required=True)
+@click.option("--ram-mb", type=AMOUNT, required=True)
+def reserve(fleet_dir: Path, as_json: bool, project: str, site: str, **amounts: int) -> None:
+    """Keep part of PROJECT's limit for SITE, what it uses there included.
+
+    \b
+    Example:
+      skerry quota reserve shop oslo --instances 8 --cores 24 --ram-mb 98304
+    """
+    size = Size(**amounts)
+    _with_reserves(fleet_dir, project, lambda reserves: reserves.set(site, size))
+    finish(as_json, f"{site} holds {_words(size)} for {project}.", site=site, reserve=amounts)
+
+
+@quota.command()
+@fleet_option
+@json_option
+@project_argument
+def reserves(fleet_dir: Path, as_json: bool, project: str) -> None:
+    """List PROJECT's reserves, and whether each site holds its own."""
+    found = _with_reserves(fleet_dir, project, Reserves.all)
+    if as_json:
+        echo_json(list(map(spelt_out, found)))
+    elif found:
+        states = {True: "held", False: "not filled", None: "no answer"}
+        rows = [(r.site, states[r.is_held], _words(r.size), _words(r.used)) for r in found]
+        echo_table(("site", "state", "reserve", "in use"), rows)
+    else:
+        click.echo(f"{project} has no reserves.")
+
+
+@quota.command()
+@fleet_option
+@json_option
+@project_argument
+@site_argument
+def unreserve(fleet_dir: Path, as_json: bool, project: str, site: str) -> None:
+    """Delete PROJECT's reserve at SITE. Its servers there stay."""
+    _with_reserves(fleet_dir, project, lambda reserves: reserves.delete(site))
+    finish(as_json, f"{project} no longer has a reserve at {site}.", site=site)
+
+
+def _with_reserves(fleet_dir: Path, project: str, use: Callable[[Reserves], Awaitable[T]]) -> T:
+    async def work(crew: Crew) -> T:
+        homes, name = crew.operator.homes, Address(Project.schema.name, (project,))
+        project_id = await homes.read(home_of(homes.topology, project).name, CLAIMANT, name)
+        return await use(Reserves(homes, atlas_of(homes), None, project_id or project))
+
+    return with_crew(fleet_dir, work)
+
+
+def _words(size: Size | None) -> str | None:
+    return "{} instances, {} cores, {} MB".format(*astuple(size)) if size else None
+
+
+def _safe(text: str) -> str:
+    return text if text.isprintable() else ascii(text)
