@@ -12,13 +12,13 @@ import sys
 import tempfile
 import zipfile
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from unittest.mock import patch
 
 import msgspec
 
 from simulation.fleet import Fleet, Layout
-from simulation.fleet.client import COMPUTE
+from simulation.fleet.client import COMPUTE, Client
 from simulation.world import World
 from skerry.agent.fake import FakeHypervisor, Faults
 from skerry.agent.record import FILE_NAME
@@ -35,6 +35,23 @@ TENANT, CORES = "keeper", 12
 LAUNCH_KEY = "launched-once"
 
 
+class Cores(NamedTuple):
+    """A project's first limit, its last, and its use."""
+
+    first: int
+    last: int
+    used: int
+
+
+# Data sets from 0.3.0 on have these projects.
+QUOTAS = {
+    "roomy": Cores(18, 18, 4),
+    "unused": Cores(6, 6, 0),
+    "over": Cores(8, 2, 4),
+    "pending": Cores(24, 3, 2),
+}
+
+
 def make(path: Path, records: Path) -> None:
     with World(seed=1) as world, zipfile.ZipFile(path, "x", zipfile.ZIP_LZMA) as archive:
         fleet = Fleet(world, LAYOUT)
@@ -43,7 +60,9 @@ def make(path: Path, records: Path) -> None:
         # Snapshots hold what comes first, and the logs' tails the rest.
         with patch.multiple("skerry.store.compaction", MIN_LOG_FILE_BYTES=1000):
             _leave_other_states(fleet.start())
+        tenants = _spread_quota(fleet)
         facts = _use(fleet) | {"format": FORMAT_VERSION}
+        _leave_a_limit_pending(fleet, tenants["pending"])
         operator = fleet.operator
         backup = operator.run(download_backup(operator.runtime, operator.program.rpc, SITE))
         files = {"backup": backup, "facts.json": json.dumps(facts, indent=1).encode()}
@@ -95,6 +114,21 @@ def _leave_other_states(fleet: Fleet) -> None:
     tenant.wait_for(tenant.launch(1, OTHER_SITE).expect(202).id, "ERROR")
     hypervisor.faults = Faults()
     fleet.world.run_for(30)
+
+
+def _spread_quota(fleet: Fleet) -> dict[str, Client]:
+    tenants = {name: fleet.new_tenant(name, cores=quota.first) for name, quota in QUOTAS.items()}
+    for name, tenant in tenants.items():
+        for number in range(QUOTAS[name].used):
+            tenant.boot(1, (OTHER_SITE, SITE)[number % 2])
+    fleet.world.run_for(10)
+    fleet.admin.set_limits(tenants["over"].project_id, cores=QUOTAS["over"].last).expect(200)
+    return tenants
+
+
+def _leave_a_limit_pending(fleet: Fleet, tenant: Client) -> None:
+    fleet.cut(OTHER_SITE)
+    fleet.admin.set_limits(tenant.project_id, cores=QUOTAS["pending"].last).expect(504)
 
 
 def _use(fleet: Fleet) -> dict[str, object]:

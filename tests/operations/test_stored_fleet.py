@@ -9,6 +9,7 @@ import pytest
 
 from simulation.fleet import Fleet
 from simulation.fleet.fleet import PASSWORD
+from simulation.world import World
 from skerry.agent.fake import FakeHypervisor
 from skerry.agent.record import FILE_NAME
 from skerry.compute.host_admin import HostAdmin
@@ -21,11 +22,13 @@ from tests.operations.stored_fleet import (
     LAUNCH_KEY,
     LAYOUT,
     OTHER_SITE,
+    QUOTAS,
     SITE,
     STORED,
     TENANT,
     records_in,
 )
+from tests.quota.probes import fill, remove
 
 LAUNCHED_AT = "OS-SRV-USG:launched_at"
 
@@ -158,3 +161,43 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
     tenant.wait_for(servers["resized"], "ACTIVE")
     tenant.boot(4, OTHER_SITE)
     tenant.launch(1, SITE).expect(403)
+
+
+@pytest.fixture
+def later_world():
+    """With the data set's own seed, new requests would draw the ids of stored ones."""
+    with World(seed=2) as world:
+        yield world
+
+
+def with_quotas():
+    for path in sorted(STORED.glob("release-*.zip")):
+        with zipfile.ZipFile(path) as archive:
+            projects = json.loads(archive.read("facts.json"))["views"]["/identity/v3/projects"]
+        if QUOTAS.keys() <= {project["name"] for project in projects["projects"]}:
+            yield path
+
+
+@pytest.mark.parametrize("from_backup", [False, True], ids=["disks", "a backup"])
+@pytest.mark.parametrize("site", [SITE, OTHER_SITE])
+@pytest.mark.parametrize("path", list(with_quotas()), ids=lambda path: path.stem)
+def test_every_stored_limit_is_still_exact(later_world, path, site, from_backup):
+    with zipfile.ZipFile(path) as archive:
+        later_world.run_for(json.loads(archive.read("facts.json"))["now"] + 10)
+        fleet = open_fleet(later_world, archive, from_backup)
+
+    for name, (_, limit, used) in QUOTAS.items():
+        tenant = fleet.anonymous.login(name, PASSWORD, name)
+        quota = tenant.get(f"/fleet/v1/quotas/{tenant.project_id}").expect(200).json
+        assert (quota["enforced"]["cores"], quota["used"]["cores"]) == (limit, used)
+        old = [row["id"] for row in tenant.list().expect(200).json["servers"]]
+        new = fill(tenant, site)
+        assert len(new) == max(0, limit - used)
+        remove(tenant, old + new)
+        again = fill(tenant, SITE if site == OTHER_SITE else OTHER_SITE)
+        assert len(again) == limit
+        remove(tenant, again)
+
+    fleet.cut(OTHER_SITE)
+    shown = tenant.at(OTHER_SITE).get("/compute/v2.1/limits").expect(200).json
+    assert shown["limits"]["absolute"]["maxTotalCores"] == limit
