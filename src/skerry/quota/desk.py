@@ -16,13 +16,15 @@ from skerry.mapper import UNCONFIRMED, Homes, RecordChange, Transaction
 from skerry.models.directory import Project
 from skerry.quota import upgrade
 from skerry.quota.mail import Mail
-from skerry.quota.notes import Envelope
+from skerry.quota.notes import Envelope, Report
 from skerry.quota.step import Party, Step
 
 P = TypeVar("P", bound=Party)
 OVERLOAD_RETRY_S = 0.1
 # Few enough that heartbeats and launches get their turns in between.
 STEPS_A_TURN = 8
+# A note that no launch waits for may wait this long to share another transaction's commit.
+SHARE_WITHIN_S = 0.04
 
 
 class Desk(Generic[P]):
@@ -113,8 +115,12 @@ class Desk(Generic[P]):
 
     def _take_turn(self) -> None:
         self._is_turn_due = False
-        for sender, envelope in self._mail.take(STEPS_A_TURN):
-            self._run(envelope.project_id, partial(self._hear, sender, envelope))
+        for sender, envelope, is_urgent in self._mail.take(STEPS_A_TURN):
+            work = partial(self._hear, sender, envelope)
+            if is_urgent or all(isinstance(note, Report) for note in envelope.notes):
+                self._run(envelope.project_id, work)
+            else:
+                self._start(work, SHARE_WITHIN_S)
         for project_id in list(islice(self._due, STEPS_A_TURN)):
             del self._due[project_id]
             self._wake(project_id)
@@ -129,6 +135,16 @@ class Desk(Generic[P]):
 
     def _run(self, project_id: str, work: Callable[[Step], None]) -> None:
         """Run a step, then the launches that it frees, with nothing else in between."""
+        commit, steps = self._start(work)
+        if steps:
+            self._resume(steps[0])
+        elif self._homes.is_leader and commit.done() and commit.exception():
+            # The store is busy or handing over, and nothing else would wake this project.
+            self.wake_by(project_id, self._runtime.clock.monotonic() + OVERLOAD_RETRY_S)
+
+    def _start(
+        self, work: Callable[[Step], None], within_s: float = 0.0
+    ) -> tuple[asyncio.Future[object], list[Step]]:
         steps: list[Step] = []
 
         def transaction(tx: Transaction) -> object:
@@ -137,21 +153,21 @@ class Desk(Generic[P]):
             step = Step(tx, self._runtime.clock.monotonic())
             work(step)
             steps.append(step)
+            for project_id, at in step.wakes.items():
+                self._set_timer(project_id, at)
+            for project_id in step.resumes if within_s else ():
+                self.wake_by(project_id)
             return None if step.must_commit else UNCONFIRMED
 
         def finish(commit: asyncio.Future[object]) -> None:
             if not commit.cancelled() and commit.exception() is None and steps:
                 self._mail.send(steps[0].mail)
 
-        commit = self._homes.write_now(transaction)
+        commit = self._homes.write_soon(transaction, within_s)
         commit.add_done_callback(finish)
-        if not steps:
-            if self._homes.is_leader and commit.done() and commit.exception():
-                # The store is busy or handing over, and nothing else would wake this project.
-                self.wake_by(project_id, self._runtime.clock.monotonic() + OVERLOAD_RETRY_S)
-            return
-        for woken, at in steps[0].wakes.items():
-            self._set_timer(woken, at)
-        for resumed, idle in steps[0].resumes.items():
-            self.party.resume(resumed, idle)
-            self._wake(resumed)
+        return commit, steps
+
+    def _resume(self, step: Step) -> None:
+        for project_id, idle in step.resumes.items():
+            self.party.resume(project_id, idle)
+            self._wake(project_id)

@@ -37,12 +37,12 @@ class Mail:
     def is_waiting(self) -> bool:
         return bool(self._urgent or self._other)
 
-    def take(self, most: int) -> Iterator[tuple[str, Envelope]]:
+    def take(self, most: int) -> Iterator[tuple[str, Envelope, bool]]:
         """One place is kept for the other notes, since they prevent urgent ones."""
         for turn in range(most):
             queue = self._other if turn == most - 1 and self._other else self._urgent or self._other
             if queue:
-                yield queue.popleft()
+                yield *queue.popleft(), queue is self._urgent
 
     def send(self, mail: list[tuple[str, Envelope, bool]]) -> None:
         loop = asyncio.get_running_loop()
