@@ -22,7 +22,7 @@ from skerry.node.workers.worker import Worker
 from skerry.runtime import real_runtime
 
 # When the machine is short of cores or memory, its replica comes first.
-NICENESS = 5
+NICENESS = 2
 OOM_SCORE = "1000"
 MAX_CERTIFICATE_BYTES = 128 << 10
 _PR_SET_PDEATHSIG = 1

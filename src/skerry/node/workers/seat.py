@@ -125,7 +125,7 @@ class Seat:
         self.line.send(messages.Lent(number, piece, packed, *standing))
 
     async def _answer(self, asked: messages.Question) -> None:
-        errand.set(Errand(asked.deadline, asked.request_id))
+        errand.set(Errand(min(asked.deadline, asked.ends_at), asked.request_id))
         try:
             answer = messages.Answer(asked.number, await self._do(asked))
         except SkerryError as error:
