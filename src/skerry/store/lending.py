@@ -9,16 +9,23 @@ changing, and then every entry since the first key was sent. Entries hold whole 
 them over such a blur gives the exact state.
 """
 
+import math
+from collections.abc import Callable
+
 import msgspec
 
+from skerry.runtime import Clock
 from skerry.runtime.batches import until_full
+from skerry.runtime.errors import Refused
 from skerry.store.interface import Change
 from skerry.store.machine import Effect, Machine
 from skerry.store.replica import Replica
 from skerry.store.tables import KeyWrites
+from skerry.store.waiting import TIMER_STEP_S, Alarm
 
 # Cutting a piece holds up the replica for about a millisecond.
 PIECE_BYTES = 256 << 10
+READ_PACE_S = 0.002
 _PAST_EVERY_KEY = b"\xff"
 # A table with no rows, which is watched only to hear that the whole state was replaced.
 _NO_TABLE = b"lending\0"
@@ -51,9 +58,32 @@ class Place(msgspec.Struct):
 
 
 class Lender:
-    def __init__(self, replica: Replica) -> None:
-        self.replica, self._history = replica, 0
+    def __init__(self, clock: Clock, replica: Replica) -> None:
+        self.replica, self._history, self._now = replica, 0, clock.monotonic
+        self._readers: list[tuple[Callable[[Refused | None], None], float]] = []
+        self._asked_at, self._alarm = -math.inf, Alarm(self._ask_for_readers)
         replica.watch(_NO_TABLE, self._note_replaced)
+
+    def after_sync(self, then: Callable[[Refused | None], None], timeout_s: float) -> None:
+        """Borrowers share their confirmations, so their number costs the leader nothing."""
+        self._readers.append((then, timeout_s))
+        if len(self._readers) == 1:
+            if (now := self._now()) < (due := self._asked_at + READ_PACE_S):
+                self._alarm.set(due - TIMER_STEP_S, now)
+            else:
+                self._ask_for_readers()
+
+    def _ask_for_readers(self) -> None:
+        readers, self._readers, self._asked_at = self._readers, [], self._now()
+
+        def tell(failure: Refused | None) -> None:
+            for then, _ in readers:
+                then(failure)
+
+        try:
+            self.replica.after_sync(tell, max(timeout_s for _, timeout_s in readers))
+        except Refused as failure:
+            tell(failure)
 
     def next_piece(self, place: Place) -> Piece:
         log, machine = self.replica.raft.log, self.replica.machine

@@ -57,7 +57,7 @@ class Pool:
         self._runtime = runtime = node.homes.runtime
         self._now, self._handle = runtime.clock.monotonic, node.api.handle
         assert isinstance(node.homes.replica, Replica)
-        self._lender = Lender(node.homes.replica)
+        self._lender = Lender(runtime.clock, node.homes.replica)
         self._tasks = Workers(lambda work: runtime.spawn(work, "serve workers"))
         self._requests, self._looked = 0, (self._now(), spawner.cpu_s())
         self._needed_at = self._start_at = -math.inf

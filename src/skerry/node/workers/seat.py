@@ -113,10 +113,7 @@ class Seat:
     def _follow(self, asked: messages.Follow) -> None:
         if asked.confirm_within_s is None:
             return self._lend(asked.number, None)
-        try:
-            self._replica.after_sync(partial(self._lend, asked.number), asked.confirm_within_s)
-        except Refused as failure:
-            self._lend(asked.number, failure)
+        self._lender.after_sync(partial(self._lend, asked.number), asked.confirm_within_s)
 
     def _lend(self, number: int, failure: Refused | None) -> None:
         piece = None if failure else self._lender.next_piece(self._place)
