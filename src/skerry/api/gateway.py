@@ -53,7 +53,9 @@ class Gateway:
         self._random_bits, self._after_sync = runtime.random.getrandbits, homes.replica.after_sync
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
-        self.admission = Admission(runtime, homes.sync)
+        # A worker's writes queue again at its node, so its own turns guard only its own loop.
+        mark = (lambda _: asyncio.sleep(0)) if homes.is_worker else homes.sync
+        self.admission = Admission(runtime, mark)
         self._recorder = Recorder(runtime, tokens, monitoring)
         self._workers = Workers(lambda work: runtime.spawn(work, "serve requests"))
 
