@@ -106,6 +106,8 @@ class Tenants:
                 self._effects.launch_answered(launch, reply, least, most)
                 if reply.status == 202:
                     self._launched_through[life].append(reply.id)
+                    if endpoint.children and load.is_running:
+                        self._list(client)  # Most likely through another of the node's processes.
                 elif reply.status == 403:
                     wanted = Size(least, least * cores, least * cores * RAM_MB_PER_CORE)
                     self._reads.over_quota(client.project_id, wanted, began, reply)
@@ -199,8 +201,8 @@ class Tenants:
             pending = client.begin("GET", f"{COMPUTE}/servers/{server.id}?freshness=true")
             self._load.follow(f"show {server.id}", client, pending, (200, 404), judge, is_local)
 
-    def _list(self) -> None:
-        load, client = self._load, self._any_tenant()
+    def _list(self, client: Client | None = None) -> None:
+        load, client = self._load, client or self._any_tenant()
         site = self._chance.choice(self._fleet.sites) if self._chance.random() < 0.15 else None
         query = "freshness=true" + (f"&availability_zone={site}" if site else "")
         endpoint = self._fleet[client.endpoint]
