@@ -50,7 +50,7 @@ def main() -> None:
             if done.error:
                 refused[project] += 1
             else:
-                ages[project].append(done.result().age_of(done.result().servers[0].id)[0])
+                ages[project].append(done.result().age_of(done.result().rows[0].id)[0])
 
         query = ListQuery(project_id=project, limit=1)
         reader.begin(reader.program.listing.page(ADMIN, query)).then(record)

@@ -28,7 +28,7 @@ SERVERS, TENANTS, LAUNCHES_PER_S, PAGES_PER_S = 400_000, 5000, 2000, 2000
 MEAN_LIFE_S = 3.0
 # What the index on demand has been asked for before the measurement begins.
 DEMAND_HISTORY_S = 600
-DETAILED = Showing(style_name(is_detailed=True, version=79, is_admin=False))
+DETAILED = Showing(style_name(is_detailed=True, version=79, is_admin=False), styles=STYLES)
 
 
 class Trial:
