@@ -26,7 +26,10 @@ function draw(quota) {
   if (quota.fault) {
     const limit = quota.limit.cores === UNLIMITED ? "none" : `${number(quota.limit.cores)} cores`;
     return [
-      div("banner warning", `The limit was last known to be ${limit}. ${quota.fault}`),
+      div(
+        "banner warning",
+        `Only this site's rights are shown. The limit was last known to be ${limit}. ${quota.fault}`,
+      ),
       panel("Holders", holders(quota.holdings, "This site holds no rights.")),
     ];
   }
