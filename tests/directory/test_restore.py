@@ -82,3 +82,24 @@ def test_with_no_other_region_every_site_goes_back_with_it(fleet):
     create(fleet, deleted).expect(409)
     create(fleet, made).expect(201)
     fleet.tenant.get(f"{COMPUTE}/flavors").expect(200)
+
+
+def test_a_copy_that_is_catching_up_never_drops_a_record_that_changed_after_the_restore(
+    wide, monkeypatch
+):
+    tenant, site = wide.new_tenant(names_homed_there(wide, 3)[2]), "site-008"
+    wide.world.run_for(6)
+    wide.cut(site)
+    back_up_then_change_then_restore(wide)
+    wide.world.run_for(40)
+    change = {"project": {"description": "now later in the log than the order to drop old records"}}
+    wide.admin.request("PATCH", f"{PROJECTS}/{tenant.project_id}", change).expect(200)
+    monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 1)
+    leader, changes = wide.leader(site), []
+    leader.call(leader.program.homes.watch, Project, changes.extend)
+    wide.heal()
+    wide.world.run_for(60)
+
+    own = [c.after for c in changes if (c.before or c.after).id == tenant.project_id]
+    assert own and None not in own
+    assert len(everywhere(wide)) == 2

@@ -12,7 +12,7 @@ from skerry.directory.log import Batch, Cursor
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, CLAIMANT, READ_LOG, Address
 from skerry.mapper import Homes, Transaction
-from skerry.models.directory import DirectoryRecord, Grant, User
+from skerry.models.directory import DirectoryRecord, DuePurge, Grant, User
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError, Unavailable
 
@@ -111,9 +111,14 @@ class Copy:
         for batch in batches:
             for entry in log.apply(tx, batch, keep_log=is_region):
                 if entry.kind == log.PURGE:
-                    self._purge(tx, entry.origin, int(log.entry_key(entry)[0]))
+                    floor = int(log.entry_key(entry)[0])
+                    tx.put(DuePurge(origin=entry.origin, sequence=entry.sequence, floor=floor))
                 elif entry.kind == User.schema.name and entry.body is None and may_append:
                     self._drop_grants(tx, log.entry_key(entry)[0])
+            due = tx.get(DuePurge, batch.origin)
+            if due and log.position(tx, due.origin).settled >= due.sequence:
+                self._purge(tx, due.origin, due.floor)
+                tx.delete(due)
 
     def _purge(self, tx: Transaction, origin: int, floor: int) -> None:
         for kind in log.KINDS.values():

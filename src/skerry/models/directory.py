@@ -223,6 +223,19 @@ class LogPosition(Record, kw_only=True, frozen=True):
     """A record made at or before this sequence is either here or deleted."""
 
 
+@model("directory_purge", home="any", key=("origin",))
+class DuePurge(Record, kw_only=True, frozen=True):
+    """A restored region's order to drop its records up to `floor`.
+
+    It waits until this copy is settled through `sequence`: a record that changed after the order
+    comes later in the log, and until then looks as old as those that must go.
+    """
+
+    origin: int
+    sequence: int
+    floor: int
+
+
 @model("name_claim", home="region", key=("kind", "name"))
 class NameClaim(Record, kw_only=True, frozen=True):
     """The only record that may take a name; kept by the region that owns the name's hash slot."""
