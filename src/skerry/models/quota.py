@@ -27,7 +27,7 @@ class Era(msgspec.Struct, frozen=True, array_like=True, gc=False):
     number: int = 0
     keeps: Keeps = Keeps.ALL
     retired: tuple[str, ...] = ()
-    """The sites that its recount writes off. They must never enter it."""
+    """Every site that was retired when it began. One that still runs must never enter it."""
 
 
 class Appointment(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -32,6 +32,9 @@ class Atlas:
     def sites(self) -> list[str]:
         return [site.name for site in self._topology.sites()]
 
+    def retired(self) -> tuple[str, ...]:
+        return tuple(group.name for group in self._topology.groups() if group.retired)
+
     def is_site(self, name: str) -> bool:
         """A live one, that this node knows of."""
         group = self._topology.find(name)
@@ -48,7 +51,7 @@ class Atlas:
         """Where a region's sites ask first: its oldest site, or else the project's centre."""
         if self.is_site(centre) and self.region_of(centre) == region:
             return centre
-        return self.regions[region][0]
+        return self.regions.get(region, [centre])[0]
 
     def round_trip_ms(self, one: str, other: str) -> float:
         return 0.0 if one == other else ACCESS_MS + self._topology.distance_ms(one, other)

@@ -40,7 +40,7 @@ from skerry.quota.step import Step
 MOST_OUT = Size(instances=2**31, cores=2**31, ram_mb=2**38)
 UNKNOWN_LIMIT = Size(UNLIMITED, UNLIMITED, UNLIMITED)
 REMIND_S = 1.0
-# For a recount that no limit is waiting for. A centre that misses rights asks for itself.
+# For reserves, and a recount that no limit waits for. A centre that misses rights asks for itself.
 IDLE_REMIND_S = 30.0
 
 
@@ -111,6 +111,9 @@ class Books:
         return ledger.limit.at_most(MOST_OUT).beyond(ledger.out)
 
     def hear(self, sender: str, envelope: Envelope, note: Note) -> None:
+        if envelope.centre.stamp > self.ledger.centre.stamp:
+            # It made this appointment itself, before a restore.
+            self.ledger = replace(self.ledger, centre=envelope.centre)
         match note:
             case Ask() if self._atlas.is_site(note.site):
                 self._serve(note)
@@ -136,14 +139,17 @@ class Books:
     def set_reserve(self, site: str, reserve: Size) -> None:
         others = {name: size for name, size in self.ledger.reserves.items() if name != site}
         self.ledger = replace(self.ledger, reserves=others | ({site: reserve} if reserve else {}))
-        self._notify(site)
+        # A recount reminds the site until it answers.
+        self._open_accounts([site])
+        self._begin_era()
 
     def remind(self) -> None:
         self._is_reminding = True
         uncounted = uncounted_sites(self._tx, self.ledger)
-        if any(self._is_newly_retired(site) for site in uncounted):
+        if any(map(self._is_awaited_in_vain, uncounted)):
             self._begin_era()
-        for site in uncounted:
+        # A site that is restored from before it held anything cannot know that it has a reserve.
+        for site in uncounted or self.ledger.reserves:
             self._notify(site)
 
     def forget(self) -> None:
@@ -176,7 +182,7 @@ class Books:
                 envelope = Envelope(ledger.project_id, ledger.era, ledger.centre, notes)
                 step.mail.append((site, envelope, not self._is_reminding))
                 step.must_commit = True
-        if not ledger.is_counting:
+        if not (ledger.is_counting or ledger.reserves):
             step.wakes[ledger.project_id] = None
         elif self._is_reminding or (ledger.era, ledger.limit) != (saved.era, saved.limit):
             is_pending = ledger.enforced != ledger.limit
@@ -184,8 +190,11 @@ class Books:
 
     def _serve(self, ask: Ask) -> None:
         amount = ask.amount
-        if not self._atlas.is_site(self.ledger.centre.site):
-            # The first site to ask is likely to ask again.
+        reserve = self.ledger.reserves.get(ask.site, NOTHING)
+        minted = self._account(ask.site).minted
+        is_filling = not minted.covers(reserve) and self._free.covers(amount)
+        if not (is_filling or self._atlas.is_site(self.ledger.centre.site)):
+            # The first site to ask for a launch is likely to ask again.
             amount = amount.at_least(self._free.part(0.5))
             self._appoint(ask.site)
         paid = self._mint(ask.site, ask.incarnation, amount)
@@ -228,12 +237,12 @@ class Books:
             # A site that dropped its row with the project has forgotten its burns too.
             traded = statement.count + burnt - statement.burnt
             account = replace(account, counted_era=era.number, traded=traded)
-        if account != before:
+        if account != before or statement.has_declared or statement.needs_recount:
             self._tx.put(account)
-        for payee in statement.payees if is_counted else ():
-            if self._tx.get(Account, ledger.project_id, payee) is None:
-                self._tx.put(self._account(payee))
-                self._notify(payee)
+        for payee, incarnation in statement.payees if is_counted else ():
+            self._open_accounts([payee])
+            # The payee may have been counted, then restored into the old era, and then paid.
+            self._meet(payee, incarnation)
         may_own_its_use = statement.has_declared and not ledger.is_counting
         is_left_out = may_own_its_use and not account.counted_era == era.number > 0
         if is_present and (statement.needs_recount or is_left_out):
@@ -247,30 +256,32 @@ class Books:
         self, keeps: Keeps | None = None, asks_everybody: bool = False, after: int = 0
     ) -> None:
         ledger, sites = self.ledger, [account.site for account in self._accounts()]
-        retired = tuple(filter(self._atlas.is_retired, sites))
+        asks_everybody |= ledger.asks_everybody or any(map(self._atlas.is_retired, sites))
         # The revision outruns whatever a restore has made it forget.
         number = max(ledger.era.number + 1, after + 1, self._tx.revision)
-        self.ledger = ledger = replace(
-            ledger,
-            era=Era(number, ledger.era.keeps if keeps is None else keeps, retired),
-            is_counting=True,
-            asks_everybody=ledger.asks_everybody or asks_everybody or bool(retired),
-        )
-        if ledger.asks_everybody:
-            known = set(sites)
-            for site in self._atlas.sites():
-                if site not in known:
-                    sites.append(self._tx.put(self._account(site)).site)
+        era = Era(number, ledger.era.keeps if keeps is None else keeps, self._atlas.retired())
+        self.ledger = replace(ledger, era=era, is_counting=True, asks_everybody=asks_everybody)
         for site in sites:
             self._notify(site)
+        if asks_everybody:
+            self._open_accounts(self._atlas.sites())
+
+    def _open_accounts(self, sites: list[str]) -> bool:
+        """So that a recount waits for them. True if any had none."""
+        new = [site for site in sites if not self._tx.get(Account, self.ledger.project_id, site)]
+        for site in new:
+            self._notify(self._tx.put(self._account(site)).site)
+        return bool(new)
 
     def _try_to_end_recount(self) -> None:
         ledger = self.ledger
         era, accounts = ledger.era, self._tx.query(Account).where(project_id=ledger.project_id)
-        awaited = accounts.keep(lambda a: a.counted_era < era.number and a.site not in era.retired)
+        awaited = accounts.keep(lambda a: a.counted_era < era.number and not self._is_lost(a.site))
         if first := awaited.first():
-            if self._is_newly_retired(first.site):
+            if self._is_awaited_in_vain(first.site):
                 self._begin_era()
+            return
+        if ledger.asks_everybody and self._open_accounts(self._atlas.sites()):
             return
         out = NOTHING
         for account in self._accounts():
@@ -318,8 +329,12 @@ class Books:
         if former.site:
             self._notify(former.site)
 
-    def _is_newly_retired(self, site: str) -> bool:
-        return self._atlas.is_retired(site) and site not in self.ledger.era.retired
+    def _is_lost(self, site: str) -> bool:
+        """This recount writes it off: it cannot enter the era, and whomever it paid is asked."""
+        return site in self.ledger.era.retired and self.ledger.asks_everybody
+
+    def _is_awaited_in_vain(self, site: str) -> bool:
+        return self._atlas.is_retired(site) and not self._is_lost(site)
 
     def _notify(self, site: str) -> None:
         self._notices.setdefault(site, (0, NOTHING))

@@ -134,8 +134,8 @@ class Statement(_Note):
     burnt: Size
     count: Size | None
     """Its trades before this era, with its inherited use. None while that use is unknown."""
-    payees: list[str]
-    """Whom it paid in earlier eras, since the last recount that ended."""
+    payees: list[tuple[str, int]]
+    """The sites and incarnations that it paid in earlier eras, since the last recount that ended."""
     has_declared: bool
     """It is waiting to hear that the inherited use in its count was included."""
     needs_recount: bool

@@ -146,7 +146,7 @@ class Purse:
             rights.minted,
             rights.burnt,
             count,
-            payees=list(dict.fromkeys(pair.peer for pair in earlier if pair.paid)),
+            payees=list(dict.fromkeys((p.peer, p.incarnation) for p in earlier if p.paid)),
             has_declared=bool(rights.declared),
             needs_recount=knows_its_use
             and not (rights.declared or NOTHING).covers(rights.inherited),
