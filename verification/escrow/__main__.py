@@ -1,0 +1,101 @@
+"""python -m verification.escrow"""
+
+import multiprocessing
+import os
+import sys
+import time
+import traceback
+
+import click
+
+from verification.escrow.refusals import Race
+from verification.escrow.rights import Bounds
+from verification.escrow.rules import RULES
+from verification.escrow.search import explore
+from verification.escrow.stage import LEDGER, Broken
+from verification.escrow.walk import Walk
+
+SEARCHES = {
+    "three sites trade": Bounds("abc", pays=2, recounts=1, launches=0),
+    "recounts overlap": Bounds(recounts=2, pays=2, burns=1, launches=0),
+    "two notes are late": Bounds(recounts=1, delays=2, launches=0),
+    "a limit is lowered": Bounds(limit=2, mints=2, launches=2, limits=(1,)),
+    "lowered, with a reserve": Bounds(
+        limit=2, mints=2, launches=2, limits=(1, 2), reserves="a", delays=0
+    ),
+    "a payer is restored": Bounds(restores=("a",)),
+    "restored in a recount": Bounds(restores=("b",), recounts=1, launches=0),
+    "restored twice": Bounds(restores=("a", "a"), delays=0),
+    "both are restored": Bounds(restores=("a", "b"), delays=0),
+    "restored and lowered": Bounds(restores=("a",), limits=(0,), delays=0),
+    "a go-between is restored": Bounds("abc", pays=2, restores=("b",), launches=0, delays=0),
+    "the ledger is restored": Bounds(restores=(LEDGER,), mints=2, burns=1),
+    "ledger restored and lowered": Bounds(restores=(LEDGER,), limits=(0,), delays=0),
+    "site and ledger restored": Bounds(restores=("a", LEDGER), delays=0),
+    "a retired site runs on": Bounds(retirements="a", recounts=2),
+    "a go-between is retired": Bounds(
+        "abc", pays=2, retirements="b", recounts=1, launches=0, delays=0
+    ),
+    "retired, ledger restored": Bounds(retirements="a", restores=(LEDGER,), recounts=1, delays=0),
+    "403: censuses overlap": Race(censuses=2, changes=2, elections=0),
+    "403: a leader changes": Race(censuses=1, changes=2, elections=1),
+}
+WALKS_A_JOB = 25
+
+
+def search(name):
+    return True, f"holds   {explore(SEARCHES[name].model()):9,} states  {name}"
+
+
+def search_without(rule):
+    rule.take_away()
+    try:
+        explore(rule.bounds.model())
+    except Broken as broken:
+        return broken.args[0] in rule.breaks, f"needed  {rule.name}: or else not {broken.args[0]!r}"
+    return False, f"nothing breaks without: {rule.name}"
+
+
+def walk(seeds):
+    events = 0
+    for seed in seeds:
+        try:
+            events += Walk(seed).run()
+        except Exception:
+            return False, f"walk {seed}\n{traceback.format_exc()}"
+    return True, f"holds   {events:9,} events  walks {seeds.start}:{seeds.stop}"
+
+
+def do(job):
+    began = time.process_time()
+    try:
+        is_good, line = job[0](job[1])
+    except Broken as broken:
+        is_good, line = False, "\n  ".join(map(str, (job[1], *broken.args)))
+    return is_good, f"{time.process_time() - began:4.0f} s  {line}"
+
+
+@click.command()
+@click.argument("parts", nargs=-1, type=click.Choice(["searches", "rules", "walks"]))
+@click.option("--walks", default="0:1000", help="The seeds of the walks, as FIRST:END.")
+@click.option("--jobs", type=click.IntRange(1), default=len(os.sched_getaffinity(0)))
+def main(parts, walks, jobs):
+    """Search the quota protocol's states, again without each rule, and then walk it at random."""
+    seeds = range(*map(int, walks.split(":")))
+    work = {
+        "searches": [(search, name) for name in SEARCHES],
+        "rules": [(search_without, rule) for rule in RULES],
+        "walks": [(walk, seeds[n : n + WALKS_A_JOB]) for n in range(0, len(seeds), WALKS_A_JOB)],
+    }
+    failures = 0
+    # A process does one job, as a rule that is taken away stays away.
+    with multiprocessing.Pool(jobs, maxtasksperchild=1) as pool:
+        for is_good, line in pool.imap_unordered(do, [j for p in parts or work for j in work[p]]):
+            failures += not is_good
+            click.echo(line if is_good else f"FAILED {line}")
+    click.echo(f"{failures} failed")
+    sys.exit(1 if failures else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,167 @@
+"""One step of the real ledger or of a real site, as a function from a numbered state to the next.
+
+Each step has a new leader, so nothing here rests on memory.
+"""
+
+from functools import cache
+from typing import NamedTuple
+
+from skerry.mapper import replace
+from skerry.models.quota import NOTHING, Appointment, Ledger, Pair, Rights
+from skerry.quota.holder import Holder
+from skerry.quota.ledger import Books, Ledgers, read_ledger
+from skerry.quota.notes import Ask, Count, Envelope, Notice, Pay, Recount, Statement
+from skerry.quota.policy import Policy
+from skerry.quota.rights import Purse, read_rights
+from skerry.quota.step import Site, Step
+from verification.escrow.search import Numbering
+from verification.escrow.stage import LEDGER, ONE, PROJECT, Store, atlas_of, runtime_of, topology_of
+
+# Above any era that a search reaches.
+RESTORE_JUMP = 100
+
+
+class Party(NamedTuple):
+    name: str
+    rows: tuple = ()
+    restored_at: int = 0
+    hidden: int = 0
+    """Guests that run, and that a restore has made the site forget."""
+    phantoms: int = 0
+    """Servers that a restore has brought back, and that have no guest."""
+    knows_its_use: bool = True
+    retired: tuple = ()
+    """Only the ledger hears of a retirement, so a retired site goes on trading."""
+
+    def store(self):
+        return Store(self.rows, self.restored_at)
+
+
+class Parties:
+    def __init__(self, sites):
+        self.names = (*sites, LEDGER)
+        self.states, self.notes = Numbering(), Numbering()
+        self._atlas = cache(lambda retired: atlas_of(topology_of(sites, retired)))
+        self._runtime = runtime_of()
+        self.step, self.view = cache(self._step), cache(self._view)
+
+    def start(self, limit, reserves):
+        ledger = Ledger(project_id=PROJECT, limit=ONE * limit, enforced=ONE * limit)
+        ledger = replace(ledger, reserves=dict.fromkeys(reserves, ONE))
+        parties = [*map(Party, self.names[:-1]), Party(LEDGER, (ledger,))]
+        return tuple(map(self.states.number, parties))
+
+    def _view(self, number):
+        party = self.states[number]
+        return (read_ledger if party.name == LEDGER else read_rights)(party.store(), PROJECT)
+
+    def _step(self, number, action, *arguments):
+        """The next state, and for each note that matters, its receiver's place and its number."""
+        party = self.states[number]
+        step = Step(party.store(), 0.0)
+        party = getattr(self, f"_{action}")(party, step, *arguments) or party
+        if rights := step.tx.get(Rights, PROJECT):
+            step.tx.put(replace(rights, demand=0.0))
+        mail = []
+        for receiver, envelope, _ in step.mail:
+            if notes := [self._plain(n, envelope.era) for n in envelope.notes if _matters(n)]:
+                note = self.notes.number((party.name, replace(envelope, notes=notes)))
+                mail.append((self.names.index(receiver), note))
+        return self.states.number(party._replace(rows=step.tx.rows())), tuple(mail)
+
+    def _plain(self, note, era):
+        """Revisions stand still here, so a stamp is made of what a notice's order decides."""
+        if isinstance(note, Notice):
+            return replace(note, stamp=2 * era.number + (note.counted_era == era.number))
+        return note
+
+    def _party(self, party):
+        atlas = self._atlas(party.retired)
+        if party.name == LEDGER:
+            return Ledgers(LEDGER, atlas)
+        site = Site(party.name, atlas, Policy(), self._runtime, lambda: party.knows_its_use)
+        return Holder(site, lambda *_: None)
+
+    def _tell(self, party, step, sender, *notes, era=None):
+        era = era or self.view(self.states.number(party)).era
+        self._party(party).receive(step, sender, Envelope(PROJECT, era, Appointment(), list(notes)))
+
+    def _post(self, step, receiver, note, era):
+        step.mail.append((receiver, Envelope(PROJECT, era, Appointment(), [note]), False))
+
+    def _live_site(self, party):
+        return next(name for name in self.names if name not in party.retired)
+
+    def _hear(self, party, step, note):
+        self._party(party).receive(step, *self.notes[note])
+
+    def _wake(self, party, step):
+        self._party(party).wake(step, PROJECT)
+
+    def _restore(self, party, step, restored_at, guests, are_the_same):
+        """From this backup, while so many guests run."""
+        if party.name == LEDGER:
+            return party._replace(restored_at=restored_at)
+        step.tx.restored_at = restored_at
+        used = Purse(step.tx, PROJECT).rights.used.cores
+        known = min(used, guests) if are_the_same else 0
+        return Party(party.name, (), restored_at, guests - known, used - known, False)
+
+    # A site's steps.
+
+    def _launch(self, party, step):
+        self._party(party).spend(step.tx, PROJECT, ONE, 1, 1)
+
+    def _delete(self, party, step, is_phantom):
+        self._party(party).release(step.tx, PROJECT, ONE)
+        return party._replace(phantoms=party.phantoms - is_phantom)
+
+    def _find_guests(self, party, step):
+        if party.hidden:
+            self._party(party).charge(step.tx, PROJECT, ONE * party.hidden)
+        return party._replace(hidden=0, knows_its_use=True)
+
+    def _pay(self, party, step, payee, incarnation):
+        """Paying the ledger is burning."""
+        self._tell(party, step, LEDGER, Ask(payee, incarnation, ONE))
+
+    def _follow(self, party, step, era):
+        self._tell(party, step, LEDGER, era=era)
+
+    def _repeat_totals(self, party, step):
+        """Every note that a site can send without moving a right."""
+        purse = Purse(step.tx, PROJECT)
+        era = purse.rights.era
+        for pair in step.tx.query(Pair):
+            if pair.paid and pair.era == era.number:
+                self._post(step, pair.peer, purse.pay(pair.peer, pair.incarnation, NOTHING), era)
+
+    def _state(self, party, step):
+        purse = Purse(step.tx, PROJECT)
+        self._post(step, LEDGER, purse.statement(party.knows_its_use), purse.rights.era)
+        purse.save()
+
+    # The ledger's steps.
+
+    def _mint(self, party, step, site, incarnation):
+        self._tell(party, step, site, Count(1, incarnation, ONE))
+
+    def _recount(self, party, step):
+        self._tell(party, step, self._live_site(party), Recount())
+
+    def _notify(self, party, step, site):
+        books = Books(step, self._atlas(party.retired), PROJECT)
+        books._notify(site)
+        books.close()
+
+    def _set_limit(self, party, step, limit):
+        books = Books(step, self._atlas(party.retired), PROJECT)
+        books.set_limit(ONE * limit)
+        books.close()
+
+    def _retire(self, party, _step, retired):
+        return party._replace(retired=retired)
+
+
+def _matters(note):
+    return isinstance(note, Pay | Notice | Statement)

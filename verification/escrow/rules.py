@@ -1,0 +1,126 @@
+"""Each rule of the protocol, and the edit to the real code that takes it away."""
+
+import inspect
+import pkgutil
+import sys
+import textwrap
+from typing import NamedTuple
+
+from verification.escrow.refusals import Race
+from verification.escrow.rights import Bounds
+from verification.escrow.stage import ENDLESS, FALSE, LEDGER, LOST, MADE, OVERSPENT
+
+UNSAFE = OVERSPENT, MADE
+STUCK = LOST, ENDLESS
+
+
+class Rule(NamedTuple):
+    name: str
+    bounds: Bounds | Race
+    breaks: tuple[str, ...]
+    method: str
+    text: str
+    without: str
+
+    def source(self):
+        owner, name = self._place()
+        method = vars(owner)[name]
+        return textwrap.dedent(inspect.getsource(getattr(method, "fget", method)))
+
+    def take_away(self):
+        """For the rest of this process."""
+        (owner, name), source, edited = self._place(), self.source(), {}
+        assert source.count(self.text) == 1, f"{self.method} no longer says {self.text!r}"
+        exec(source.replace(self.text, self.without), vars(sys.modules[owner.__module__]), edited)
+        setattr(owner, name, edited[name])
+
+    def _place(self):
+        path, _, name = f"skerry.quota.{self.method}".rpartition(".")
+        return pkgutil.resolve_name(path), name
+
+
+TRADE = Bounds(recounts=1, launches=0)
+LOWER = Bounds(limit=2, mints=2, launches=2, pays=0, limits=(1,), delays=0)
+RESTORE = Bounds(restores=("a",), delays=0)
+RESTORE_IDLE = Bounds(restores=("a",), launches=0)
+AMNESIA = Bounds(restores=(LEDGER,), mints=2, recounts=1, launches=0)
+RETIRE = Bounds(retirements="a", recounts=2, launches=0, delays=0)
+RACE = Race(censuses=2, changes=1, elections=0)
+
+# fmt: off
+RULES = [
+    Rule("A payment is debited before it is sent", TRADE, UNSAFE,
+         "rights.Purse.pay", "rights.traded - amount", "rights.traded"),
+    Rule("A payment carries its pair's total", TRADE, UNSAFE,
+         "rights.Purse.take", ".beyond(pair.received)", ""),
+    Rule("A notice carries the total minted", TRADE, UNSAFE,
+         "rights.Purse.hear", ".beyond(rights.minted)", ""),
+    Rule("A payment is good only in its era", TRADE, UNSAFE,
+         "rights.Purse.take", "(era.number,", "(rights.era.number,"),
+    Rule("A site counts its trades as it entered the era", TRADE, UNSAFE + STUCK,
+         "rights.Purse.statement", "rights.traded_before", "rights.traded"),
+    Rule("Only a statement of this era counts", TRADE._replace(recounts=2, burns=1), UNSAFE,
+         "ledger.Books._take_statement", "is_counted = is_present and", "is_counted ="),
+    Rule("A recount asks whoever was paid", TRADE, UNSAFE,
+         "ledger.Books._take_statement", "statement.payees if", "() if"),
+    Rule("A recount waits for every site that it asks", TRADE, UNSAFE,
+         "ledger.Books._try_to_end_recount", "awaited.first()", "None"),
+    Rule("A recount sets `out` anew", TRADE, STUCK,
+         "ledger.Books._try_to_end_recount", "out=out", "out=ledger.out"),
+    Rule("Pairs stay until their recount has ended", TRADE, UNSAFE,
+         "rights.Purse.hear", "notice.counted_era", "era.number"),
+    Rule("A lowered limit is enforced only after a recount", LOWER, UNSAFE,
+         "ledger.Books._enforce", "Keeps.NOTHING and not ledger.is_counting", "Keeps.NOTHING"),
+    Rule("Over the limit, a delete burns what it frees", LOWER, UNSAFE,
+         "rights.Purse.release", "self._drain()", "pass"),
+    Rule("Over the limit, reserves go too", LOWER._replace(reserves="a"), STUCK,
+         "ledger.Books._enforce", "self._begin_era(Keeps.NOTHING)", "pass"),
+    Rule("A restored site keeps no rights", RESTORE, UNSAFE,
+         "rights.Purse.__init__", "_after_restores(tx, self._saved)",
+         "replace(self._saved, incarnation=tx.restored_at) if "
+         "self._saved.incarnation != tx.restored_at else self._saved"),
+    Rule("A payment names the payee's incarnation", RESTORE._replace(restores=("b",)), UNSAFE,
+         "rights.Purse.take", "pay.payee_incarnation)", "rights.incarnation)"),
+    Rule("A notice names the site's incarnation", RESTORE, UNSAFE,
+         "rights.Purse.hear", " or notice.incarnation != rights.incarnation", ""),
+    Rule("Inherited use frees no rights", RESTORE, UNSAFE,
+         "rights.Purse.release", "rights.inherited.beyond(size)", "rights.inherited"),
+    Rule("A site counts only once it knows its guests", RESTORE, UNSAFE,
+         "rights.Purse.statement", "if knows_its_use and rights", "if rights"),
+    Rule("Inherited use is counted", RESTORE, UNSAFE,
+         "rights.Purse.statement", " + rights.declared", ""),
+    Rule("Inherited use gets rights only from an ended recount", RESTORE, UNSAFE,
+         "rights.Purse.hear", "notice.has_counted_site and ", ""),
+    Rule("A restored site makes the recount ask everybody", RESTORE_IDLE, UNSAFE,
+         "ledger.Books._meet", "asks_everybody=True", ""),
+    Rule("A payer names the incarnations that it paid",
+         Bounds(restores=("b",), recounts=1, launches=0, delays=0), UNSAFE,
+         "ledger.Books._take_statement", "self._meet(payee, incarnation)", "pass"),
+    Rule("A restored ledger mints nothing until it has recounted", AMNESIA, UNSAFE,
+         "ledger.Books._free", "self._has_forgotten or ", ""),
+    Rule("A restored ledger asks everybody", AMNESIA, UNSAFE,
+         "ledger.Books.__init__", "asks_everybody=True", ""),
+    Rule("A restored ledger uses no era's number again", AMNESIA, UNSAFE + STUCK,
+         "ledger.Books._begin_era", ", self._tx.revision", ", 1"),
+    Rule("A notice is good only in its era", AMNESIA, UNSAFE,
+         "rights.Purse.hear", "era != rights.era or ", ""),
+    Rule("A restored ledger learns from the site what it minted", AMNESIA, UNSAFE,
+         "ledger.Books._take_statement", "minted.at_least(statement.minted)", "minted"),
+    Rule("A retired site is written off", RETIRE, STUCK,
+         "ledger.Books._is_lost", "return site", "return False and site"),
+    Rule("A retired payee makes the recount ask everybody",
+         RETIRE._replace(sites="abc", retirements="b", pays=2, recounts=1), UNSAFE,
+         "ledger.Books._try_to_end_recount", "self._is_lost(a.site)", "a.site in era.retired"),
+    Rule("A retired site enters no later era", RETIRE, UNSAFE,
+         "ledger.Books._begin_era", "self._atlas.retired()",
+         "tuple(filter(self._atlas.is_retired, sites))"),
+    Rule("A census takes no answer to an earlier one", RACE, (FALSE,),
+         "census.Census.hear", "if round_.number <= answer.census:", "if True:"),
+    Rule("A census speaks only for asks that came before it", RACE, (FALSE,),
+         "census.Census._conclude", "round_.tickets.get(site, 0)", "asker.ask.ticket"),
+    Rule("A verdict spares later launches", RACE, (FALSE,),
+         "waiting.Line.judge", "waiter.ticket > verdict.ticket", "False"),
+    Rule("A new line has new tickets", Race(censuses=1, changes=1, elections=1), (FALSE,),
+         "waiting.Line.begin", "random.getrandbits(61)", "0"),
+]
+# fmt: on

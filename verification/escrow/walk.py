@@ -1,0 +1,341 @@
+"""A random walk over whole holders, centres and ledgers, at sizes that no search can reach.
+
+A storm loses, repeats and delays notes, cuts groups off and changes their leaders, while an
+operator changes limits and reserves, and adds, restores and retires sites. Then it stops. The fleet
+must fall silent, let one site use all of the limit, and keep no row once the project is deleted.
+"""
+
+import heapq
+import itertools
+import math
+from functools import partial
+from random import Random
+
+from msgspec.structs import astuple
+
+from skerry.mapper import Postponed
+from skerry.models.quota import NOTHING, Ledger
+from skerry.models.size import Size
+from skerry.quota.holder import Holder
+from skerry.quota.ledger import Books, Ledgers, read_ledger
+from skerry.quota.notes import Appoint, Envelope, Recount
+from skerry.quota.policy import Policy
+from skerry.quota.rights import read_rights
+from skerry.quota.step import Site, Step
+from skerry.runtime.errors import OverQuota, Refused
+from verification.escrow import stage
+from verification.escrow.stage import ENDLESS, FALSE, LEDGER, LOST, MADE, OVERSPENT, PROJECT, Broken
+
+SIZES = (Size(1, 1, 1), Size(1, 2, 1), Size(1, 4, 8), Size(0, 1, 2))
+ACTS = 400
+# Longer than a note is delayed, and then than a ledger takes to remind a site.
+CALM_S = 100.0
+MOST_STEPS = 300_000
+
+
+class Node:
+    """A group, as its leader of the moment."""
+
+    def __init__(self, walk, name, topology):
+        self.walk, self.name, self.topology, self.store = walk, name, topology, stage.Store()
+        self.atlas = stage.atlas_of(topology, lambda other: walk.is_cut(name, other))
+        self.servers, self.hidden, self.phantoms, self.knows_its_use = [], [], [], True
+        self.backups = [((), [])]
+        self.elect()
+
+    def elect(self):
+        walk, self._timer = self.walk, math.inf
+        walk.launches = [launch for launch in walk.launches if launch.node is not self]
+        site = Site(self.name, self.atlas, Policy(), walk.runtime, lambda: self.knows_its_use)
+        holder = Holder(site, lambda _, at: self.wake_by(at))
+        self.party = Ledgers(LEDGER, self.atlas) if self.name == LEDGER else holder
+        self.wake_by(walk.now)
+
+    def wake_by(self, at):
+        if at < self._timer:
+            self._timer = at
+            self.walk.later(max(0.0, at - self.walk.now + 0.001), partial(self._ring, at))
+
+    def _ring(self, at):
+        if self._timer == at:
+            self._timer = math.inf
+            self.wake()
+
+    def wake(self):
+        self.step(lambda step: self.party.wake(step, PROJECT))
+
+    def receive(self, sender, envelope):
+        self.step(lambda step: self.party.receive(step, sender, envelope))
+
+    def step(self, work):
+        self.store.revision += 1
+        work(step := Step(self.store, self.walk.now))
+        self.walk.observe(self)
+        for at in step.wakes.values():
+            self._timer = math.inf
+            self.wake_by(math.inf if at is None else at)
+        for receiver, envelope, _ in step.mail:
+            self.walk.send(self.name, receiver, envelope)
+        for idle in step.resumes.values():
+            self.party.resume(PROJECT, idle)
+            self.wake()
+
+
+class Launch:
+    """Plays the store's part: runs it, parks it and runs it again."""
+
+    patience_s = 7.7
+
+    def __init__(self, walk, node, size):
+        self.walk, self.node, self.size = walk, node, size
+        self.done, self.refusal = False, None
+        self.peaks, self.least_limit = dict(walk.taken), walk.ledger.limit
+        walk.launches.append(self)
+        self.retry()
+
+    def retry(self):
+        try:
+            self.node.party.spend(self.node.store, PROJECT, self.size, 1, 1)
+        except Postponed as postponed:
+            return postponed.hold(self)
+        except Refused as refusal:
+            self.refusal, peak = refusal, sum(self.peaks.values(), self.size)
+            if isinstance(refusal, OverQuota) and self.least_limit.covers(peak):
+                raise Broken(FALSE, refusal, self.peaks) from None
+        else:
+            self.node.servers.append(self.size)
+        self.done = True
+        self.walk.launches.remove(self)
+        self.walk.observe(self.node)
+
+
+class Walk:
+    def __init__(self, seed):
+        self.random, self.now, self.steps = Random(seed), 0.0, 0
+        self.runtime = stage.runtime_of(seed, lambda: self.now)
+        self._events, self._order = [], itertools.count()
+        self.launches, self.taken, self._idle, self._cut, self._retired = [], {}, {}, {}, {}
+        self._loss = self.random.choice((0.0, 0.05, 0.3))
+        self._sites = [f"site-{n}" for n in range(self.random.randint(2, 12))]
+        names = (LEDGER, *self._sites)
+        self.nodes = {name: Node(self, name, stage.topology_of(self._sites)) for name in names}
+        self._highest = self._promised = limit = self._draw_limit()
+        self._most_out = NOTHING
+        self.ledger = Ledger(project_id=PROJECT, limit=limit, enforced=limit)
+        self.nodes[LEDGER].store.put(self.ledger)
+        self._back_up(self.nodes[LEDGER], forget=True)
+
+    def run(self):
+        """Returns how many events it took."""
+        common = [self._launch] * 12 + [self._delete] * 8
+        rare = [self._set_limit, self._set_reserve, self._advise, self._cut_off, Node.elect]
+        rare += [self._back_up, self._restore, self._retire, self._join]
+        acts = common + [act for act in rare for _ in range(self.random.randint(0, 2))]
+        for _ in range(ACTS):
+            self._run_for(self.random.expovariate(self.random.choice((2, 50))))
+            act, node = self.random.choice(acts), self.nodes[self.random.choice(self._sites)]
+            is_for_any = act in (self._cut_off, Node.elect, self._back_up, self._restore)
+            act(self.nodes[LEDGER] if is_for_any and self.random.random() < 0.25 else node)
+        self._calm_down()
+        self._use_it_all(self.random.choice(self._live()))
+        self._delete_the_project()
+        return self.steps
+
+    # The network and the clock.
+
+    def later(self, delay_s, action):
+        heapq.heappush(self._events, (self.now + delay_s, next(self._order), action))
+
+    def is_cut(self, *names):
+        return any(self._cut.get(name, 0) > self.now for name in names)
+
+    def send(self, sender, receiver, envelope):
+        chance = self.random.random
+        while not self.is_cut(sender, receiver) and chance() >= self._loss:
+            delay_s = 20 * chance() if chance() < self._loss / 3 else 0.01 + 0.05 * chance()
+            self.later(delay_s, partial(self._deliver, sender, receiver, envelope))
+            if chance() >= self._loss:
+                return
+
+    def _deliver(self, sender, receiver, envelope):
+        if not self.is_cut(receiver):
+            self.nodes[receiver].receive(sender, envelope)
+
+    def _run_for(self, seconds):
+        until = self.now + seconds
+        while self._events and self._events[0][0] <= until:
+            self.now, _, action = heapq.heappop(self._events)
+            action()
+            self.steps += 1
+            if self.steps > MOST_STEPS:
+                raise Broken(ENDLESS, "notes go back and forth")
+        self.now = until
+
+    # The promises.
+
+    def observe(self, node):
+        if node.name == LEDGER:
+            self.ledger = ledger = read_ledger(node.store, PROJECT)
+            if ledger.incarnation == node.store.restored_at:
+                self._most_out = self._most_out.at_least(ledger.out)
+            is_enforced = ledger.enforced == ledger.limit
+            self._promised = ledger.limit if is_enforced else self._promised.at_least(ledger.limit)
+        ledger = self.ledger
+        for name in self._sites if node.name == LEDGER else (node.name,):
+            rights = read_rights(self.nodes[name].store, PROJECT)
+            self._idle[name] = rights.idle
+            self.taken[name] = taken = rights.used.at_least(ledger.reserves.get(name, NOTHING))
+            for launch in self.launches:
+                launch.peaks[name] = taken.at_least(launch.peaks.get(name, NOTHING))
+                launch.least_limit = launch.least_limit.at_most(ledger.limit)
+        if not self.nodes[LEDGER].store.has_project:
+            return
+        live = self._live()
+        guests = sum((size for node in live for size in (*node.servers, *node.hidden)), NOTHING)
+        idle = sum((self._idle.get(node.name, NOTHING) for node in live), NOTHING)
+        if any(astuple(idle.at_most((guests + idle).beyond(self._promised)))):
+            raise Broken(OVERSPENT, guests, idle, self._promised)
+        has_forgotten = ledger.incarnation < self.nodes[LEDGER].store.restored_at
+        if not (has_forgotten or ledger.out.covers(guests + idle)):
+            raise Broken(MADE, guests, idle, ledger)
+
+    def _calm_down(self):
+        for site in list(self.ledger.reserves)[1:]:
+            self._change(lambda books, site=site: books.set_reserve(site, NOTHING))
+        self._loss, self._cut = 0.0, dict.fromkeys(self._retired, math.inf)
+        for site in self._retired:
+            self.nodes[site].wake = lambda: None
+            self.nodes[site].elect()
+        self._run_for(CALM_S)
+        for node in self._live():
+            reserve = read_rights(node.store, PROJECT).reserve
+            if reserve != self.ledger.reserves.get(node.name, NOTHING):
+                raise Broken(ENDLESS, f"{node.name} never hears of its reserve")
+        # One that cannot be filled is asked for again and again.
+        for site in self.ledger.reserves:
+            self._change(lambda books, site=site: books.set_reserve(site, NOTHING))
+        self._run_for(CALM_S)
+        if self._events or self.launches or self.ledger.enforced != self.ledger.limit:
+            raise Broken(ENDLESS, self.ledger, self._events[:3])
+
+    def _use_it_all(self, node):
+        for other in self._live():
+            while other.phantoms or (other.servers and self.random.random() < 0.8):
+                self._delete(other)
+        while True:
+            launch = Launch(self, node, SIZES[0])
+            while not launch.done:
+                self._run_for(0.1)
+            if isinstance(launch.refusal, OverQuota):
+                return
+            if launch.refusal:
+                raise Broken(LOST, launch.refusal, self.ledger)
+
+    def _delete_the_project(self):
+        for node in (self.nodes[LEDGER], *self._live()):
+            node.store.has_project = False
+            node.wake()
+            self._run_for(self.random.random() / 20)
+        for node in self._live():
+            while node.servers:
+                self._delete(node)
+        self._run_for(CALM_S)
+        for node in (self.nodes[LEDGER], *self._live()):
+            if node.store.rows() or self._events:
+                raise Broken("a deleted project leaves nothing", node.name, node.store.rows())
+
+    # What tenants and operators do.
+
+    def _live(self):
+        return [self.nodes[site] for site in self._sites if site not in self._retired]
+
+    def _draw_limit(self):
+        return Size(*(self.random.randint(0, most) for most in (30, 60, 90)))
+
+    def _launch(self, node):
+        Launch(self, node, self.random.choice(SIZES))
+
+    def _delete(self, node):
+        if servers := node.phantoms or node.servers:
+            node.party.release(
+                node.store, PROJECT, servers.pop(self.random.randrange(len(servers)))
+            )
+            self.observe(node)
+
+    def _change(self, edit):
+        def work(step):
+            edit(books := Books(step, self.nodes[LEDGER].atlas, PROJECT))
+            books.close()
+
+        self.nodes[LEDGER].step(work)
+
+    def _set_limit(self, _):
+        limit = self._draw_limit()
+        self._highest = self._highest.at_least(limit)
+        self._change(lambda books: books.set_limit(limit))
+
+    def _set_reserve(self, node):
+        reserve = self.random.choice(SIZES) * self.random.randint(0, 3)
+        if self.nodes[LEDGER].atlas.is_site(node.name):
+            self._change(lambda books: books.set_reserve(node.name, reserve))
+
+    def _advise(self, node):
+        rights = read_rights(node.store, PROJECT)
+        note = self.random.choice((Recount(), Appoint(self.random.choice(self._sites))))
+        self.send(node.name, LEDGER, Envelope(PROJECT, rights.era, rights.centre, [note]))
+
+    def _cut_off(self, node):
+        self._cut[node.name] = self.now + self.random.uniform(0, 10)
+
+    def _back_up(self, node, forget=False):
+        node.backups[: forget * len(node.backups)] = []
+        node.backups.append((node.store.rows(), node.servers + node.phantoms))
+
+    def _restore(self, node):
+        if node.name in self._retired:
+            return
+        self._share_the_map(self.nodes[LEDGER], node)
+        rows, recorded = self.random.choice(node.backups)
+        node.store = store = stage.Store(rows, node.store.revision + 1000)
+        node.hidden, node.servers, node.phantoms = node.hidden + node.servers, [], []
+        for size in recorded:
+            (node.servers if size in node.hidden else node.phantoms).append(size)
+            if size in node.hidden:
+                node.hidden.remove(size)
+        node.knows_its_use = False
+        if node.name == LEDGER:
+            self._promised = self._highest = self._highest.at_least(self._most_out)
+        node.elect()
+        self.observe(node)
+
+        def find_guests():
+            if node.store is store:
+                while node.hidden:
+                    node.servers.append(node.hidden.pop())
+                    node.party.charge(store, PROJECT, node.servers[-1])
+                node.knows_its_use = True
+                self.observe(node)
+
+        self.later(self.random.uniform(0, 5), find_guests)
+
+    def _retire(self, node):
+        """It goes on running, and trading with those that have yet to hear."""
+        if len(self._live()) > 2 and self.random.random() < 0.3:
+            self._retired[node.name] = None
+            self._share_the_map(self.nodes[LEDGER])
+            self._spread_the_map()
+
+    def _join(self, _):
+        if self.random.random() < 0.3:
+            self._sites.append(name := f"site-{len(self._sites)}")
+            self.nodes[name] = Node(self, name, stage.topology_of(self._sites, self._retired))
+            self._spread_the_map()
+
+    def _spread_the_map(self):
+        for name, node in self.nodes.items():
+            if name not in self._retired:
+                self.later(self.random.uniform(0, 10), partial(self._share_the_map, node))
+
+    def _share_the_map(self, *nodes):
+        for node, (number, site) in itertools.product(nodes, enumerate(self._sites)):
+            node.topology.put(stage.group(site, number, site in self._retired))
