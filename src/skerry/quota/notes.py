@@ -135,7 +135,7 @@ class Statement(_Note):
     count: Size | None
     """Its trades before this era, with its inherited use. None while that use is unknown."""
     payees: list[tuple[str, int]]
-    """The sites and incarnations that it paid in earlier eras, since the last recount that ended."""
+    """Whom it paid, and in which incarnation, in earlier eras since the last ended recount."""
     has_declared: bool
     """It is waiting to hear that the inherited use in its count was included."""
     needs_recount: bool
