@@ -123,8 +123,9 @@ class Publisher:
         if not (packed := self._pack_within(updates, MAX_PUSH_BYTES)):
             self._counts["listing_pushes_thinned"] += 1
             updates = sorted((_without_bulk(*each) for each in revisions.items()), key=_size)
-            kept = len(updates)
-            while not (packed := self._pack_within(updates, MAX_PUSH_BYTES if kept else math.inf)):
+            # Many projects' changes would take no less of the link if they were pulled.
+            kept, most_bytes = len(updates), 4 * MAX_PUSH_BYTES
+            while not (packed := self._pack_within(updates, most_bytes if kept else math.inf)):
                 kept //= 2
                 updates[kept:] = (replace(update, rows=(), gone=b"") for update in updates[kept:])
         return Push(self.run, packed)
@@ -204,7 +205,7 @@ def _without_bulk(copy: SiteCopy, revision: int, apart: tuple[bytes, ...] = ()) 
     update, sizes = copy.since(revision, apart=apart), Counter[bytes]()
     for row in update.rows:
         sizes[project_of(row)] += len(row)
-    bulky = [project for project, size in sizes.most_common() if size > PART_BYTES]
+    bulky = [project for project, size in sizes.most_common() if size > 2 * PART_BYTES]
     return copy.since(revision, apart=[*apart, *bulky]) if bulky else update
 
 
