@@ -1,7 +1,8 @@
-"""What listings cost each site as the fleet grows, for three ways to place the index.
+"""What listings cost each site as the fleet grows, for four ways to place the index.
 
 every-region  two full copies in each region, as in 0.3.0
-fixed         thirty full copies whatever the fleet's size; this is the product
+fixed         thirty full copies whatever the fleet's size
+product       the same up to 1,050 sites, and then two for every 70
 split         thirty copies, each split by project over one node for every 300 sites
 
 The parts of a split index never talk to each other, and each hears from every site. So one part
@@ -28,7 +29,7 @@ async def _nothing(*_arguments) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("design", choices=("every-region", "fixed", "split"))
+    parser.add_argument("design", choices=("every-region", "fixed", "product", "split"))
     parser.add_argument("--sites", type=int, default=300)
     parser.add_argument("--seconds", type=float, default=8)
     parser.add_argument("--seed", type=int, default=1)
@@ -38,6 +39,8 @@ def main() -> None:
     KeptRows._follow = _nothing
     if options.design == "every-region":
         index_places.INDEX_REGIONS = options.sites
+    elif options.design != "product":
+        index_places.SITES_PER_INDEX_REGION = options.sites
     parts = max(round(options.sites / 300), 1) if options.design == "split" else 1
     trial = Trial("full", options.sites, 0.01, options.seed)
     trial.fill(BASE_SHARE / parts)

@@ -33,7 +33,7 @@ class Layout:
         groups = []
         places = enumerate(region_centres(self.geography, self.regions), start=1)
         centres = {f"region-{number:02}": centre for number, centre in places}
-        with_index = choose_index_regions([], centres)
+        with_index = choose_index_regions([], centres, self.sites)
         for number, (region, centre) in enumerate(centres.items(), start=1):
             index_nodes = self.index_nodes if region in with_index else 0
             sites = [

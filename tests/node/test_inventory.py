@@ -6,6 +6,7 @@ import pytest
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres
 from skerry.net.topology import Topology
+from skerry.node.install.index_places import choose_index_regions
 from skerry.node.install.inventory import Inventory, Machine, Site
 from skerry.node.install.new_groups import plan_additions
 from skerry.node.install.register import Register
@@ -172,3 +173,9 @@ def test_a_large_fleets_new_region_gets_an_index_only_if_it_is_far_unplaced_or_n
     later = regions_at([(1.0, 1.0), (500.0, 0.0), (510.0, 0.0), (), (2.0, 2.0)], 20, naming=[24])
     added = plan_additions(groups, machines, later)[0]
     assert index_positions(added) == [(500.0, 0.0), (), (2.0, 2.0)]
+
+
+def test_a_fleet_past_a_thousand_sites_gets_more_copies_so_that_no_link_is_overfilled():
+    centres = dict(enumerate(region_centres(1, 60)))
+    counts = [len(choose_index_regions([], centres, sites)) for sites in (1000, 1200, 3000)]
+    assert counts == [15, 18, 43]

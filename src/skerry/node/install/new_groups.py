@@ -57,7 +57,7 @@ def plan_additions(
             added.append(
                 Group(region, "region", numbers["region"], region, members, not groups, centre)
             )
-    added = _with_indexes(groups, added)
+    added = _with_indexes(groups, added, len(site_names))
     for number, site in enumerate(new_sites, numbers["site"] + 1):
         members = _members(site.name, nodes[site.name], is_region=False)
         added.append(Group(site.name, "site", number, site.region, members, False, site.position))
@@ -96,13 +96,13 @@ def _members(group: str, nodes: list[Machine], *, is_region: bool) -> tuple[Memb
     )
 
 
-def _with_indexes(groups: list[Group], regions: list[Group]) -> list[Group]:
+def _with_indexes(groups: list[Group], regions: list[Group], sites: int) -> list[Group]:
     """A new region that names no index node may be chosen to keep the index on its last nodes."""
     keepers = [
         g for g in groups + regions if not g.retired and any(m.keeps_index for m in g.members)
     ]
     others = {region.name: region.position for region in regions if region not in keepers}
-    chosen = choose_index_regions([keeper.position for keeper in keepers], others)
+    chosen = choose_index_regions([keeper.position for keeper in keepers], others, sites)
 
     def with_index(region: Group) -> Group:
         last = (replace(member, keeps_index=True) for member in region.members[-INDEX_NODES:])
