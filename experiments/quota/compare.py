@@ -2,11 +2,13 @@
 
 import argparse
 import dataclasses
+import gc
 import time
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache
 from statistics import mean
 
+from causes import cause_of
 from model import Fleet, Run, Tally
 
 from skerry.lab.bench.family import KINDS, FamilyLoad, StatedLoad, draw_geography
@@ -25,11 +27,16 @@ def load_of(kind: str, seed: int, sites: int, seconds: float):
 
 def run_part(kind: str, seed: int, part: int, policy: Policy, options) -> Tally:
     fleet, load = load_of(kind, seed, options.sites, options.seconds)
+    # A collection in the middle of a step would be taken for the step's own time.
+    gc.disable()
     total, began = Tally(), time.process_time()
     for number in range(part, load.tenant_count, PARTS):
         trace = load.tenant(number)
         trace.launches[:] = [vm for vm in trace.launches if vm.born_s < options.seconds]
-        total.add(Run(fleet, policy, trace, seed, options.seconds).measure(options.warm_up))
+        run = Run(fleet, policy, trace, seed, options.seconds)
+        run.explain = cause_of if options.causes else None
+        total.add(run.measure(options.warm_up))
+        gc.collect(0)
     total.counts["cpu_us"] = round((time.process_time() - began) * 1e6)
     return total
 
@@ -37,6 +44,8 @@ def run_part(kind: str, seed: int, part: int, policy: Policy, options) -> Tally:
 def figures(tally: Tally) -> dict[str, float]:
     counts, launches = tally.counts, tally.counts["launches"]
     waits_s, refusals_s = sorted(tally.waits_s, reverse=True), sorted(tally.refusals_s)
+
+    at_sites = [count for name, count in counts.items() if name.startswith("at site")]
 
     def tail_ms(share: float) -> float:
         rank = int(share * launches)
@@ -50,12 +59,14 @@ def figures(tally: Tally) -> dict[str, float]:
         "1site%": 100 * counts["one_site_waits"] / max(1, counts["one_site_launches"]),
         "notes": counts["notes"] / launches,
         "urgent": counts["urgent_notes"] / launches,
+        "busiest": max(at_sites) * len(at_sites) / sum(at_sites),
         "commits": counts["commits"] / launches,
         "census%": 100 * counts["quota_censuses"] / launches,
         "cut4%": 100 * counts["cut_fits"] / (launches + len(refusals_s)),
         "403s": len(refusals_s),
         "403p99": 1000 * refusals_s[int(0.99 * len(refusals_s))] if refusals_s else 0,
         "503s": counts["unavailable"],
+        "step_ms": 1000 * tally.longest_step_s,
         "cpu_us": counts["cpu_us"] / launches,
     }
 
@@ -70,6 +81,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=None)
     parser.add_argument("--set", nargs="*", default=[], metavar="SETTING=VALUE")
     parser.add_argument("--notes", action="store_true", help="break the notes down by type")
+    parser.add_argument("--causes", action="store_true", help="say why launches were slow")
     options = parser.parse_args()
     changes = (setting.split("=") for setting in options.set)
     policy = Policy()
@@ -95,6 +107,8 @@ def main() -> None:
             for name, count in total.counts.most_common() if options.notes else ():
                 if name.startswith("notes ") and count > total.counts["notes"] / 100:
                     print(f"    {count / total.counts['launches']:.3f} {name}")
+            for cause, count in total.causes.most_common(12):
+                print(f"    {100 * count / total.counts['launches']:.2f}% {', '.join(cause)}")
     if family:
         show("family's mean", {name: mean(row[name] for row in family) for name in family[0]})
 

@@ -8,9 +8,10 @@ it costs a quiet TCP connection, and an urgent note, which is sent twice, must l
 import heapq
 import itertools
 import math
+import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
 from random import Random
 from types import SimpleNamespace
 
@@ -29,8 +30,8 @@ from skerry.quota.policy import Policy
 from skerry.quota.rights import read_rights
 from skerry.quota.step import Site, Step
 from skerry.runtime.errors import OverQuota, Refused
+from skerry.runtime.strain import Strain
 
-PROJECT = "p"
 SITE_COMMIT_S = 0.002
 LOSS = 0.01
 RTO_FLOOR_S = 0.2
@@ -38,6 +39,7 @@ RTO_FLOOR_S = 0.2
 FILL_S, START_S = 25.0, 60.0
 # The launches of a burst are separate requests, which a site takes in turn.
 BURST_GAP_S = 0.0005
+SLOW_S = 0.045
 
 
 class Fleet:
@@ -50,14 +52,14 @@ class Fleet:
             places[f"region-{region + 1:02}"].append((name, at))
         self.regions, self.groups, self.commit_s = list(places), [], {}
         for number, (region, sites) in enumerate(places.items()):
-            hub = min(sites, key=lambda site: sum(math.dist(site[1], at) for _, at in sites))
-            for name, at in sorted(sites, key=lambda site: site is not hub):
+            for name, at in sites:
                 self.groups.append(Group(name, "site", len(self.groups), region, (), position=at))
             leader, *others = (at for _, at in sites[-5:])
             to_followers = sorted(round_trip_ms(leader, other) for other in others)
             self.commit_s[region] = to_followers[len(others) // 2 - 1] / 1000 + SITE_COMMIT_S
             self.groups.append(Group(region, "region", number, region, (), True, leader))
         self.positions = {group.name: group.position for group in self.groups}
+        self.atlas_of = cache(lambda ledger: Atlas(Topology(self.groups), lambda _: ledger))
 
 
 class Rows(list):
@@ -114,9 +116,13 @@ class Tally:
     waits_s: list[float] = field(default_factory=list)
     """Of the launches that waited. One that got 503 waited for ever."""
     refusals_s: list[float] = field(default_factory=list)
+    causes: Counter = field(default_factory=Counter)
+    longest_step_s: float = 0.0
 
     def add(self, other: "Tally") -> None:
         self.counts += other.counts
+        self.causes += other.causes
+        self.longest_step_s = max(self.longest_step_s, other.longest_step_s)
         self.waits_s += other.waits_s
         self.refusals_s += other.refusals_s
 
@@ -130,12 +136,15 @@ class Launch:
         self.run, self.vm, self.due, self.is_counted = run, vm, due, is_counted
         self.site, self.size = run.fleet.sites[vm.site], Size(1, vm.cores, vm.ram_mb)
         self.done = self.has_waited = False
+        self.cause = None
 
     def retry(self) -> None:
         run, tally = self.run, self.run.tally if self.is_counted else Tally()
         try:
-            run.party(self.site).spend(run.store(self.site), PROJECT, self.size, 1, 1)
+            run.party(self.site).spend(run.store(self.site), run.project, self.size, 1, 1)
         except Postponed as postponed:
+            if run.explain and self.is_counted and not self.has_waited:
+                self.cause = run.explain(run, self)
             self.has_waited = True
             return postponed.hold(self)
         except OverQuota:
@@ -148,6 +157,8 @@ class Launch:
             tally.counts["launches"] += 1
             if self.has_waited:
                 tally.waits_s.append(run.now - self.due)
+                if self.cause and run.now - self.due > SLOW_S:
+                    tally.causes[self.cause] += 1
             run.used += self.size
             assert run.limit.covers(run.used), "the quota was exceeded"
             if self.vm.dies_s < run.seconds:
@@ -156,41 +167,45 @@ class Launch:
 
     def delete(self) -> None:
         self.run.used -= self.size
-        self.run.party(self.site).release(self.run.store(self.site), PROJECT, self.size)
+        self.run.party(self.site).release(self.run.store(self.site), self.run.project, self.size)
 
 
 class Run:
     def __init__(self, fleet: Fleet, policy: Policy, trace: Trace, seed: int, seconds: float):
         self.fleet, self._policy, self._trace, self.seconds = fleet, policy, trace, seconds
+        self.project = f"project-{trace.number}"
         self._random = Random(f"{seed} {trace.number}")
         self._ledger = self._random.choice(fleet.regions)
-        self._atlas = Atlas(Topology(fleet.groups), lambda _: self._ledger)
+        self.atlas = fleet.atlas_of(self._ledger)
         self._events, self._order = [], itertools.count()
-        self._parties, self._stores, self._timers = {}, {}, {}
+        self.parties, self._stores, self._timers = {}, {}, {}
         self.now, self.used, self.limit, self.tally = 0.0, Size(), Size(*trace.limits), Tally()
-        self._counts = Counter()
+        self._counts, self.launched_at, self.explain = Counter(), {}, None
         self._runtime = SimpleNamespace(
             counts=self._counts,
             random=self._random,
             clock=SimpleNamespace(monotonic=lambda: self.now),
             report_bug=_fail,
+            strain=Strain(),
         )
 
     def measure(self, warm_up_s: float) -> Tally:
         trace, limit = self._trace, self.limit
-        self.store(self._ledger).put(Ledger(project_id=PROJECT, limit=limit, enforced=limit))
+        self.store(self._ledger).put(Ledger(project_id=self.project, limit=limit, enforced=limit))
         for n, vm in enumerate(trace.prefill):
             self._run_until(5 + FILL_S * n / len(trace.prefill))
             Launch(self, vm, self.now, is_counted=False).retry()
+            self.launched_at[self.fleet.sites[vm.site]] = self.now
         self.later(START_S + warm_up_s - self.now, self._counts.clear)
         for vm in trace.launches:
             due, is_counted = START_S + vm.born_s, vm.born_s >= warm_up_s
             self._run_until(max(due, self.now + BURST_GAP_S))
             launch = Launch(self, vm, due, is_counted)
             # Whether the site, cut off right now, could take four such launches in a row.
-            idle = read_rights(self.store(launch.site), PROJECT).idle
+            idle = read_rights(self.store(launch.site), self.project).idle
             self._counts["cut_fits"] += idle.covers(launch.size * 4)
             launch.retry()
+            self.launched_at[launch.site] = self.now
         self._run_until(max(self.now, START_S + self.seconds) + 8)
         self.tally.counts += self._counts
         if len({vm.site for vm in trace.prefill + trace.launches}) == 1:
@@ -202,11 +217,14 @@ class Run:
         return self._stores.get(group) or self._stores.setdefault(group, Store(self))
 
     def party(self, name: str):
-        if name not in self._parties:
-            site = Site(name, self._atlas, self._policy, self._runtime, lambda: True)
+        if name not in self.parties:
+            site = Site(name, self.atlas, self._policy, self._runtime, lambda: True)
             holder = Holder(site, lambda _, at: self._wake_by(name, at))
-            self._parties[name] = Ledgers(name, self._atlas) if name == self._ledger else holder
-        return self._parties[name]
+            self.parties[name] = Ledgers(name, self.atlas) if name == self._ledger else holder
+        return self.parties[name]
+
+    def memory(self, site: str):
+        return self.party(site)._memory_of(self.project)
 
     def later(self, delay_s: float, action) -> None:
         heapq.heappush(self._events, (self.now + delay_s, next(self._order), action))
@@ -230,7 +248,7 @@ class Run:
             self._wake(name)
 
     def _wake(self, name: str) -> None:
-        self._step(name, lambda step: self.party(name).wake(step, PROJECT))
+        self._step(name, lambda step: self.party(name).wake(step, self.project))
 
     def _receive(self, name: str, sender: str, envelope) -> None:
         self._step(name, lambda step: self.party(name).receive(step, sender, envelope))
@@ -239,7 +257,9 @@ class Run:
         store = self.store(name)
         store.revision, store.has_written = store.revision + 1, False
         step = Step(store, self.now)
+        began = time.thread_time()
         work(step)
+        self.tally.longest_step_s = max(self.tally.longest_step_s, time.thread_time() - began)
         is_committed = store.has_written or step.must_commit
         self._counts["steps"] += 1
         self._counts["commits"] += is_committed
@@ -251,7 +271,7 @@ class Run:
         for receiver, envelope, is_urgent in step.mail:
             self._send(name, receiver, envelope, is_urgent, commit_s)
         for idle in step.resumes.values():
-            self.party(name).resume(PROJECT, idle)
+            self.party(name).resume(self.project, idle)
             self._wake(name)
 
     def _send(self, sender: str, receiver: str, envelope, is_urgent: bool, delay_s: float) -> None:
@@ -261,6 +281,8 @@ class Run:
         while self._random.random() < LOSS ** (1 + is_urgent):
             delay_s += RTO_FLOOR_S + round_trip_s
         self._counts["notes"] += 1
+        self._counts["at " + sender] += 1
+        self._counts["at " + receiver] += 1
         self._counts["urgent_notes"] += is_urgent
         self._counts[
             "notes " + "+".join(dict.fromkeys(type(n).__name__ for n in envelope.notes))

@@ -12,7 +12,7 @@ def test_a_fault_in_the_placement_of_rights_stops_no_replica_and_changes_no_answ
     for process in fleet.world.processes.values():
         process.runtime.report_bug = lambda error, _: bugs.append(error)
     advice = [(Habits, name) for name in ("note_draw", "patience_s", "choose_holders")]
-    advice += [(placement, name) for name in ("deal", "set_targets", "transfers", "better_centre")]
+    advice += [(placement, name) for name in ("deal", "fresh_hints", "transfers", "better_centre")]
     advice += [(holder, "demand_after_launch"), (turn, "demand_at"), (Centre, "_route")]
     for owner, name in advice:
         monkeypatch.setattr(owner, name, lambda *_: 1 / 0)

@@ -1,5 +1,6 @@
 import pytest
 
+from skerry.quota.atlas import Atlas
 from skerry.quota.ledger import Ledgers
 from tests.quota.probes import (
     FAR,
@@ -351,26 +352,31 @@ def test_tenant_at_its_limit_gets_403_though_the_link_between_two_regions_leader
 
 @pytest.fixture
 def borrower(make_fleet):
-    """A tenant whose first launch at site-003 must borrow from the pool."""
+    """A tenant at a site where its first launch must go by its hub, and their names."""
     fleet = make_fleet(hosts=2, host_vcpus=32)
     tenant = fleet.new_tenant("borrower", instances=16, cores=32, ram=-1)
     fleet.world.run_for(200)
-    return tenant.at(fleet.leader("site-003"))
+    atlas = Atlas(fleet.operator.program.topology, str)
+    hub = atlas.hub_of("region-01", tenant.project_id)
+    site = atlas.regions["region-01"][-1]
+    return tenant.at(fleet.leader(site)), site, hub
 
 
-def test_ask_of_the_pool_passes_a_stalled_connection(borrower):
-    fleet = borrower.fleet
-    fleet.world.internet.partition([fleet.leader("site-003").name], [fleet.leader(HUB).name])
-    borrower.launch(1, "site-003").expect(202)
-    assert [count(fleet, "site-003", n) for n in ("quota_waits", "quota_far_waits")] == [1, 0]
+def test_ask_of_the_hub_passes_a_stalled_connection(borrower):
+    tenant, site, hub = borrower
+    fleet = tenant.fleet
+    fleet.world.internet.partition([fleet.leader(site).name], [fleet.leader(hub).name])
+    tenant.launch(1, site).expect(202)
+    assert [count(fleet, site, n) for n in ("quota_waits", "quota_far_waits")] == [1, 0]
 
 
-def test_ask_of_the_pool_does_not_wait_for_the_sites_disks(borrower):
-    fleet = borrower.fleet
-    for node in fleet.nodes("site-003"):
+def test_ask_of_the_hub_does_not_wait_for_the_sites_disks(borrower):
+    tenant, site, hub = borrower
+    fleet = tenant.fleet
+    for node in fleet.nodes(site):
         node.drive.stalled_until = fleet.world.now + 0.5
-    answers = count(fleet, HUB, "quota_notes")
-    launch = borrower.begin_launch(1, "site-003")
+    answers = count(fleet, hub, "quota_notes")
+    launch = tenant.begin_launch(1, site)
     fleet.world.run_for(0.09)
-    assert count(fleet, HUB, "quota_notes") > answers
+    assert count(fleet, hub, "quota_notes") > answers
     launch.result().expect(202)

@@ -8,6 +8,7 @@ from skerry.models.directory import Project
 from skerry.models.size import Size
 from skerry.net.topology import Group, Topology
 from skerry.quota.atlas import Atlas
+from skerry.runtime.strain import Strain
 
 PROJECT, LEDGER = "p", "ledger"
 ONE = Size(cores=1)
@@ -96,4 +97,6 @@ def runtime_of(seed=0, monotonic=lambda: 0.0):
         raise error
 
     clock = SimpleNamespace(monotonic=monotonic)
-    return SimpleNamespace(counts=Counter(), random=Random(seed), clock=clock, report_bug=fail)
+    return SimpleNamespace(
+        counts=Counter(), random=Random(seed), clock=clock, strain=Strain(), report_bug=fail
+    )

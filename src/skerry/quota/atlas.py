@@ -1,11 +1,16 @@
 """The fleet map, as the quota protocol reads it."""
 
 from collections.abc import Callable
+from zlib import crc32
 
 from skerry.net.topology import Group, Topology
 
 # What a round trip costs besides the distance that it covers.
 ACCESS_MS = 20.0
+
+
+def pick(names: list[str], key: str) -> str:
+    return names[crc32(key.encode()) % len(names)]
 
 
 class Atlas:
@@ -18,15 +23,19 @@ class Atlas:
         self.ledger_of, self.is_out_of_reach = ledger_of, is_out_of_reach
         self._topology = topology
         self._regions: dict[str, list[str]] | None = None
+        self._near: dict[str, dict[str, float]] = {}
         topology.watch(self._forget)
 
     @property
     def regions(self) -> dict[str, list[str]]:
-        """The live sites of each region that has any. The first is its hub."""
+        """The live sites of each region that has any. The most central come first."""
         if self._regions is None:
             self._regions = {}
             for site in self._topology.sites():
                 self._regions.setdefault(site.region, []).append(site.name)
+            for sites in self._regions.values():
+                some = sites[:: 1 + len(sites) // 8]
+                sites.sort(key=lambda site: sum(self._topology.distance_ms(site, s) for s in some))
         return self._regions
 
     def sites(self) -> list[str]:
@@ -47,14 +56,21 @@ class Atlas:
     def region_of(self, name: str) -> str:
         return self._topology.group(name).region
 
-    def hub_of(self, region: str, centre: str) -> str:
-        """Where a region's sites ask first: its oldest site, or else the project's centre."""
-        if self.is_site(centre) and self.region_of(centre) == region:
-            return centre
-        return self.regions.get(region, [centre])[0]
+    def hub_of(self, region: str, project_id: str) -> str:
+        """Where a site asks when it knows of no holder. Projects differ, to spread the work."""
+        sites = self.regions.get(region) or self.sites()
+        return pick(sites[: (len(sites) + 1) // 2], project_id + region)
+
+    def regions_near(self, region: str) -> dict[str, float]:
+        """The round trip to every region, nearest first."""
+        if region not in self._near:
+            middle = self.regions[region][0]
+            trips = ((self.round_trip_ms(middle, s[0]), r) for r, s in self.regions.items())
+            self._near[region] = {name: trip_ms for trip_ms, name in sorted(trips)}
+        return self._near[region]
 
     def round_trip_ms(self, one: str, other: str) -> float:
         return 0.0 if one == other else ACCESS_MS + self._topology.distance_ms(one, other)
 
     def _forget(self, _changed: Group) -> None:
-        self._regions = None
+        self._regions, self._near = None, {}

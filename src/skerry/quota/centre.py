@@ -5,6 +5,8 @@ unpaid, so two centres at once, or none, can cost time but no right.
 """
 
 import math
+from collections.abc import Iterator
+from itertools import accumulate
 
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING
@@ -12,16 +14,22 @@ from skerry.models.size import Size
 from skerry.quota import placement
 from skerry.quota.census import Census, Send
 from skerry.quota.notes import Appoint, Ask, Counted, Hints, Recount, Report, Standing
-from skerry.quota.picture import Entry, Picture
+from skerry.quota.picture import Picture
 from skerry.quota.step import Site, only_advice
 
 MAX_ROUTED_HOPS = 5
 # A recount clears every pair's totals, so a project never has many more pairs than this.
 ORDERS_AN_ERA = 20_000
 # Planning takes time in proportion to the sites, so a wide project is planned less often.
-REBALANCE_S_PER_SITE = 0.001
-MOVE_EVERY_S = 5.0
+REBALANCE_S, REBALANCE_S_PER_SITE = 0.1, 0.002
+# A node that is short of CPU has better things to do.
+STRAINED_REBALANCE_S = 2.0
+MOVE_EVERY_S = GREET_AGAIN_S = 5.0
 IN_TOUCH_S = 1.0
+# A step does about a millisecond of dealing, or sends this many greetings or hints, and pauses.
+WORK_A_STEP, NOTES_A_STEP, PAUSE_S = 1000, 24, 0.005
+# A wider project has rights everywhere, and its picture is too long to hand over in a step.
+MAX_SITES_TO_MOVE = 150
 
 
 class Centre:
@@ -29,10 +37,12 @@ class Centre:
         self._picture = Picture(site, project_id)
         self._census = Census(self._picture, site.runtime.random.getrandbits(61))
         self._atlas, self._policy = site.atlas, site.policy
-        self._is_changed = False
+        self._is_changed, self._hints_earned = False, float(NOTES_A_STEP)
         self._rebalance_at = self._deal_at = self._move_at = -math.inf
         self._dealt_spare = NOTHING
         self._recount_after = ORDERS_AN_ERA
+        self._dealing: Iterator[int] | None = None
+        self._to_greet: list[str] = []
         self._to_hint: dict[str, None] = {}
         self._called: dict[str, float] = {}
 
@@ -45,8 +55,8 @@ class Centre:
     def greet(self, names: list[str], now: float, send: Send) -> None:
         """Ask those that it has not heard from where they stand."""
         for entry in map(self._picture.entry, names):
-            if not entry.is_known and now > entry.hinted_at + self._policy.hints_last_s:
-                entry.hinted_at = now - self._policy.hints_last_s / 2
+            if not entry.is_known and now > self._called.get(entry.name, -math.inf) + GREET_AGAIN_S:
+                self._called[entry.name] = now
                 send(entry.name, Hints([], wants_report=True), False)
 
     def hear(
@@ -61,9 +71,13 @@ class Centre:
                 was_called = self._called.pop(note.site, None) is not None
                 if was_called or not was_known or spare != entry.spare or note.draws:
                     self._is_changed = True
-                    self._to_hint[note.site] = None
+                    self._to_hint.pop(note.site, None)
+                    if entry.demand:
+                        self._to_hint[note.site] = None
+                earned = self._hints_earned + self._policy.hints_a_launch * len(note.draws)
+                self._hints_earned = min(earned, NOTES_A_STEP)
                 if not was_known:
-                    entry.hinted_at = self._deal_at = -math.inf
+                    entry.hints, self._deal_at = {}, -math.inf
             case Standing() if sender == picture.ledger:
                 picture.hear_ledger(note, now)
                 self._census.hear(sender, note)
@@ -85,8 +99,8 @@ class Centre:
         self._census.wake(now, pool, send)
         if self._is_changed and now >= self._rebalance_at and not self._census.is_under_way:
             picture, self._is_changed = self._picture, False
-            gap_s = REBALANCE_S_PER_SITE * len(picture.entries)
-            self._rebalance_at = now + max(gap_s, self._policy.rebalance_every_s)
+            gap_s = STRAINED_REBALANCE_S if picture.runtime.strain.late_s else REBALANCE_S
+            self._rebalance_at = now + max(gap_s, REBALANCE_S_PER_SITE * len(picture.entries))
             with only_advice(picture.runtime):
                 self._rebalance(now, send)
             if picture.orders > self._recount_after:
@@ -97,7 +111,7 @@ class Centre:
         """What it knows saves the next centre from learning it again."""
         picture, draws = self._picture, self._picture.draws
         for entry in picture.known():
-            demand = placement.demand_of(entry, now, self._policy)
+            demand = entry.demand_at(now, self._policy)
             report = Report(
                 entry.name, entry.incarnation, entry.spare, entry.used, demand, draws, []
             )
@@ -123,7 +137,7 @@ class Centre:
                 orders.append((holder.name, part, need.at_most(part)))
                 wanted, need = wanted - part, need.beyond(part)
                 if len(orders) == 1 and need:
-                    wanted += need.part(self._policy.surplus / 2)
+                    wanted += need.part(0.5)
                 if not wanted or (holder.name == picture.centre and not need):
                     break
         if need:
@@ -135,43 +149,59 @@ class Centre:
         self._is_changed = True
         return True
 
+    def _plan(self, spare: Size, now: float) -> Iterator[int]:
+        picture = self._picture
+        yield from placement.deal(picture, spare, now)
+        hubs = [self._atlas.hub_of(region, picture.project_id) for region in self._atlas.regions]
+        holders = (e.name for e in picture.entries.values() if e.share and not e.is_known)
+        users = sorted((e for e in picture.known() if e.demand), key=lambda e: e.demand)
+        self._to_greet = [*holders, *(hub for hub in hubs if not picture.entry(hub).is_known)]
+        self._to_hint = dict.fromkeys([*hubs, *(e.name for e in users)])
+        yield len(picture.entries)
+
     def _rebalance(self, now: float, send: Send) -> None:
-        picture, policy = self._picture, self._policy
-        spare = picture.spare.at_least(NOTHING)
-        has_shifted = (
-            max(spare.share_of(self._dealt_spare), self._dealt_spare.share_of(spare)) > 1.2
-        )
-        if picture.draws and (now >= self._deal_at or has_shifted):
-            self._dealt_spare = spare
-            self._deal_at = now + max(policy.deal_every_s, 10 * (self._rebalance_at - now))
-            placement.deal(picture, spare, now)
-            hubs = [self._atlas.hub_of(region, picture.centre) for region in self._atlas.regions]
-            self.greet([*hubs, *(e.name for e in picture.entries.values() if e.share)], now, send)
-            if now >= self._move_at and (better := placement.better_centre(picture, now)):
-                self._move_at = now + MOVE_EVERY_S
-                if picture.entry(better).is_known:
-                    send(picture.ledger, Appoint(better), False)
-                self.greet([better], now, send)
-        placement.set_targets(picture, spare)
+        picture, policy, dealt = self._picture, self._policy, self._dealt_spare
+        spare, dealing, self._dealing = picture.spare.at_least(NOTHING), self._dealing, None
+        is_busy = dealing or self._to_greet
+        has_shifted = max(spare.share_of(dealt), dealt.share_of(spare)) > policy.deal_on_shift
+        if picture.draws and (now >= self._deal_at or has_shifted) and not is_busy:
+            dealing, self._dealt_spare = self._plan(spare, now), spare
+            self._deal_at = now + policy.deal_every_s
+        if dealing and any(work > WORK_A_STEP for work in accumulate(dealing)):
+            self._dealing = dealing
+        self.greet(self._to_greet[-NOTES_A_STEP:], now, send)
+        del self._to_greet[-NOTES_A_STEP:]
+        if self._dealing or self._to_greet:
+            self._is_changed, self._rebalance_at = True, now + PAUSE_S
+            return
+        may_move = dealing and now >= self._move_at and len(picture.entries) <= MAX_SITES_TO_MOVE
+        better = placement.better_centre(picture, now) if may_move else None
+        if better and picture.entry(better).is_known:
+            self._move_at = now + MOVE_EVERY_S
+            send(picture.ledger, Appoint(better), False)
+        written_to = {picture.centre: None}
         for payer, payee, amount in placement.transfers(picture):
             if payer.name != picture.centre or now < payee.heard_at + IN_TOUCH_S:
                 ask = picture.book(payer.name, Ask(payee.name, payee.incarnation, amount), now)
                 send(payer.name, ask, False)
+                if payer.name != picture.ledger:
+                    written_to[payee.name if payer.name == picture.centre else payer.name] = None
             elif now > self._called.get(payee.name, -math.inf) + IN_TOUCH_S:
                 # This site may be cut off, and would then pay away all that it has to live on.
                 self._called[payee.name] = now
                 send(payee.name, Hints([], wants_report=True), False)
-        self._hint(now, send)
+        self._hint(written_to, now, send)
 
-    def _hint(self, now: float, send: Send) -> None:
-        picture, atlas, policy = self._picture, self._atlas, self._policy
-        sites, self._to_hint = self._to_hint, {}
-        sites |= {atlas.hub_of(atlas.region_of(site), picture.centre): None for site in sites}
-        holders: list[Entry] | None = None
-        for entry in map(picture.entry, sites):
-            if now > entry.hinted_at + policy.hints_last_s:
-                entry.hinted_at, name = now, entry.name
-                holders = holders or [e for e in picture.known() if e.target]
-                others = sorted(holders, key=lambda e: atlas.round_trip_ms(name, e.name))
-                hints = [(e.name, e.target) for e in others[: policy.hints_kept] if e.name != name]
+    def _hint(self, written_to: dict[str, None], now: float, send: Send) -> None:
+        """Hints ride on other notes. Those that go alone are earned by launches, busiest first."""
+        picture = self._picture
+        for name in written_to:
+            if hints := placement.fresh_hints(picture, picture.entry(name)):
+                send(name, Hints(hints), False)
+        for _ in range(min(len(self._to_hint), NOTES_A_STEP)):
+            if self._hints_earned < 1:
+                break
+            name, _ = self._to_hint.popitem()
+            if hints := placement.fresh_hints(picture, picture.entry(name)):
+                self._hints_earned -= 1
                 send(name, Hints(hints), False)

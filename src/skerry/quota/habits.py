@@ -5,14 +5,19 @@ All of it is advice. Nothing here knows a flavor or the size of a burst beforeha
 
 import math
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from skerry.mapper import replace
 from skerry.models.quota import NOTHING, Rights
 from skerry.models.size import Size
-from skerry.quota.atlas import Atlas
+from skerry.quota.notes import Ask
 from skerry.quota.policy import Policy
+from skerry.quota.step import Site
 
 MAX_DRAWS_A_REPORT = 16
+# By then, a holder that was drained has been topped up.
+REFILL_S = 0.5
 
 
 def demand_at(rights: Rights, now_ms: int, policy: Policy) -> float:
@@ -36,6 +41,8 @@ class Habits:
     draws: deque[Size] = field(default_factory=lambda: deque(maxlen=MAX_DRAWS_A_REPORT))
     hints: list[tuple[str, Size]] | None = None
     asked: dict[str, Size] = field(default_factory=dict)
+    hoped: dict[str, Size] = field(default_factory=dict)
+    """What each holder is likely to pay beyond the need, until it has answered."""
     asked_at: float = -math.inf
     believed: Size = NOTHING
     """The spare rights that the centre takes this site to have."""
@@ -68,27 +75,18 @@ class Habits:
             return policy.high_patience_s
         return math.inf
 
-    def choose_holders(
-        self, need: Size, besides: str, atlas: Atlas, now: float, policy: Policy
-    ) -> list[tuple[str, Size]]:
-        """The nearest that should have spare rights, and how much to ask of each."""
-        if now - self.asked_at > policy.refill_s:
+    def choose_holders(self, ask: Ask, site: Site, now: float) -> Iterator[tuple[str, Ask, Size]]:
+        """The nearest that should have spare rights, the ask for each, and its likely surplus."""
+        if now - self.asked_at > REFILL_S:
             self.asked.clear()
-        self.asked_at = now
-        wanted, least = need + need.part(policy.surplus), need.part(policy.least_part)
-        chosen: list[tuple[str, Size]] = []
+        self.asked_at, need, wanted, count = now, ask.need, ask.amount, site.policy.holders_asked
         for holder, planned in self.hints or ():
             asked = self.asked.get(holder, NOTHING)
-            left = planned.beyond(asked)
-            part = wanted.at_most(left)
-            if (
-                part
-                and left.covers(least)
-                and holder != besides
-                and not atlas.is_out_of_reach(holder)
-            ):
-                chosen.append((holder, part))
-                self.asked[holder], wanted = asked + part, wanted - part
-                if not wanted or len(chosen) == policy.holders_asked:
-                    break
-        return chosen
+            part = wanted.at_most(left := planned.beyond(asked))
+            is_useful = part and left.covers(ask.need.part(0.25)) and holder != ask.site
+            if is_useful and count and not site.atlas.is_out_of_reach(holder):
+                # It is asked for everything, as it may well have more than was planned.
+                needed = need.at_most(left)
+                yield holder, replace(ask, amount=wanted, need=needed), part - needed
+                self.asked[holder], count = asked + part, count - 1
+                wanted, need = wanted - part, need - needed

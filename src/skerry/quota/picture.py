@@ -7,6 +7,7 @@ from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.quota.notes import Ask, Report, Standing
+from skerry.quota.policy import Policy
 from skerry.quota.step import Site
 
 # A booked payment that no report has shown by then was lost, or is in the next one anyway.
@@ -14,6 +15,7 @@ BOOKING_S = 1.0
 # What an unlimited project is taken to have spare. Totals only rise, so they must rise slowly.
 MOST_SPARE = Size(instances=2**20, cores=2**23, ram_mb=2**35)
 ONE_OF_EACH = Size(1, 1, 1)
+DRAWS_KEPT, MANY_BOOKINGS = 128, 12
 
 
 @dataclass(slots=True)
@@ -28,10 +30,16 @@ class Entry:
     """As of `heard_at`."""
     share: float = 0.0
     target: Size = NOTHING
+    low: Size = NOTHING
+    """It is topped up to its target when it has less than this."""
+    hints: dict[str, Size] = field(default_factory=dict)
+    """As it was last told."""
     heard_at: float = -math.inf
-    hinted_at: float = -math.inf
     bookings: dict[int, tuple[Size, float]] = field(default_factory=dict)
     may_hold: bool = False
+
+    def demand_at(self, now: float, policy: Policy) -> float:
+        return self.demand * math.exp2((self.heard_at - now) / policy.demand_half_life_s)
 
 
 class Picture:
@@ -44,7 +52,11 @@ class Picture:
         self.atlas, self.policy, self.runtime = site.atlas, site.policy, site.runtime
         self.entries: dict[str, Entry] = {}
         self.limit: Size | None = None
+        self.reserves: dict[str, Size] = {}
         self.draws: list[Size] = []
+        self.largest_draw = NOTHING
+        self.holders: dict[str, list[Entry]] = {}
+        """By region, those with the largest targets first."""
         self.spare = NOTHING
         """Of all the entries."""
         self.orders = 0
@@ -72,7 +84,7 @@ class Picture:
 
     def hear_ledger(self, standing: Standing, now: float) -> None:
         entry, self.limit = self.entry(self.ledger), standing.limit
-        at_sites = self.spare - entry.spare
+        self.reserves, at_sites = standing.reserves, self.spare - entry.spare
         entry.is_known, entry.heard_at = True, now
         self._set_spare(entry, standing.free.at_most(MOST_SPARE.beyond(at_sites)))
 
@@ -82,7 +94,7 @@ class Picture:
         order = self._first_order + self.orders
         for name, change in ((payer, NOTHING - ask.amount), (ask.site, ask.amount)):
             entry = self.entry(name)
-            if len(entry.bookings) > self.policy.hints_kept:
+            if len(entry.bookings) > MANY_BOOKINGS:
                 entry.bookings = {n: b for n, b in entry.bookings.items() if b[1] > now - BOOKING_S}
             entry.bookings[order], entry.may_hold = (change, now), True
             self._set_spare(entry, entry.spare + change)
@@ -97,6 +109,11 @@ class Picture:
         """The sites that rights can be moved to or from."""
         atlas = self.atlas
         return [e for e in self.entries.values() if e.is_known and atlas.is_site(e.name)]
+
+    def is_provided_for(self, entry: Entry) -> bool:
+        """It has a reserve to launch from, so spare rights there would only be lost in a cut."""
+        reserve = self.reserves.get(entry.name)
+        return reserve is not None and reserve.covers(entry.used + ONE_OF_EACH)
 
     def possible_holders(self) -> list[str]:
         entries = self.entries.values()
@@ -114,7 +131,7 @@ class Picture:
     def _sample(self, draw: Size) -> None:
         """Old draws give way to new ones, so the sample follows the project."""
         self._draws_seen += 1
-        if len(self.draws) < self.policy.draws_kept:
+        if len(self.draws) < DRAWS_KEPT:
             self.draws.append(draw)
         elif (n := self.runtime.random.randrange(min(self._draws_seen, 4 * len(self.draws)))) < len(
             self.draws

@@ -2,182 +2,204 @@
 
 A draw is what a site needed in hand for a launch not to wait. The sample of a project's draws says
 what each further part of the spare is worth to a holder, and demand says how often. Parts go to the
-highest bidder: first among the regions and the centre, then among a region's sites and its hub.
+highest bidder: first among the regions, then among a region's sites and its hub. Amounts are shares
+of the spare until they become targets. Long work yields its cost, so that it can be paused.
 """
 
 import heapq
 import math
-from collections.abc import Iterator
-from typing import NamedTuple
+from bisect import bisect
+from collections.abc import Generator, Iterator
+from itertools import filterfalse, islice
 
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
+from skerry.quota.atlas import pick
 from skerry.quota.picture import ONE_OF_EACH, Entry, Picture
 from skerry.quota.policy import Policy
 
-# A site gives up this much of its demand, since one launch there may never be repeated...
-ONE_OFF = 0.7
-# ...and this part of that, with a constant, stands for the sites that have had none yet.
-TO_STRAYS, STRAYS = 0.25, 0.3
 # So that cutting off a site with no server leaves the rest of the fleet over half of the spare.
 MOST_WITHOUT_SERVERS = 0.45
 # A transfer that fills less of a target than this is not worth its messages.
 CRUMB = 0.05
-MAX_PAYERS = 4
-MOVE_GAIN = 0.8
+MAX_PAYERS, MAX_PAYEES, MAX_HINTS = 8, 16, 12
 
 
-class Step(NamedTuple):
-    """A further part of the spare, and the draws that it covers for each unit of its size."""
+class Cover:
+    """The share of a project's draws that a part of its spare would cover, made concave."""
 
-    size: float
-    worth: float
+    def __init__(self, draws: list[Size], spare: Size, policy: Policy) -> None:
+        sizes = sorted(max(1e-9, draw.share_of(spare)) for draw in draws)
+        points = [(size, (n + 1) / len(sizes)) for n, size in enumerate(sizes)]
+        # The next draw may be larger than any so far: twice as large is half as likely.
+        size = self.largest = sizes[-1]
+        unseen = policy.unseen_draws / len(sizes) + policy.unseen_share
+        while size < 1:
+            size *= 1.5
+            points.append((size, 1 + unseen * (1 - self.largest / size)))
+        xs, ys = [0.0], [0.0]
+        for x, y in points:
+            while xs[1:] and (ys[-1] - ys[-2]) * (x - xs[-1]) <= (y - ys[-1]) * (xs[-1] - xs[-2]):
+                del xs[-1], ys[-1]
+            xs.append(x)
+            ys.append(y)
+        self.sizes, self._covered = [*xs, xs[-1] + 9], [*ys, ys[-1]]
 
-
-def demand_of(entry: Entry, now: float, policy: Policy) -> float:
-    return entry.demand * math.exp2((entry.heard_at - now) / policy.demand_half_life_s)
-
-
-def _weight(entry: Entry, now: float, policy: Policy) -> float:
-    return demand_of(entry, now, policy) + math.sqrt(max(0, entry.used.instances))
-
-
-def _steps(draws: list[Size], spare: Size) -> list[Step]:
-    """The concave hull of the share of draws that a part of the spare would have covered."""
-    sizes = sorted(draw.share_of(spare) for draw in draws)
-    points = [(size, 1.0) for size in sizes]
-    # The next draw may be larger than any so far, and less likely the larger it is.
-    size, mass = max(sizes[-1], 1e-9), (1 + len(sizes) / 50) / 2
-    while size < 2:
-        size, mass = size * 1.5, mass * 2 / 3
-        points.append((size, mass * 1.5))
-    hull: list[tuple[float, float]] = []
-    reached = 0.0
-    for size, mass in points:
-        width, reached = size - reached, size
-        while hull and hull[-1][1] * width <= mass * hull[-1][0]:
-            last_width, last_mass = hull.pop()
-            width, mass = width + last_width, mass + last_mass
-        hull.append((width, mass))
-    return [Step(width, mass / width) for width, mass in hull if width]
+    def __call__(self, part: float) -> float:
+        xs, ys = self.sizes, self._covered
+        n = bisect(xs, part, hi=len(xs) - 1)
+        return ys[n - 1] + (ys[n] - ys[n - 1]) * (part - xs[n - 1]) / (xs[n] - xs[n - 1])
 
 
 def _auction(
-    amount: float, bids: list[tuple[float, float]], pull: float, steps: list[Step], bonus: float
-) -> list[float]:
-    """What each bidder wins, given its weight and what it had. The rest stays with their parent.
+    amount: float, bids: dict[str, tuple[float, float]], cover: Cover, policy: Policy
+) -> Generator[int, None, dict[str, float]]:
+    """What each bidder wins, given its weight and what it had."""
+    won, grain, sizes = dict.fromkeys(bids, 0.0), amount / len(bids) / 4, cover.sizes
 
-    The parent bids too, by the odds that two launches go to different bidders.
-    """
-    total = sum(weight for weight, _ in bids)
-    apart = 1 - sum((weight / total) ** 2 for weight, _ in bids)
-    bids = [*bids, (total * pull * apart, 0.0)]
-    won = [0.0] * len(bids)
+    def offer(bidder: str) -> tuple[float, str, float]:
+        (weight, had), held = bids[bidder], won[bidder]
+        step = sizes[bisect(sizes, held + max(grain, held / 5), hi=len(sizes) - 1)] - held
+        gain = weight * (cover(held + step) - cover(held)) / step
+        return -gain * (1 + policy.incumbency * (held + step / 2 < had)), bidder, step
 
-    def offer(bidder: int, level: int) -> tuple[float, int, int]:
-        (weight, had), step = bids[bidder], steps[level]
-        is_incumbent = won[bidder] + step.size / 2 < had
-        return -weight * step.worth * (1 + bonus * is_incumbent), bidder, level
-
-    offers = [offer(bidder, 0) for bidder, (weight, _) in enumerate(bids) if weight > 0]
-    heapq.heapify(offers)
-    while offers and amount > 0:
-        _, bidder, level = heapq.heappop(offers)
-        if level == 0 and amount < steps[0].size / 2:
-            break
-        won[bidder] += min(amount, steps[level].size)
-        amount -= steps[level].size
-        if level + 1 < len(steps):
-            heapq.heappush(offers, offer(bidder, level + 1))
-    return won[:-1]
+    offers = sorted(map(offer, bids))
+    while amount > 0:
+        _, bidder, step = offers[0]
+        if amount < sizes[1] / 2 and not won[bidder]:
+            # Too little for a launch is of more use where there are rights already.
+            bidder = max(won, key=lambda name: (won[name], bids[name]))
+        won[bidder], amount = won[bidder] + min(step, amount), amount - step
+        heapq.heapreplace(offers, offer(offers[0][1]))
+        yield 4
+    return won
 
 
-def deal(picture: Picture, spare: Size, now: float) -> None:
-    """Set each entry's share of the spare."""
-    atlas, policy, steps = picture.atlas, picture.policy, _steps(picture.draws, spare)
-    sites: dict[str, list[tuple[Entry, float, float]]] = {name: [] for name in atlas.regions}
-    had, strays = dict.fromkeys(sites, 0.0), STRAYS
+def _weight(entry: Entry, now: float, policy: Policy) -> float:
+    return entry.demand_at(now, policy) + policy.resident * math.sqrt(max(0, entry.used.instances))
+
+
+def deal(picture: Picture, spare: Size, now: float) -> Iterator[int]:
+    """Set each entry's target."""
+    atlas, policy = picture.atlas, picture.policy
+    regions, fleet, cover = atlas.regions, atlas.sites(), Cover(picture.draws, spare, policy)
+    sites: dict[str, dict[str, float]] = {region: {} for region in regions}
+    had, strays, users = dict.fromkeys(regions, 0.0), policy.to_strays, []
     for entry in picture.known():
         region, weight = atlas.region_of(entry.name), _weight(entry, now, policy)
-        strays += min(weight, ONE_OFF) * TO_STRAYS
-        if weight > ONE_OFF:
-            sites[region].append((entry, weight - ONE_OFF, entry.share))
-        had[region] += entry.share * (entry.name != picture.centre)
-    for entry in picture.entries.values():
-        entry.share = 0.0
-    fleet = atlas.sites()
+        # The more sites it has used but little, the likelier the next launch is at a new one.
+        strays += policy.to_strays * min(weight, policy.one_off) / math.sqrt(max(1.0, weight))
+        if picture.is_provided_for(entry):
+            continue
+        if weight > policy.one_off:
+            sites[region][entry.name] = weight - policy.one_off
+        had[region] += entry.share
+        users += [entry] * (weight > 0)
+    yield 2 * len(picture.entries)
+
     # With rights to spare many times over, every site can have some, and keep them in a cut.
     everywhere = 1 / (4 * len(fleet))
-    is_plentiful = max(draw.share_of(spare) for draw in picture.draws) * 4 < everywhere
-    for site in fleet if is_plentiful else ():
-        picture.entry(site).share = everywhere
-    bids = [
-        (sum(w for _, w, _ in sites[region]) + strays * len(members) / len(fleet), had[region])
-        for region, members in atlas.regions.items()
-    ]
-    left = 1 - is_plentiful / 4
-    for region, part in zip(
-        sites, _auction(left, bids, policy.centre_pull, steps, policy.incumbency), strict=True
-    ):
-        left -= part
-        if part and (near := sites[region]):
-            bids = [(weight, share) for _, weight, share in near]
-            won = _auction(part, bids, policy.hub_pull, steps, policy.incumbency)
-            for (entry, _, _), share in zip(near, won, strict=True):
-                entry.share, part = entry.share + share, part - share
-        if part > 0:
-            picture.entry(atlas.hub_of(region, picture.centre)).share += part
-    picture.entry(picture.centre).share += max(0.0, left)
+    shares = dict.fromkeys(fleet, everywhere) if 4 * cover.largest < everywhere else {}
+    if len(users) == 1 and (only := users[0]).used:
+        # It may well double where it is. The rest is for a new start, should that site be lost.
+        share = max(0.5, 3 * cover.largest, only.used.share_of(spare))
+        shares[only.name] = min(share, 1 - everywhere * len(shares))
+        sites[atlas.region_of(only.name)] = {}
+    unseen = {region: strays * len(regions[region]) / len(fleet) for region in regions}
+    bids = {r: (sum(sites[r].values()) + unseen[r], had[r]) for r in regions}
+    parts = yield from _auction(1 - sum(shares.values()), bids, cover, policy)
+    for region, part in parts.items():
+        hub, near = atlas.hub_of(region, picture.project_id), sites[region]
+        won = {hub: part}
+        if part and near:
+            # Anybody in the region can find what the hub holds, but must wait for it.
+            total = sum(near.values())
+            apart = total - sum(weight**2 for weight in near.values()) / total
+            pull = policy.hub_pull * apart + policy.stray_pull * unseen[region]
+            near[hub] = near.get(hub, 0.0) + pull
+            bids = {name: (weight, picture.entry(name).share) for name, weight in near.items()}
+            won = yield from _auction(part, bids, cover, policy)
+        shares |= {name: shares.get(name, 0.0) + share for name, share in won.items() if share}
+    yield from _set_targets(picture, shares, spare, cover)
 
 
-def set_targets(picture: Picture, spare: Size) -> None:
+def _set_targets(
+    picture: Picture, shares: dict[str, float], spare: Size, cover: Cover
+) -> Iterator[int]:
     """What the shares leave goes to the centre, or a site with servers, or back to the ledger."""
-    known, most, left = picture.known(), spare.part(MOST_WITHOUT_SERVERS), spare
-    for entry in known:
-        target = spare.part(entry.share) if entry.share else NOTHING
+    most, left, reached = spare.part(MOST_WITHOUT_SERVERS), spare, 1e-9
+    for entry in picture.entries.values():
+        entry.share, entry.target, entry.low = 0.0, NOTHING, NOTHING
+    for name, share in shares.items():
+        entry = picture.entry(name)
+        entry.share, before, reached = share, spare.part(reached), reached + share
+        target = spare.part(reached) - before
         target = target if entry.used else target.at_most(most)
-        entry.target = target if target.covers(ONE_OF_EACH) else NOTHING
-        left -= entry.target
-    centre, ledger = picture.entry(picture.centre), picture.entry(picture.ledger)
-    for entry in (centre, max(known, key=lambda entry: entry.used.instances)):
+        if entry.is_known and target.covers(ONE_OF_EACH) and not picture.is_provided_for(entry):
+            enough = cover(share) - picture.policy.tolerance / share
+            slack = next((s for s in (0.7, 0.5, 0.35) if cover(share * (1 - s)) > enough), 0.2)
+            entry.target, entry.low, left = target, target - target.part(slack), left - target
+        yield 10
+    busiest = max(picture.known(), key=lambda entry: entry.used.instances)
+    for entry in filterfalse(picture.is_provided_for, (picture.entry(picture.centre), busiest)):
         more = left if entry.used else left.at_most(most.beyond(entry.target))
         entry.target, left = entry.target + more.at_least(NOTHING), left.beyond(more)
-    ledger.target = left
+        entry.low = entry.low.at_least(entry.target.part(0.5))
+    picture.entry(picture.ledger).target, picture.holders = left, {}
+    picture.largest_draw = spare.part(min(1.0, cover.largest))
+    for entry in sorted((e for e in picture.known() if e.target), key=lambda e: -e.target.cores):
+        picture.holders.setdefault(picture.atlas.region_of(entry.name), []).append(entry)
+
+
+def fresh_hints(picture: Picture, entry: Entry) -> list[tuple[str, Size]]:
+    """The nearest holders, unless the site is unlikely to miss, or knows them well enough."""
+    atlas, enough, total, is_news = picture.atlas, picture.largest_draw * 2, entry.low, False
+    if not (entry.is_known and atlas.is_site(entry.name)) or total.covers(enough):
+        return []
+    regions = atlas.regions_near(atlas.region_of(entry.name))
+    holders = (e for r in regions for e in picture.holders.get(r, [])[:4] if e is not entry)
+    hints = {holder.name: holder.target for holder in islice(holders, MAX_HINTS)}
+    for name, target in islice(hints.items(), 3):
+        told = entry.hints.get(name, NOTHING).cores
+        is_news |= not (total.covers(enough) or target.cores / 2 <= told <= target.cores * 2)
+        total += target
+    if not is_news:
+        return []
+    entry.hints = hints
+    return sorted(hints.items(), key=lambda hint: atlas.round_trip_ms(entry.name, hint[0]))
 
 
 def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
     """Who should pay whom. Each is booked, or dropped, before the next is asked for."""
-    atlas, refill, ledger = picture.atlas, picture.policy.refill, picture.entry(picture.ledger)
+    atlas, ledger, spare = picture.atlas, picture.entry(picture.ledger), picture.spare
+    half, most = spare.part(0.5), spare.part(MOST_WITHOUT_SERVERS).at_least(NOTHING)
     entries = [e for e in (*picture.known(), ledger) if not atlas.is_out_of_reach(e.name)]
+    for entry in entries:
+        if not (half.covers(entry.target) or entry.used or entry is ledger):
+            entry.target, entry.low = entry.target.at_most(most), entry.low.at_most(most)
     rich = [entry for entry in entries if not entry.target.covers(entry.spare)]
-    poor = [e for e in entries if e.target and not e.spare.covers(e.target.part(refill))]
-    for payee in sorted(poor, key=lambda entry: -entry.share):
-        for _ in range(MAX_PAYERS):
-            lacking, best, choice = payee.target.beyond(payee.spare), CRUMB, None
+    rich = heapq.nlargest(MAX_PAYERS, rich, lambda e: (e.spare - e.target).share_of(spare))
+    poor = [entry for entry in entries if entry.target and not entry.spare.covers(entry.low)]
+    for payee in heapq.nlargest(MAX_PAYEES, poor, lambda entry: entry.share):
+        before = None
+        while payee.spare is not before and not payee.spare.covers(payee.low):
+            before, best, choice = payee.spare, CRUMB, None
             for payer in rich:
-                if payer is not payee and (
-                    part := lacking.at_most(payer.spare.beyond(payer.target))
-                ):
-                    nearness = 1 - atlas.round_trip_ms(payer.name, payee.name) / 1000
-                    worth = _filled(part, payee.target) * (
-                        nearness + (payer.name == picture.centre) / 2
-                    )
-                    if worth > best:
-                        best, choice = worth, (payer, payee, part)
-            if choice is None:
-                break
-            before = payee.spare
-            yield choice
-            if payee.spare is before or payee.spare.covers(payee.target.part(refill)):
-                break
-    half = picture.spare.part(0.5)
+                part = payee.target.beyond(before).at_most(payer.spare.beyond(payer.target))
+                # The centre's own payment needs no order.
+                worth = _filled(part, payee.target) * (1 + (payer.name == picture.centre) / 2)
+                if worth > best:
+                    best, choice = worth, (payer, payee, part)
+            if choice:
+                yield choice
+    homes = filterfalse(picture.is_provided_for, entries)
+    home = max(homes, key=lambda entry: (entry.used.instances, entry is ledger), default=ledger)
     for payer in rich:
-        if payer is not ledger and not (payer.used or half.covers(payer.spare)):
-            payee = max(entries, key=lambda entry: (entry.used.instances, entry is ledger))
-            yield payer, payee, payer.spare.beyond(payer.target)
-        elif payer is ledger and not ledger.target and (excess := ledger.spare.at_least(NOTHING)):
-            # A launch that needed these would wait for a region's commit.
-            yield payer, max(entries, key=lambda entry: entry.target.cores), excess
+        # A launch that needed the ledger's would wait for a region's commit.
+        is_astray = payer is ledger or not (payer.used or half.covers(payer.spare))
+        is_astray |= picture.is_provided_for(payer)
+        if is_astray and payer is not home and (excess := payer.spare.beyond(payer.target)):
+            yield payer, home, excess
 
 
 def _filled(part: Size, target: Size) -> float:
@@ -190,18 +212,19 @@ def _filled(part: Size, target: Size) -> float:
 
 def better_centre(picture: Picture, now: float) -> str | None:
     """A site that is much nearer the middle of the project's demand, if there is one."""
-    atlas = picture.atlas
+    atlas, policy = picture.atlas, picture.policy
     weights = dict.fromkeys(atlas.regions, 1 / len(atlas.regions))
-    busiest = {region: (0.0, sites[0]) for region, sites in atlas.regions.items()}
+    hubs, own = {region: atlas.hub_of(region, picture.project_id) for region in weights}, []
     for entry in picture.known():
-        region, weight = atlas.region_of(entry.name), _weight(entry, now, picture.policy)
-        weights[region] += weight
-        if entry.used:
-            busiest[region] = max(busiest[region], (weight, entry.name))
-
-    def cost(site: str) -> float:
-        trips = ((atlas.round_trip_ms(site, busiest[r][1]), w) for r, w in weights.items())
-        return sum(weight * max(trip_ms, 30.0) ** 2 for trip_ms, weight in trips)
-
-    best = min((site for _, site in busiest.values()), key=cost)
-    return best if cost(best) < MOVE_GAIN * cost(picture.centre) else None
+        weights[atlas.region_of(entry.name)] += _weight(entry, now, policy)
+        own += [entry.name] * bool(entry.used)
+    costs = {
+        region: sum(weights[r] * max(ms, 30.0) ** 2 for r, ms in atlas.regions_near(region).items())
+        for region in weights
+    }
+    best = min(costs.values())
+    if costs[atlas.region_of(picture.centre)] <= best * policy.centre_slack**2:
+        return None
+    good = [region for region, cost in costs.items() if cost <= best * policy.centre_slack]
+    sites = sorted(site for site in own if atlas.region_of(site) in good)
+    return pick(sites or [hubs[region] for region in good], picture.project_id)

@@ -9,31 +9,38 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True, slots=True)
 class Policy:
-    # Learning.
     demand_half_life_s: float = 300.0
     weight_in_burst: float = 0.05
-    draw_memory_s: float = 3.0
-    draws_kept: int = 128
+    draw_memory_s: float = 1.5
+    # Draws larger than any so far count as this many of the sample, and this share of it.
+    unseen_draws: float = 1.5
+    unseen_share: float = 0.06
+    # Servers count as demand too. A site gives up a little of its own to the sites with none yet.
+    resident: float = 1.5
+    one_off: float = 0.7
+    to_strays: float = 0.25
 
     # A site reports when its spare rights leave this band around what the centre believes.
-    band: float = 0.7
+    band: float = 0.65
     alarm: float = 0.4
-    alarm_patience_s: float = 0.05
+    alarm_patience_s: float = 0.1
     low_patience_s: float = 2.0
     high_patience_s: float = 0.5
 
-    # A short site asks this many hinted holders, for its need and a surplus.
+    # A short site asks this many holders for its need, and for this many times its draw besides.
+    # It counts on a part of that surplus, and asks no more until its launches outgrow it.
     holders_asked: int = 4
-    surplus: float = 1.0
-    least_part: float = 0.25
-    refill_s: float = 0.5
-    hints_kept: int = 12
-    hints_last_s: float = 10.0
+    surplus: float = 1.5
+    hope: float = 0.6
+    hints_a_launch: float = 0.2
 
-    # The centre tops a site up when it has less than this part of its target.
-    refill: float = 0.55
-    rebalance_every_s: float = 0.1
-    deal_every_s: float = 1.0
-    centre_pull: float = 0.15
+    # A holder is topped up when it would otherwise miss this share of the project's launches.
+    tolerance: float = 0.012
+    deal_every_s: float = 10.0
+    deal_on_shift: float = 1.3
+    # What a hub's bid is worth for its region's known sites, and for the others.
     hub_pull: float = 0.3
-    incumbency: float = 0.3
+    stray_pull: float = 5.0
+    incumbency: float = 0.4
+    # A site is good enough as the centre if its distances cost at most this many times the best.
+    centre_slack: float = 1.5

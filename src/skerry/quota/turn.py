@@ -44,6 +44,8 @@ class Memory:
     habits: Habits = field(default_factory=Habits)
     line: Line | None = None
     centre: Centre | None = None
+    timeouts: int = 0
+    """Asks in a row that got no answer."""
     state_at: float = math.inf
     """When the ledger is next owed a statement."""
 
@@ -138,8 +140,9 @@ class Turn:
             case Ask() if note.hops and not note.order:
                 self._pass_to_centre(note)
             case Ask():
-                self._serve(note)
+                self._serve(note, is_direct=sender == note.site)
             case Pay() if not is_ledger:
+                self._memory.habits.hoped.pop(sender, None)
                 self._be_paid(purse.take(sender, era, note), note)
             case Notice() if is_ledger and are_totals(note.minted, note.reserve):
                 self._be_paid(purse.hear(era, note), note)
@@ -151,6 +154,7 @@ class Turn:
             case Count() if not is_ledger:
                 self._be_counted(sender, note)
             case Verdict() if line:
+                self._memory.timeouts = 0
                 line.judge(note, purse.rights.used, self._project_id)
                 line.promised, line.failures = NOTHING, line.failures + 1
                 if not line.waiters:
@@ -220,9 +224,10 @@ class Turn:
             if self._centre_name != self._ledger:
                 self._send(self._centre_name, report)
 
-    def _serve(self, ask: Ask) -> None:
+    def _serve(self, ask: Ask, is_direct: bool) -> None:
         spare, habits = self._unneeded() if ask.is_forced else self._spare(), self._memory.habits
-        paid = NOTHING if ask.site == self._site.name else self._pay(ask, ask.amount.at_most(spare))
+        amount = ask.amount.at_most(spare)
+        paid = NOTHING if ask.site == self._site.name else self._pay(ask, amount, is_direct)
         habits.note_order(ask.order, NOTHING - ask.amount)
         self._owes_report |= bool(ask.order) and paid != ask.amount
         if not (need := ask.need.beyond(paid)):
@@ -230,11 +235,11 @@ class Turn:
         rest = replace(ask, amount=ask.amount.beyond(paid), need=need, order=0)
         rest.is_blind = False
         if ask.is_blind:
-            self._ask_holders(replace(rest, need=NOTHING), need)
+            self._ask_for_another(rest)
         if not ask.is_hedged:
             self._pass_to_centre(rest)
 
-    def _pay(self, ask: Ask, amount: Size) -> Size:
+    def _pay(self, ask: Ask, amount: Size, is_direct: bool = False) -> Size:
         purse = self._purse
         before = purse.rights.idle
         if ask.site == self._ledger:
@@ -244,7 +249,8 @@ class Turn:
         ):
             if ask.order:
                 pay.order, pay.booked = ask.order, ask.amount
-            if ask.order or purse.rights.idle != before:
+            # A site that hoped for a surplus must hear that none is coming.
+            if ask.order or purse.rights.idle != before or (is_direct and ask.amount != ask.need):
                 self._send(ask.site, pay, is_urgent=bool(ask.ticket))
         return before - purse.rights.idle
 
@@ -284,7 +290,8 @@ class Turn:
         memory, rights, now = self._memory, self._purse.rights, self._step.now
         idle, line = rights.idle, memory.line
         if not (line and line.waiters) and idle.covers(rights.idle_reserve):
-            memory.line = None
+            memory.line, memory.timeouts = None, 0
+            memory.habits.hoped.clear()
             return False
         line = memory.line = line or Line.begin(self._site.runtime.random)
         deciders = list(dict.fromkeys((self._centre_name, self._ledger)))
@@ -297,7 +304,9 @@ class Turn:
             return True
         if is_due:
             line.promised, line.failures = NOTHING, line.failures + 1
-        if need := line.size.at_least(rights.idle_reserve).beyond(idle + line.promised):
+            memory.timeouts += 1
+        coming = sum(() if line.failures else memory.habits.hoped.values(), line.promised)
+        if need := line.size.at_least(rights.idle_reserve).beyond(idle + coming):
             self._ask(line, need, is_due)
         return False
 
@@ -305,7 +314,10 @@ class Turn:
         name, centre, now = self._site.name, self._centre_name, self._step.now
         ask = Ask(name, self._purse.rights.incarnation, need, need, line.last_ticket)
         if is_overdue or not line.promised:
-            line.ask_again_at = now + (ASK_AGAIN_S if line.waiters else SLOW_RETRY_S)
+            # On a fleet that is short of CPU, asking again soon would make it shorter.
+            pause_s = ASK_AGAIN_S * 2 ** min(self._memory.timeouts, 2)
+            pause_s += 4 * self._site.runtime.strain.late_s
+            line.ask_again_at = now + (pause_s if line.waiters else SLOW_RETRY_S)
         ask.is_stuck = line.failures > 0 and not line.promised
         line.promised += need
         if centre not in (name, self._ledger) and is_overdue:
@@ -322,36 +334,30 @@ class Turn:
 
     def _ask_nearby(self, ask: Ask) -> Ask:
         """Returns what must be asked of the centre as well."""
-        atlas, name, centre = self._atlas, self._site.name, self._centre_name
-        region = atlas.region_of(name)
-        if self._memory.habits.hints is None:
-            if (hub := atlas.hub_of(region, centre)) not in (name, centre):
-                # The ledger is slow, and the hub may know the centre.
-                is_hedged = centre != self._ledger
-                self._send(hub, replace(ask, is_blind=True, is_hedged=is_hedged), is_urgent=True)
-                return ask if is_hedged else replace(ask, need=NOTHING)
-            return ask
-        holders = self._memory.habits.choose_holders(
-            ask.need, name, atlas, self._step.now, self._site.policy
-        )
-        need = ask.need
-        for holder, part in holders:
-            self._send(holder, replace(ask, amount=part, need=need.at_most(part)), is_urgent=True)
-            need = need.beyond(part)
-        is_far = any(atlas.region_of(holder) != region for holder, _ in holders)
-        if is_far and all(holder != centre for holder, _ in holders):
-            return ask
+        site, habits, centre, need = self._site, self._memory.habits, self._centre_name, ask.need
+        if habits.hints is None:
+            hub = self._atlas.hub_of(self._atlas.region_of(site.name), self._project_id)
+            if hub in (site.name, centre):
+                return ask
+            # The ledger is slow, and the hub may know the centre.
+            is_hedged = centre != self._ledger
+            self._send(hub, replace(ask, is_blind=True, is_hedged=is_hedged), is_urgent=True)
+            return ask if is_hedged else replace(ask, need=NOTHING)
+        # A burst is likely to go on for as long as it has.
+        surplus = Size(*map(round, habits.draw)).at_least(need).part(site.policy.surplus)
+        wanted = replace(ask, amount=need + surplus)
+        for holder, part, more in habits.choose_holders(wanted, site, self._step.now):
+            self._send(holder, part, is_urgent=True)
+            habits.hoped[holder] = habits.hoped.get(holder, NOTHING) + more.part(site.policy.hope)
+            need -= part.need
         return replace(ask, amount=need, need=need)
 
-    def _ask_holders(self, ask: Ask, need: Size) -> None:
-        atlas, site = self._atlas, self._site
+    def _ask_for_another(self, ask: Ask) -> None:
+        """The centre is asked too, so these holders owe nothing, and pass nothing on."""
+        site, trip_ms = self._site, self._atlas.round_trip_ms
         with only_advice(site.runtime):
-            by_centre_ms = atlas.round_trip_ms(ask.site, self._centre_name)
-            for holder, part in self._memory.habits.choose_holders(
-                need, ask.site, atlas, self._step.now, site.policy
-            ):
-                way_ms = atlas.round_trip_ms(site.name, holder) + atlas.round_trip_ms(
-                    holder, ask.site
-                )
-                if way_ms < 2 * by_centre_ms:
-                    self._send(holder, replace(ask, amount=part), is_urgent=True)
+            wanted = replace(ask, amount=ask.need * 2)
+            for holder, part, _ in self._memory.habits.choose_holders(wanted, site, self._step.now):
+                way_ms = trip_ms(site.name, holder) + trip_ms(holder, ask.site)
+                if way_ms < 2 * trip_ms(ask.site, self._centre_name):
+                    self._send(holder, replace(part, need=NOTHING), is_urgent=True)
