@@ -432,3 +432,17 @@ def test_site_without_a_quorum_still_sees_the_only_other_site_as_available(make_
         node.kill()
     fleet.world.run_for(20)
     assert listed(fleet, "site-002/node-3") == all_active_but(fleet, "site-002")
+
+
+def test_index_nodes_that_stall_for_a_moment_during_a_cut_still_vouch_for_the_other_sites(fleet):
+    fleet.cut("site-004")
+    fleet.world.run_for(20)
+    nodes = [*index_nodes(fleet, "region-01"), fleet["region-02/node-2"]]
+    for node in nodes:
+        node.pause()
+    fleet.world.run_for(2)
+    for node in nodes:
+        node.resume()
+    for _ in range(10):
+        fleet.world.run_for(0.5)
+        assert listed(fleet, "site-003") == all_active_but(fleet, "site-004")

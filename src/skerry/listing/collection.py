@@ -154,6 +154,7 @@ class Collection:
         collected.clear()
 
     def _tend_peers(self, now: float) -> None:
+        self.lateness.forget_met_offers()
         compare_since = min(self.lateness.must_compare_since(), now - SILENT_S)
         for upstream in self._peers.values():
             if upstream.asked_at < compare_since:
@@ -191,6 +192,6 @@ class Collection:
         )
         if duty.is_far:
             # To a node that is cut off every peer is dead, and it must not dial the whole fleet.
-            return not alive and now - self.lateness.cut_off_at() > SILENT_S
+            return not alive and now - self.lateness.cut_off_at(SILENT_S) > SILENT_S
         age_s = now - max(self._index.watermarks.get(number, -math.inf), self._awake_since)
         return age_s >= SILENT_S + 2 * ROUND_S * alive

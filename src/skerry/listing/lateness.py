@@ -7,7 +7,6 @@ until most of them have answered and none has offered a newer one.
 """
 
 import math
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 from skerry.listing.index import EVERY_PROJECT, Index, Key, Mark
@@ -35,7 +34,9 @@ class Lateness:
         # For each peer, when the last comparison that it answered was sent.
         self.compared_at: dict[str, float] = {}
         self._started_at = self._now()
-        self._heard_at = self._back_at = -math.inf
+        self._heard_at = -math.inf
+        # When the last silence of each length ended.
+        self._back_at = dict.fromkeys((SILENT_S, BOUND_S), -math.inf)
         self._offers: dict[Key, _Offer] = {}
 
     def lacking(self, age_s: float = BOUND_S) -> list[int]:
@@ -47,12 +48,12 @@ class Lateness:
 
     def hear_another_site(self, is_listing: bool) -> None:
         if is_listing:
-            self._back_at = self.cut_off_at()
+            self._back_at = {for_s: self.cut_off_at(for_s) for for_s in self._back_at}
         self._heard_at = self._now()
 
-    def cut_off_at(self) -> float:
-        """When this node was last cut off or frozen, which may be now."""
-        return self._now() if self._now() - self._heard_at > SILENT_S else self._back_at
+    def cut_off_at(self, for_s: float = BOUND_S) -> float:
+        """When this node had last been cut off or frozen for that long, which may be now."""
+        return self._now() if self._now() - self._heard_at > for_s else self._back_at[for_s]
 
     def note_offer(self, key: Key, offer: Mark) -> None:
         """A peer has a state that this node could not apply."""
@@ -67,7 +68,7 @@ class Lateness:
         """A comparison that was sent after this time covered every copy of that age."""
         held = self._index.watermarks
         lagged = [held[n] + LAGGING_S if n in held else -math.inf for n in self.lacking(age_s)]
-        return max(*lagged, self._started_at, self._back_at) if lagged else -math.inf
+        return max(*lagged, self._started_at, self._back_at[BOUND_S]) if lagged else -math.inf
 
     def is_behind(self, project: bytes | None) -> bool:
         """In the rows of one project, or with None in those of any."""
@@ -96,27 +97,24 @@ class Lateness:
         site's rows, so lacking those misleads nobody.
         """
         cut_off_at = self.cut_off_at()
-        awaits_peers = self._now() - cut_off_at < PATIENCE_S and any(
-            at < cut_off_at for at in self.compared_at.values()
+        is_uncompared = any(at < cut_off_at for at in self.compared_at.values())
+        awaits_peers = is_uncompared and self._now() < cut_off_at + PATIENCE_S
+        owed = {
+            site
+            for site, project in self.owed(EVERY_PROJECT)
+            if self._offers[site, project].first_at < cut_off_at + PATIENCE_S
+        }
+        return bool(awaits_peers or owed) and any(
+            self.live_sites[site] != asking_site and (awaits_peers or site in owed)
+            for site in self.lacking(PATIENCE_S)
         )
-        if awaits_peers:
-            missed = self.lacking(PATIENCE_S)
-        else:
-            owed = self.owed(EVERY_PROJECT)
-            missed = [
-                key[0]
-                for key in owed
-                if self._offers[key].first_at < cut_off_at + PATIENCE_S
-                and self._age_s(key) > PATIENCE_S
-            ]
-        return any(self.live_sites.get(site, asking_site) != asking_site for site in missed)
 
-    def owed(self, project: bytes | None) -> Iterator[Key]:
-        for key in list(self._offers):
-            if not self._owed_s(key):
-                del self._offers[key]
-            elif project is None or key[1] in (EVERY_PROJECT, project):
-                yield key
+    def owed(self, project: bytes | None) -> list[Key]:
+        wanted = (k for k in self._offers if project is None or k[1] in (EVERY_PROJECT, project))
+        return list(filter(self._owed_s, wanted))
+
+    def forget_met_offers(self) -> None:
+        self._offers = {key: self._offers[key] for key in self.owed(None)}
 
     def _age_s(self, key: Key) -> float:
         held = self._index.version(*key)
@@ -125,7 +123,7 @@ class Lateness:
     def _owed_s(self, key: Key) -> float:
         """How much older the copy is than a peer's, or 0 if that is little or the peer is gone."""
         offer, now = self._offers.get(key), self._now()
-        if offer is None or now - offer.last_at > LEASE_S:
+        if offer is None or now - offer.last_at > LEASE_S or key[0] not in self.live_sites:
             return 0
         owed_s = self._age_s(key) - (now - offer.as_of)
         return owed_s if owed_s > ROUND_S else 0
