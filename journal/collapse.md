@@ -21,13 +21,15 @@ about three of them. The lab and its relays are then confined to fewer cores for
 
 ## The rules now
 
+The rations below were later merged into [one budget](one-way-across.md), in `net/retries.py`.
+
 | rule | where |
 |---|---|
 | A link that misses its probe is set aside for 30 s. Its calls end and new ones are refused, as before, but its next frame revives it. | `net/channel.py` |
 | One slow handshake is left to finish, while fresh attempts of 3 s notice a heal. | `net/dialer.py` |
 | Time that a process lost itself counts twice over in its peers' favour. Repeated stalls put off an election. | `net/dialer.py`, `store/election.py` |
 | A listener takes its whole queue, skips callers that have left, and starts eight handshakes a turn. | `net/listener.py`, `net/tls.py` |
-| A late process opens no link that it can do without. Hedges sooner than 1 s get a tenth of calls, plus one in 5 s. | `net/detours.py`, `net/group_call.py` |
+| A late process opens no link that it can do without. Hedges sooner than 1 s get a tenth of calls, plus one in 5 s. | `net/routes.py`, `net/group_call.py` |
 | A process whose timers have run late for 2 s refuses a share of its clients' requests, also those that other nodes pass on. | `runtime/strain.py` |
 | A relay has a session of its own, and refuses connections that it has no descriptors for. | `lab/wan/` |
 

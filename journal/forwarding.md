@@ -1,5 +1,7 @@
 # Forwarding between sites
 
+This is how release 0.3.0 forwarded calls. [A later design](one-way-across.md) replaced it.
+
 ## The problem
 
 15% of calls enter at a site other than the VM's home. The target is the pair's round trip plus 10 ms at p50 and

@@ -13,14 +13,6 @@ from random import Random
 from statistics import fmean
 from types import SimpleNamespace
 
-from skerry.net.detours import (
-    BACKGROUND_DIALS_PER_S,
-    BUSY_CALLS,
-    BUSY_WITHIN_S,
-    MAX_DIAL_BURST,
-    SMALL_FLEET_SITES,
-)
-
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.workload import ENTER_ELSEWHERE_SHARE, plan_workload
 from skerry.lab.geography import region_centres, round_trip_ms, site_position
@@ -29,6 +21,9 @@ from skerry.lab.wan.tcp import RTO_FLOOR_S, handshake_s
 from skerry.net.channel import IDLE_CLOSE_S
 from skerry.runtime.budget import Budget
 
+# As in release 0.3.0.
+SMALL_FLEET_SITES, BUSY_CALLS, BUSY_WITHIN_S = 64, 4, 5.0
+BACKGROUND_DIALS_PER_S, MAX_DIAL_BURST = 0.3, 6
 REPLICAS, REGION_NODES, HUBS = 3, 5, 3
 # For each launch: itself, its delete, and nine status calls.
 CALLS_A_LAUNCH = 11

@@ -1,0 +1,77 @@
+# One way across the WAN
+
+## The problem
+
+At 1% loss, a forwarded call's p99 was 282 ms beyond its round trip. A call is two packets, so 2% of calls lose one, and a
+lone lost packet waits for TCP's timer. Quota's new protocol made this the launch's tail too: a site that is short asks
+another site directly, often one that it has never called.
+
+The code had also grown a rule for each failed test. It had four rations, announcements of links between neighbours, a
+special case for small fleets and another for quota. Links were opened by use, so their number grew with the fleet.
+
+## Five ways to outrun a lost packet
+
+Any repair that waits to notice the loss costs at least a round trip, and the allowance is 60 ms. So a second copy has to
+leave with the first. The question was which way it should take.
+
+`experiments/transports` ran each way between real processes, with 3,000 calls of a forwarded call's sizes, five a second.
+It is one run, of all ten at once, on a busy 32-core AMD EPYC. Times are ms beyond the round trip. CPU and wake-ups are
+for a call, summed over the caller, the server and the region's node, and include their idle timers.
+
+| way | p99 at 30 ms | p99 at 150 ms | p99.9 at 150 ms | CPU ms | wake-ups |
+|---|---|---|---|---|---|
+| One copy over TCP | 189 | 301 | 657 | 0.83 | 3.8 |
+| A second copy through the target's region | 34 | 32 | 185 | 1.65 | 8.1 |
+| QUIC (aioquic 1.11), a stream for each call | 61 | 196 | 316 | 2.6 | 6.3 |
+| QUIC datagrams, sent twice | 4.3 | 5.7 | 56 | 3.0 | 7.8 |
+| **A second copy over a second link between the same two processes** | **2.8** | **2.2** | 176 | **0.93** | 4.1 |
+
+We set out to build the second row, because it also passes a dead node. But its copy arrives some milliseconds after the
+first, so it wakes both ends again, and a region's node twice. Twins arrive together and are read in one turn.
+
+Datagrams have the best p99.9, since one loss holds up nothing behind it. They cost three times the CPU, need a UDP port, and
+still need a handshake for each pair. aioquic also asks for a client's certificate only through a flag that it keeps for its tests.
+
+Datagrams sealed for a peer's public key would need no links at all. We did not build that. Replay protection, forward
+secrecy and the [conversion of deadlines](deadlines.md) all come from a handshake, and we would have had to design each again.
+
+**The lab loses packets independently.** A real queue that overflows may take both twins, as they leave microseconds apart.
+Such a call is no slower than before, but the gain on a real WAN is not measured.
+
+## Links that follow from the map
+
+A first call must not wait for a handshake, so pairs are joined before they talk. Once that is so, nobody needs to announce
+links: each site's door to another is a function of the two sites' numbers. Each door dials the other, which makes the twins
+with no rule of its own. A door now names the caller, so the target and its audit trail see the node that made the call.
+
+No fleet of any size can join every pair at a flat cost. A site has a fixed allowance. Its links to regions come out of that
+first, and the nearest regions' sites get the rest. These are counted from the map, with regions of 30 sites:
+
+| sites | sites joined to one | its links to regions' members | connection ends for each site | with every pair joined |
+|---|---|---|---|---|
+| 100 | 99 | 21 | 282 | 282 |
+| 300 | 299 | 42 | 766 | 766 |
+| 1,000 | 161 | 111 | 766 | 2,442 |
+| 3,000 | 29 | 312 | 1,306 | 7,246 |
+
+Every link is counted with its twin. An end costs 26 kB, so 766 are 20 MB a site. The price at 1,000 sites is that five
+calls in six between random sites go through a relay, for 20 to 30 ms and a second hop's bytes. Past about 1,800 sites the links to
+regions alone exceed the allowance. At 300 sites there are twice as many links between sites as before.
+
+## What replaced the rules
+
+| now | before |
+|---|---|
+| One health for the way to a member: sound, unlinked, overdue or down | Separate tests for a hub, a neighbour, a member and a slow dial |
+| One hedge, in `group_call.py` | Hedges, second attempts by another way, and quota's copies and bypasses |
+| One budget, in `retries.py` | Rations for early hedges, second ways, urgent dials and background dials |
+| One carrier at most, chosen in `routes.py` | Announced links, small fleets, methods kept direct, and quota's courier |
+
+A post is a call with an empty answer, so it has no failure handling of its own.
+
+**We expected `net/` to shrink, and it did not.** It has about 2,600 lines, against 2,137 in 0.3.0. Deadlines, posts, twins and the
+map's links are new, and what keeps a slow link from being [thrown away](collapse.md) had to stay. Its named durations went
+from 26 to 18, though several of the old ones live on as multiples of one, `PATIENCE_S`.
+
+## Figures
+
