@@ -127,7 +127,9 @@ class FleetScenario:
             if (nodes := fleet.nodes(group))
         }
         logged_in = [fleet.admin, seekers.owner, *clients]
-        repairs = Repairs(fleet, desk, targets, records, logged_in, self._watch)
+        repairs = Repairs(
+            fleet, desk, targets, records, logged_in, self._watch, tenants.scatter_spare_groups
+        )
         storm = self._storm(list(targets.values()), repairs)
         storm.rage()
         worker_faults = WorkerFaults(fleet, storm, may_end_connections=self.style != "wan")

@@ -45,6 +45,7 @@ class Repairs:
         records: Records,
         clients: list[Client],
         on_new_node: Callable[[Process], None],
+        pin_groups: Callable[[], None],
     ) -> None:
         self._fleet, self._world, self._desk, self._targets = fleet, fleet.world, desk, targets
         self._records, self._limits, self._on_new_node = records, records.limits, on_new_node
@@ -52,7 +53,7 @@ class Repairs:
         self._crew = desk.crew(partial(log.info, "REPAIR %s"))
         # Tokens die with the node that signed them, and the clients do not log in again.
         self._signers = {claims.parse(client.token).claims.signer for client in clients}
-        self._serial = 0
+        self._serial, self._pin_groups = 0, pin_groups
         self.under_way: str | None = None
 
     def strike(self, storm: Storm) -> None:
@@ -119,10 +120,14 @@ class Repairs:
         backup = yield from self._insist(
             lambda _: download_backup(crew.rpc.runtime, crew.rpc, group)
         )
+        # A region must not forget where these went, and pin them elsewhere afterwards.
+        pin_groups = self._pin_groups if group in self._fleet.regions else lambda: None
+        pin_groups()
         yield self._chance.uniform(0, 5)
         yield from self._spare_disks(self._targets[group])
         yield from self._going_back(group, began, backups.restore, backup, even_if_serving=True)
         yield from self._release(group)
+        pin_groups()
 
     def _going_back(
         self, group: str, since: float, command: Command, *arguments: Any, **options: Any

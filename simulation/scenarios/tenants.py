@@ -29,6 +29,7 @@ ACTIONS_BY_STATUS = {
 }
 ANY_ACTION = sorted({*sum(ACTIONS_BY_STATUS.values(), ()), "lock", "unlock", "evacuate"})
 ADMINS_ACTIONS = ("migrate", "evacuate")
+POLICIES, SPARE_POLICIES = ("affinity", "anti-affinity"), ("affinity",) * 3
 
 
 class Tenants:
@@ -45,7 +46,8 @@ class Tenants:
         self._load, self._fleet, self._chance = load, load.fleet, load.chance
         self._records, self._effects, self._reads = records, effects, reads
         self._clients = {client.project_id: client for client in clients}
-        self._groups = {client.project_id: _server_groups(client) for client in clients}
+        self._groups = {c.project_id: _server_groups(c, POLICIES) for c in clients}
+        self._spare_groups = [(c, g) for c in clients for g in _server_groups(c, SPARE_POLICIES)]
         # By endpoint and life, as a process remembers what it forwarded only while it lives.
         self._launched_through: dict[tuple[str, int], list[str]] = defaultdict(list)
         self.habits = {
@@ -63,6 +65,12 @@ class Tenants:
         for _ in range(servers // FLOOD_COUNT):
             tenant = self._load.somewhere(self._any_tenant(), site)
             self._send_launch(tenant, site, 1, FLOOD_COUNT, FLOOD_COUNT, None, is_large=True)
+
+    def scatter_spare_groups(self) -> None:
+        """Ask for a member of each at some site. Nothing else uses them, so their pins are new."""
+        for owner, group in self._spare_groups:
+            site = self._chance.choice(self._fleet.sites)
+            self._send_launch(self._load.somewhere(owner, site), site, 1, 1, 1, group, False)
 
     def _launch(self) -> None:
         chance, tenant = self._chance, self._any_tenant()
@@ -265,7 +273,7 @@ class Tenants:
         return client, self._load.site_of(client) == server.site
 
 
-def _server_groups(client: Client) -> list[str]:
-    bodies = ({"server_group": {"name": p, "policy": p}} for p in ("affinity", "anti-affinity"))
+def _server_groups(client: Client, policies: tuple[str, ...]) -> list[str]:
+    bodies = ({"server_group": {"name": p, "policy": p}} for p in policies)
     replies = (client.post(f"{COMPUTE}/os-server-groups", body).expect(200) for body in bodies)
     return [reply.json["server_group"]["id"] for reply in replies]

@@ -12,6 +12,8 @@ from skerry.quota.policy import Policy
 from skerry.quota.rights import read_rights
 from skerry.quota.step import Site, Step
 from verification.escrow import stage
+from verification.escrow.refusals import Race
+from verification.escrow.rights import Bounds
 from verification.escrow.rules import RULES
 from verification.escrow.search import explore
 from verification.escrow.stage import LEDGER, ONE, PROJECT
@@ -109,9 +111,12 @@ def test_site_that_is_counted_then_restored_then_paid_in_the_old_era_is_counted_
     play.recount(LEDGER, "b")
     play.restore_empty("b")
     play.pay("a", "b")
+    play.wake(LEDGER)
+    play.deliver(LEDGER, "a")
+    assert play.ledger.out == play.rights("b").idle == ONE
     play.remind()
     assert not play.ledger.is_counting
-    assert play.ledger.out == play.rights("b").idle == ONE
+    assert play.ledger.out == ONE
 
 
 def test_retired_site_that_still_runs_cannot_pay_in_any_later_era(play):
@@ -194,7 +199,8 @@ def test_every_rule_that_the_search_takes_away_is_still_in_the_code():
 
 
 def test_small_search_finds_no_broken_promise():
-    assert explore(RULES[0].bounds.model()) > 1000
+    assert explore(Bounds(recounts=1, launches=0).model()) > 1000
+    assert explore(Race(censuses=1, changes=1, elections=0).model()) > 1000
 
 
 @pytest.mark.parametrize("seed", range(4))

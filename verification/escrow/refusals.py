@@ -24,6 +24,8 @@ from verification.escrow.search import Numbering
 from verification.escrow.stage import FALSE, LEDGER, ONE, PROJECT, Broken
 
 PARKED = SimpleNamespace(patience_s=8.0)
+# A census's other fields only say when to act and whom to ask, and here it may act at any time.
+EVIDENCE = "_number", "_askers", "_uncounted", "_rounds"
 
 
 class Race(NamedTuple):
@@ -136,8 +138,8 @@ class Model:
             census._begin(0.0, send)
             counts += (next(note.census for note in sent if isinstance(note, Count)),)
         elif action == "conclude" and census._rounds:
-            census._conclude(census._rounds.pop(0), send)
-        fields = {k: v for k, v in vars(census).items() if k not in ("_picture", "_atlas")}
+            census._conclude(census._rounds.pop(0), 0.0, send)
+        fields = {name: vars(census)[name] for name in EVIDENCE}
         verdicts = [self._values.number(("c", n)) for n in sent if isinstance(n, Verdict)]
         return self._values.number((fields, counts)), verdicts[0] if verdicts else None
 
