@@ -1,7 +1,10 @@
 """Retiring a site, and restoring a site or a region from an old backup."""
 
+from functools import partial
+
 import pytest
 
+from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory.membership import Memberships
 from skerry.mapper import replace
@@ -199,6 +202,27 @@ def test_payment_that_is_lost_in_a_cut_is_minted_again(fleet, monkeypatch):
         tenant.at(FAR).launch(8, FAR)
     held = usage(tenant).used.cores
     assert held + len(fill(tenant, "site-009")) == 30
+    assert any(row.counted_era for row in rows_of(fleet, tenant.project_id) if type(row) is Ledger)
+
+
+def test_server_that_a_restore_brings_back_gets_no_guest_past_the_limit(fleet):
+    tenant = fleet.new_tenant("revenant", cores=6)
+    ghost = tenant.at(NEAR).boot(2, NEAR)
+    backup = back_up(fleet, NEAR)
+    remove(tenant, [ghost])
+    servers = fill(tenant, FAR)
+    fleet.cut("site-009")
+    restore(fleet, NEAR, backup)
+    tenant.wait_for(ghost, "ERROR")
+    reboot = partial(tenant.post, f"{COMPUTE}/servers/{ghost}/action", {"reboot": {"type": "HARD"}})
+    reboot().expect(503)
+    fleet.heal()
+    fleet.world.run_for(40)
+    reboot().expect(409)
+    remove(tenant, servers[:2])
+    fleet.world.run_for(SETTLE_S)
+    reboot().expect(202)
+    assert fill(tenant, FAR) == []
 
 
 def rows_of(fleet, project_id):

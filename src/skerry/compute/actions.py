@@ -132,6 +132,8 @@ class Actions:
             reconciled_settings(tx, server.site)
         if server.power == "absent" and server.group and server.group.policy == "affinity":
             require_confirmed(tx, server.site)
+        assert host is not None
+        progress.require_quota(tx, server, host)
         if isinstance(action, Resize | Migrate):
             _check_host_is_up(tx, server)
         match action:

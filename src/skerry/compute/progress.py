@@ -236,6 +236,14 @@ class Progress:
         tx.put(UnconfirmedResize(server_id=server.id))
         return replace(server, status="VERIFY_RESIZE", task=None)
 
+    def require_quota(self, tx: Transaction, server: Server, host: str) -> None:
+        """For an action that may boot a guest which is gone, or make one larger."""
+        is_unheard = claims.host_named(tx, host).reconciled_restore < tx.restored_at
+        claim = tx.get(Claim, host, server.id)
+        is_whole = claim and claim.guest and claim.guest.shape.covers(server.flavor.shape)
+        if is_unheard or server.power == "absent" or (server.status == "ERROR" and not is_whole):
+            self._quota.require_covered(tx, server.project_id)
+
     def release_unknown(self, tx: Transaction, claim: Claim) -> None:
         guest = claim.guest
         assert guest is not None

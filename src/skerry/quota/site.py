@@ -7,7 +7,7 @@ from functools import partial
 from skerry.directory import Caller, Tokens, project_region
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.models.directory import Project
-from skerry.models.quota import DEFAULT_LIMIT, NOTHING, Rights
+from skerry.models.quota import DEFAULT_LIMIT, NOTHING, Keeps, Rights
 from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota import upgrade
@@ -19,7 +19,7 @@ from skerry.quota.region import SET_LIMITS, LimitChange
 from skerry.quota.rights import read_rights
 from skerry.quota.step import Site
 from skerry.quota.usage import CHECK_EVERY_S, READ_SITE, Inquirer, Limits, Usage, site_view, watch
-from skerry.runtime.errors import OutcomeUnknown
+from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
 
 ROWS_A_TURN = 100
 
@@ -68,6 +68,23 @@ class SiteQuota:
             self._desk.party.charge(tx, project_id, size)
         else:
             upgrade.change_former_use(tx, project_id, size)
+
+    def require_covered(self, reader: Reader, project_id: str) -> None:
+        """Before giving a guest to a server that a restore may have brought back without one.
+
+        Its rights may have gone to another site since the backup.
+        """
+        rights = read_rights(reader, project_id)
+        if reader.restored_at and rights.inherited:
+            raise Unavailable(
+                f"{self._homes.group} was restored, and the quota of project {project_id} has yet "
+                "to be counted again. Nothing was done. Try again when every site can be reached."
+            )
+        if reader.restored_at and rights.era.keeps is not Keeps.ALL:
+            raise Conflict(
+                f"Project {project_id} is over its quota, and this server may have come back with "
+                "a backup. Nothing was done. Delete a server, or ask an admin to raise the limit."
+            )
 
     def used(self, reader: Reader) -> dict[str, Size]:
         """What each project is charged at this site."""
