@@ -1,5 +1,6 @@
 """Judges what the API tells its clients against what was committed while they waited."""
 
+import re
 from collections import Counter, defaultdict
 from typing import Any
 
@@ -166,9 +167,17 @@ class Reads:
     def over_quota(self, project_id: str, wanted: Size, began: float, reply: Reply) -> None:
         """Sites answer a poll at different moments, so each counts at its peak since `began`."""
         records = self._records
+        named = re.findall(r"site-\d+", reply.body.decode())
         for unit in UNITS:
-            use = records.use[project_id].values()
-            peak = sum(max(getattr(size, unit) for size in site.since(began)) for site in use)
+            peaks = {
+                site: max(getattr(size, unit) for size in use.since(began))
+                for site, use in records.use[project_id].items()
+            }
+            # A reserve counts only if the refusal names it.
+            for site in named:
+                reserved = records.limits.most_reserved(project_id, site, unit, began)
+                peaks[site] = max(peaks.get(site, 0), reserved)
+            peak = sum(peaks.values())
             if peak + getattr(wanted, unit) > min(records.limits.of_unit(project_id, unit, began)):
                 return
         evidence = f"{wanted} on top of {records.total_use(project_id)} got {reply}"

@@ -13,6 +13,11 @@ from simulation.world import World
 UNITS = ("instances", "cores")
 
 
+def reserve_key(project_id: str, site: str) -> str:
+    """A reserve is followed by the same rules, under this name in place of its project's."""
+    return f"{project_id} at {site}"
+
+
 @dataclass
 class Setting:
     limits: dict[str, int]
@@ -56,6 +61,10 @@ class Limits:
     def possible(self, project_id: str, since: float) -> list[dict[str, int]]:
         """Those that may have been in force at some moment from then until now."""
         return [s.limits for s in self._settings[project_id] if s.void_at >= since]
+
+    def most_reserved(self, project_id: str, site: str, unit: str, since: float) -> int:
+        possible = self.possible(reserve_key(project_id, site), since)
+        return max((reserve[unit] for reserve in possible), default=0)
 
     def of_unit(self, project_id: str, unit: str, since: float) -> list[float]:
         values = (limits[unit] for limits in self.possible(project_id, since))

@@ -1,9 +1,10 @@
-"""What an admin does meanwhile: changing limits, fencing hosts and editing the directory."""
+"""What an admin does meanwhile: limits, reserves, fencing hosts and editing the directory."""
 
 import random
 
 from simulation.checks import Violation
 from simulation.checks.answers import is_refusal
+from simulation.checks.limits import reserve_key
 from simulation.checks.records import Records
 from simulation.fleet import COMPUTE, Client, Reply
 from simulation.scenarios.load import Load
@@ -32,6 +33,7 @@ class Admins:
         self._may_be_lost: set[str] = set()
         self.habits = {
             self._set_limits: (0, 0.3, 1.5),
+            self._reserve: (0, 0.3, 1.5),
             self._fence: (0, 0, 0.7),
             self._create_flavor: (0, 0.7),
         }
@@ -71,19 +73,44 @@ class Admins:
         self._send_limits(self._load.somewhere(self._admin), self._chance.choice(self._project_ids))
 
     def _send_limits(self, admin: Client, project_id: str) -> Pending[Reply]:
-        known, limits = self._records.limits, _random_limits(self._chance, self._scale)
-        setting = known.sent(project_id, limits)
+        limits = _random_limits(self._chance, self._scale)
+        pending = admin.begin_set_limits(project_id, **limits)
+        # It is refused if it is below the project's reserves.
+        return self._follow_setting(admin, project_id, limits, pending, (200, 409))
+
+    def _reserve(self) -> None:
+        chance, admin = self._chance, self._load.somewhere(self._admin)
+        project_id, site = chance.choice(self._project_ids), chance.choice(self._load.fleet.sites)
+        url = f"/fleet/v1/quotas/{project_id}/reserves/{site}"
+        if chance.random() < 0.3:
+            size, pending = {"instances": 0, "cores": 0}, admin.begin("DELETE", url)
+        else:
+            instances = chance.randint(1, 3) * self._scale
+            size = {"instances": instances, "cores": instances * chance.randint(1, 3)}
+            pending = admin.begin("PUT", url, {"reserve": size | {"ram": 8192 * instances}})
+        key = reserve_key(project_id, site)
+        self._follow_setting(admin, key, size, pending, (200, 204, 404, 409))
+
+    def _follow_setting(
+        self,
+        admin: Client,
+        key: str,
+        amounts: dict[str, int],
+        pending: Pending[Reply],
+        statuses: tuple[int, ...],
+    ) -> Pending[Reply]:
+        known = self._records.limits
+        setting = known.sent(key, amounts)
 
         def judge(_: float, reply: Reply) -> None:
-            if reply.status == 200:
-                known.acknowledged(project_id, setting)
+            if reply.status < 300:
+                known.acknowledged(key, setting)
             elif is_refusal(reply):
                 known.refused(setting)
             else:
                 known.timed_out(setting)
 
-        pending = admin.begin_set_limits(project_id, **limits)
-        self._load.follow(f"limit {project_id} {limits}", admin, pending, (200,), judge)
+        self._load.follow(f"limit {key} {amounts}", admin, pending, statuses, judge)
         return pending
 
     def _fence(self) -> None:

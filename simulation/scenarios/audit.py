@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from simulation.checks import Violation
 from simulation.checks.answers import Effects
-from simulation.checks.limits import UNITS
+from simulation.checks.limits import UNITS, reserve_key
 from simulation.checks.records import Records
 from simulation.checks.replication import TrueLog
 from simulation.fleet import COMPUTE, Client, Fleet, Reply
@@ -56,6 +56,8 @@ class Audit:
             "hosts come back", lambda: [h for h in records.hosts.values() if not h.takes_guests]
         )
         self.eventually("the doctor finds nothing", self._troubles)
+        for tenant in tenants:
+            self._end_reserves(tenant)
         spare, *homes = self._chance.sample(fleet.sites, len(tenants) + 1)
         for tenant, home in zip(tenants, homes, strict=True):
             self._launch(tenant, home, self._most_servers(tenant), 202)
@@ -77,6 +79,21 @@ class Audit:
             return list(unchecked)
 
         self.eventually("replicas catch up", behind)
+
+    def _end_reserves(self, tenant: Client) -> None:
+        """Each must first be held, and be one that an admin set."""
+        admin, url = self._fleet.admin, f"/fleet/v1/quotas/{tenant.project_id}/reserves"
+
+        def listed() -> list[dict[str, Any]]:
+            return self._insist(partial(admin.get, url), 200).json["reserves"]
+
+        self.eventually("a reserve is held", lambda: [r for r in listed() if not r["is_held"]])
+        for reserve in listed():
+            key = reserve_key(tenant.project_id, reserve["site"])
+            possible = self._records.limits.possible(key, self._world.now)
+            if {unit: reserve[unit] for unit in UNITS} not in possible:
+                raise Violation("an acknowledged limit is in force", f"{reserve}, not {possible}")
+            self._insist(partial(admin.delete, f"{url}/{reserve['site']}"), 204, 404)
 
     def _most_servers(self, tenant: Client) -> int:
         """By the limits that the API shows, which an admin must have set."""
