@@ -193,7 +193,9 @@ class Sender:
                 self.down_until[endpoint] = now() + 0.5
         status = {BROKEN: "broken", NOT_SENT: "not sent"}.get(answer.status, answer.status)
         self.note(kind, due, status in served, status)
-        if status not in (*served, "broken", "not sent", 429, 503, 504):
+        if status in (429, 503, 504):
+            self.figures.error_examples[f"{kind} {status}"] = str(answer)
+        elif status not in (*served, "broken", "not sent"):
             self.figures.wrong(f"{method} {path} gave {answer}")
         return answer
 
@@ -374,6 +376,7 @@ class Trial:
             "longest_gap_s": max(b - a for a, b in pairwise(sorted(acks))),
             "cores": {who: (after[who] - before.get(who, 0)) / (ended - began) for who in after},
             "counts": dict(figures.counts),
+            "refusals": figures.error_examples,
         }
         self.results.append(result)
         self.wrong += figures.wrong_examples
@@ -402,7 +405,8 @@ def show(result, seconds):
     site = sum(share for who, share in cores.items() if who.startswith("node"))
     print(f"{result['step']:12}{result['rate']:6}{'':6}{rates}{'':10}{tails}{site:7.1f}")
     parts = [f"{who} {share:.2f}" for who, share in cores.items() if not who.startswith("node")]
-    print(f"    writes paused {result['longest_gap_s']:.2f} s at most; cores: {', '.join(parts)}")
+    medians = " ".join(f"{result['p50_ms'][kind]:.1f}" for kind in timed)
+    print(f"    p50 {medians}; longest gap {result['longest_gap_s']:.2f} s; {', '.join(parts)}")
     if unserved := [f"{kind}: {n}" for kind, n in sorted(counts.items()) if kind not in KINDS]:
         print(f"    {', '.join(unserved)}")
     sys.stdout.flush()
