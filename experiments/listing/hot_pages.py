@@ -31,6 +31,8 @@ async def main(options: argparse.Namespace) -> None:
     fleet, chance = Fleet(options.dir, max_connections=512), random.Random(1)
     access, shares, tokens = await accounts.prepare(fleet), zipf(options.tenants, 1.0), {}
 
+    others: dict[int, list[str]] = {tenant: [] for tenant in range(options.tenants)}
+
     async def launch(tenant: int, site: int, count: int) -> str:
         server = {"name": "vm", "imageRef": accounts.IMAGE_ID, "flavorRef": accounts.flavor_id(1)}
         server |= {"availability_zone": fleet.sites[site]["name"], "networks": "auto"}
@@ -41,6 +43,9 @@ async def main(options: argparse.Namespace) -> None:
     async def prepare(tenant: int) -> None:
         project_id, tokens[tenant] = await accounts.open_project(fleet, access, SITE, tenant)
         await accounts.set_quota(fleet, access, SITE, project_id, 10**5, 10**5)
+        name = f"{access.user}-{tenant}"
+        for _ in range(options.tokens - 1):
+            others[tenant].append(await fleet.log_in(SITE, access.user, access.password, name))
         for site in (OTHER_SITE, SITE):
             await launch(tenant, site, 1 + int(shares[tenant] * 1500))
 
@@ -53,7 +58,8 @@ async def main(options: argparse.Namespace) -> None:
 
     async def page(query: str, results: list[tuple[float, int]]) -> None:
         (tenant,), began = chance.choices(range(options.tenants), shares), time.monotonic()
-        answer = await endpoint.call("GET", f"{SERVERS}/detail?limit=100{query}", tokens[tenant])
+        token = chance.choice([tokens[tenant], *others[tenant]])
+        answer = await endpoint.call("GET", f"{SERVERS}/detail?limit=100{query}", token)
         if answer.status == 200:
             results.append((time.monotonic() - began, int(answer.headers[b"skerry-age-ms"])))
 
@@ -61,8 +67,8 @@ async def main(options: argparse.Namespace) -> None:
     node, endpoint = fleet.sites[SITE]["nodes"][1], fleet.endpoints[SITE][1]
     churning = [asyncio.create_task(churn()) for _ in range(20)]
     await asyncio.sleep(3)
-    for rate in options.rates:
-        for query in ("", f"&availability_zone={fleet.sites[SITE]['name']}"):
+    for query in ("", f"&availability_zone={fleet.sites[SITE]['name']}"):
+        for rate in options.rates:
             await endpoint.open_ahead(100)
             before = node_cpu_s(node["pid"])
             await asyncio.sleep(2)
@@ -91,6 +97,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dir", type=Path, default=Path("lab"))
     parser.add_argument("--tenants", type=int, default=100)
+    parser.add_argument("--tokens", type=int, default=1, help="a tenant; they share no answer")
     parser.add_argument("--seconds", type=int, default=6)
     parser.add_argument("--rates", type=int, nargs="+", default=[30, 700, 2000])
     uvloop.run(main(parser.parse_args()))

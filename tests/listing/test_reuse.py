@@ -124,3 +124,32 @@ def test_page_stays_full_when_a_reused_answers_rows_are_deleted(fleet, tenant, m
         tenant.destroy(server_id).expect(204)
         tenant.wait_for(server_id, "DELETED")
     assert names(tenant, "limit=1") == ["near"]
+
+
+def test_rows_cross_the_wan_again_only_when_they_have_changed(fleet, tenant, monkeypatch):
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    sizes, read_answer = [], reuse.read_answer
+
+    def measured(asked, *rest):
+        sizes.append(len(asked.answer.servers))
+        return read_answer(asked, *rest)
+
+    monkeypatch.setattr(reuse, "read_answer", measured)
+    for name in ("far", "far", "far", "renamed", "renamed"):
+        (far,) = fleet.tenant.at("site-002").list("availability_zone=site-002").json["servers"]
+        if far["name"] != name:
+            path = f"/compute/v2.1/servers/{far['id']}"
+            fleet.tenant.at("site-002").put(path, {"server": {"name": name}}).expect(200)
+        fleet.world.run_for(1.5)
+        reply = tenant.list().expect(200)
+        assert [server["name"] for server in reply.json["servers"]] == ["near", name]
+        assert int(reply.headers["skerry-age-ms"]) < 1000
+    assert [size > 0 for size in sizes] == [True, False, False, True, False]
+
+
+def test_kept_answers_stay_bounded(fleet, tenant, monkeypatch):
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    monkeypatch.setattr(reuse, "MAX_ANSWER_BYTES", 20_000)
+    for number in range(50):
+        assert names(tenant, f"tags={number}," + ",".join(["t" * 50] * 40)) == []
+    assert 1 <= len(fleet[NODE].program.listing._assembly.reuse._answers) <= 10

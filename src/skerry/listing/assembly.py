@@ -53,6 +53,7 @@ class _Fetched(NamedTuple):
     answered_at: float
     is_answered: bool
     is_outdated: bool = False
+    has_own_rows: bool = False
 
     def servers(self, wanted: Wanted, own: list[Note]) -> list[Server | Rendered]:
         notes, revisions = self.notes + own, self.dating.revisions
@@ -156,8 +157,8 @@ class Assembly:
             )
         fetched, others = self._read(asked, notes), sites & ~(1 << self._number)
         if others and not others & fetched.dating.held:
-            return await self._recall(wanted, fetched)
-        return fetched
+            fetched = await self._recall(wanted, fetched)
+        return fetched if without_site == self._number else fetched._replace(has_own_rows=True)
 
     async def _recall(self, wanted: Wanted, nothing: _Fetched) -> _Fetched:
         """What this node has kept, in place of an index that knows any of the other sites."""
@@ -200,8 +201,9 @@ class Assembly:
         if found is None:
             return None
         own = self.own_rows(merge.before_end(found, fetched.indexed, wanted.query), wanted)
-        here = f"{0x8000 + self._number:x}"
-        servers = [server for server in fetched.servers(wanted, []) if server.id[19:23] != here]
+        servers = fetched.servers(wanted, [])
+        if fetched.has_own_rows:
+            servers = [server for server in servers if merge.site_in(server.id) != self._number]
         servers += own.servers
         return self._page(wanted, fetched, servers, [fetched.indexed, own], others, self._number)
 

@@ -42,10 +42,13 @@ class Answered(NamedTuple):
     size_bytes: int
 
 
-def read_answer(asked: Asked | None, codec: Codec) -> Answered | None:
+def read_answer(asked: Asked | None, codec: Codec, held: Answered | None = None) -> Answered | None:
     if asked is None:
         return None
     answer = asked.answer
+    if held and answer.digest and answer.digest == held.answer.digest:
+        batch = Batch(held.batch.servers, answer.is_all)
+        return Answered(answer, asked.asked_at, batch, held.size_bytes)
     unpack = codec.unpack_rendered if answer.is_rendered else codec.unpack_servers
     batch = Batch(unpack(answer.servers), answer.is_all)
     return Answered(answer, asked.asked_at, batch, frame_content_size(answer.servers))

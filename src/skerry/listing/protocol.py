@@ -70,6 +70,8 @@ class PageRequest(msgspec.Struct, array_like=True):
     # An index that knows this style may answer with rendered rows.
     style: str = ""
     wants_row_ages: bool = True
+    # From an asker that keeps answers: the digest of the rows that it has, or b"" for none.
+    held_digest: bytes | None = None
 
 
 class LookUp(msgspec.Struct, array_like=True):
@@ -102,6 +104,8 @@ class Answer(msgspec.Struct, array_like=True):
     is_outdated: bool = False
     # `servers` holds a list of Rendered.
     is_rendered: bool = False
+    # Of the rows, if the request had one. If the two are the same, `servers` is empty.
+    digest: bytes | None = None
 
 
 class SitePage(msgspec.Struct, array_like=True):

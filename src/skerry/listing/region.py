@@ -1,6 +1,7 @@
 """An index node: a copy of every site's rows, from which it answers one page at a time."""
 
 import math
+from hashlib import blake2b
 from typing import NamedTuple
 
 from skerry.directory import Tokens
@@ -87,6 +88,12 @@ class RegionListing:
         self._runtime.counts["listing_pages_served"] += 1
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
         is_behind, ages = standing.is_behind, _date(dated, arrived_at, standing)
+        digest = None
+        if request.held_digest is not None:
+            tags = b"".join([row[rows.TAG] for row in found.rows])
+            digest = blake2b(tags, digest_size=16).digest()
+            if digest == request.held_digest:
+                return Answer(self._rpc.name, is_behind, ages, b"", found.is_all, digest=digest)
         is_rendered = (
             request.style in self._renderings.styles
             and sum(map(len, found.rows)) <= MAX_BYTES_TO_RENDER
@@ -96,7 +103,9 @@ class RegionListing:
             servers = self._codec.pack_rendered(rendered)
         else:
             servers = self._codec.pack_servers(found.rows)
-        return Answer(self._rpc.name, is_behind, ages, servers, found.is_all, False, is_rendered)
+        return Answer(
+            self._rpc.name, is_behind, ages, servers, found.is_all, False, is_rendered, digest
+        )
 
     async def _serve_look_up(self, peer: Identity, request: LookUp) -> Answer:
         arrived_at = self._clock.monotonic()

@@ -2,6 +2,7 @@
 
 An answer is reused with the time at which it was asked for, so a page states its true age. The
 site's own rows and the endpoint's forwarded writes are never part of it: each page adds them anew.
+When it is asked for again, the index sends the rows only if they have changed.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from skerry.listing.protocol import PAGE, Codec, PageRequest
 from skerry.listing.query import BOUND_MS, ListQuery, Rendered, Showing
 from skerry.listing.renderings import Renderings
 from skerry.listing.rows import Row
+from skerry.net.channel import encode
 from skerry.runtime import Runtime
 
 BUSY_PAGES_PER_S = 50
@@ -24,8 +26,7 @@ BUSY_PAGES_PER_S = 50
 REUSE_UNTIL_MS = 1200
 # and at least this long, so that one slow site does not send every page across the WAN.
 REUSE_AT_LEAST_S = 0.1
-# A request that has been out for longer may be stuck, so a page does not join it.
-JOIN_FOR_S = 0.3
+KEEP_UNUSED_S = 10.0
 MAX_ANSWER_BYTES = 32 << 20
 # So that an answer outlasts the next few forwarded writes, each of which can take a row out of it.
 SPARE_ROWS = 16
@@ -39,6 +40,8 @@ class _Shared:
     request: PageRequest
     outcome: asyncio.Future[Answered | Exception | None]
     good_until: float
+    # This answer, or until it comes the one before.
+    held: Answered | None
     size_bytes: int = 0
 
     def covers(self, request: PageRequest) -> bool:
@@ -77,10 +80,13 @@ class Reuse:
         if shared and now < shared.good_until and shared.covers(request):
             self._runtime.counts["listing_answers_reused"] += 1
         else:
-            request = replace(request, count=request.count + SPARE_ROWS)
+            held = shared.held if shared else None
+            digest = (held and held.answer.digest) or b""
+            request = replace(request, count=request.count + SPARE_ROWS, held_digest=digest)
             outcome = asyncio.get_running_loop().create_future()
-            self._forget(key)
-            shared = self._answers[key] = _Shared(request, outcome, now + JOIN_FOR_S)
+            # Other pages wait for this one, so that a slow WAN is not sent more.
+            shared = _Shared(request, outcome, now + patience.timeout_s, held)
+            self._keep(key, shared)
             # In a task of its own, so that one client's leaving does not fail the others.
             self._runtime.spawn(self._fetch(key, shared, patience), "ask a listing index")
         waited = shared.outcome
@@ -92,17 +98,25 @@ class Reuse:
     async def _fetch(self, key: object, shared: _Shared, patience: Patience) -> None:
         try:
             asked = await self._indexes.ask(PAGE, shared.request, patience)
-            answered = read_answer(asked, self._codec)
+            answered = read_answer(asked, self._codec, shared.held)
         except Exception as error:  # Each page that waits raises it.
             self._forget(key)
             return shared.outcome.set_result(error)
         shared.outcome.set_result(answered)
         if answered and self._answers.get(key) is shared:
             shared.good_until = max(self._clock.monotonic() + REUSE_AT_LEAST_S, _young(answered))
-            shared.size_bytes = answered.size_bytes
-            self._size_bytes += shared.size_bytes
-            while self._size_bytes > MAX_ANSWER_BYTES:
-                self._forget(next(iter(self._answers)))
+            shared.held = answered
+            self._keep(key, shared)
+
+    def _keep(self, key: object, shared: _Shared) -> None:
+        self._forget(key)
+        shared.size_bytes = len(encode(shared.request)) + (
+            shared.held.size_bytes if shared.held else 0
+        )
+        self._answers[key] = shared
+        self._size_bytes += shared.size_bytes
+        while self._size_bytes > MAX_ANSWER_BYTES:
+            self._forget(next(iter(self._answers)))
 
     def _forget(self, key: object) -> None:
         if shared := self._answers.pop(key, None):
@@ -112,8 +126,8 @@ class Reuse:
         while self._pages >= BUSY_PAGES_PER_S / 2:
             self._pages = 0
             await asyncio.sleep(1)
-            now = self._clock.monotonic()
-            for key in [key for key, shared in self._answers.items() if shared.good_until < now]:
+            stale = self._clock.monotonic() - KEEP_UNUSED_S
+            for key in [key for key, shared in self._answers.items() if shared.good_until < stale]:
                 self._forget(key)
         self.is_busy, self._answers, self._size_bytes = False, {}, 0
         self._renderings = None
