@@ -59,6 +59,18 @@ def test_other_sites_get_all_the_rest_and_then_a_403_that_names_the_reserve(flee
     assert_refused_for_the_reserve(tenant, OTHER, FAR)
 
 
+@pytest.mark.parametrize("site", [FAR, HUB, "site-006"])
+def test_a_site_within_its_reserve_strands_nothing_else_of_a_busy_project(fleet, site):
+    tenant = fleet.new_tenant("web", cores=40)
+    reserve(tenant, site, 12).expect(200)
+    settle_at(tenant, NEAR)
+    settle_at(tenant, site, 4)
+    fleet.cut(site)
+    fleet.world.run_for(SETTLE_S)
+    assert len(fill(tenant, OTHER)) == 26
+    assert_refused_for_the_reserve(tenant, NEAR, site)
+
+
 def test_a_reserve_gathers_idle_rights_from_other_sites(fleet):
     tenant = fleet.new_tenant("web", cores=20)
     for site in (NEAR, HUB):
