@@ -3,7 +3,7 @@
 from simulation.fleet import Fleet
 from simulation.fleet.client import Client
 from skerry.directory import project_region
-from skerry.quota import Usage
+from skerry.monitoring.quota_survey import Usage, survey
 
 HUB, NEAR, FAR = "site-001", "site-005", "site-010"
 # Longer than it takes idle rights to be spread.
@@ -13,7 +13,8 @@ SETTLE_S = 3.0
 def usage(tenant: Client, site: str = "site-004") -> Usage:
     process = tenant.fleet.endpoint(site)
     caller = process.call(process.program.tokens.check, tenant.token)
-    return process.run(process.program.quota.show(caller, tenant.project_id))
+    inquirer = process.call(process.program.quota.inquirer, caller, tenant.project_id)
+    return process.run(survey(inquirer, process.run(inquirer.ledger())))
 
 
 def idle_cores(tenant: Client, holder: str) -> int:

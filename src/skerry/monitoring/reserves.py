@@ -11,6 +11,7 @@ from skerry.directory import project_region
 from skerry.mapper import Homes
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
+from skerry.monitoring.quota_survey import survey
 from skerry.quota.atlas import Atlas
 from skerry.quota.region import SET_RESERVE, ReserveChange, check_reserve
 from skerry.quota.usage import Holding, Inquirer, LedgerView, watch
@@ -82,7 +83,7 @@ class Reserves:
 
     async def _check_room(self, ledger: LedgerView, site: str, size: Size) -> None:
         """A launch may slip in after this. The reserve then waits for a delete."""
-        _, usage = await asyncio.gather(self._require_answer(site), self._inquirer.survey(ledger))
+        _, usage = await asyncio.gather(self._require_answer(site), survey(self._inquirer, ledger))
         taken = {name: kept for name, kept in ledger.reserves.items() if self._atlas.is_site(name)}
         for holding in usage.holdings:
             taken[holding.holder] = holding.used.at_least(taken.get(holding.holder, NOTHING))

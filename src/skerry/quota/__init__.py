@@ -2,6 +2,6 @@
 
 from skerry.quota.region import RegionQuota
 from skerry.quota.site import SiteQuota
-from skerry.quota.usage import Holding, Limits, Usage
+from skerry.quota.usage import Holding, Limits
 
-__all__ = ["Holding", "Limits", "RegionQuota", "SiteQuota", "Usage"]
+__all__ = ["Holding", "Limits", "RegionQuota", "SiteQuota"]

@@ -18,7 +18,7 @@ from skerry.quota.policy import Policy
 from skerry.quota.region import SET_LIMITS, LimitChange
 from skerry.quota.rights import read_rights
 from skerry.quota.step import Site
-from skerry.quota.usage import CHECK_EVERY_S, READ_SITE, Inquirer, Limits, Usage, site_view, watch
+from skerry.quota.usage import CHECK_EVERY_S, READ_SITE, Inquirer, Limits, site_view, watch
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
 
 ROWS_A_TURN = 100
@@ -98,11 +98,6 @@ class SiteQuota:
 
     async def limits(self, caller: Caller, project_id: str) -> Limits:
         return (await self.inquirer(caller, project_id).ledger()).limits
-
-    async def show(self, caller: Caller, project_id: str) -> Usage:
-        """The limits, and what each holder uses and has idle. It asks every one of them."""
-        inquirer = self.inquirer(caller, project_id)
-        return await inquirer.survey(await inquirer.ledger())
 
     async def set_limits(
         self,

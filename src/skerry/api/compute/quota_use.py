@@ -18,7 +18,8 @@ from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED
 from skerry.models.servers import Server
 from skerry.models.size import Size
-from skerry.quota.usage import Holding, Limits, Usage, shown
+from skerry.monitoring.quota_survey import Usage, survey
+from skerry.quota.usage import Holding, Limits, shown
 from skerry.runtime.errors import Unavailable
 
 MAX_SITES_NAMED = 10
@@ -37,7 +38,7 @@ async def known_use(
     """If thorough, it looks at every site for idle rights that a silent one may have paid."""
     inquirer, fault = services.quota.inquirer(request.caller, project_id), None
     try:
-        usage = await inquirer.survey(await inquirer.ledger(), is_thorough)
+        usage = await survey(inquirer, await inquirer.ledger(), is_thorough)
         if not usage.unavailable:
             return KnownUse(_fitted(usage))
     except Unavailable as error:

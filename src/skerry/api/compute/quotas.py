@@ -13,6 +13,7 @@ from skerry.directory.rules import MAX_KEY_PAIRS_PER_USER, MAX_SERVER_GROUPS_PER
 from skerry.models.directory import MAX_PROPERTIES
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
+from skerry.monitoring.quota_survey import survey
 from skerry.quota.usage import Limits
 from skerry.runtime.errors import Invalid, Unavailable
 
@@ -130,7 +131,8 @@ _USE_LABELS = {
 
 async def _check_use_fits(call: Call, changes: dict[str, int]) -> None:
     """As in Nova, a launch may slip in between this check and the change."""
-    usage = await call.services.quota.show(call.request.caller, call.request.params["project"])
+    inquirer = call.services.quota.inquirer(call.request.caller, call.request.params["project"])
+    usage = await survey(inquirer, await inquirer.ledger())
     for name, unit in _SETTABLE.items():
         limit = changes.get(unit, UNLIMITED)
         if limit == UNLIMITED:
