@@ -64,3 +64,21 @@ def test_a_move_whose_guest_had_yet_to_arrive_goes_on(site, source_reports_first
     site.admin.wait_for(server_id, "VERIFY_RESIZE")
     powers = {name: guest.power for name, guest in site.guests_of(server_id).items()}
     assert powers == {source: "stopped", site.host_of(server_id): "running"}
+
+
+def test_a_reverted_guest_is_shown_running_when_both_hosts_report_in_one_commit(make_site):
+    site = make_site(hosts=6)
+    # The first hosts keep the slow disks busy, so that the last two share a commit.
+    *_, source, target = (host.name for host in site.hypervisor.hosts)
+    server_id = site.admin.boot(site=f"{site.name}:{source}")
+    site.admin.act(server_id, "migrate", {"host": target}).expect(202)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    backup = back_up(site)
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.admin.wait_for(server_id, "ACTIVE")
+
+    for node in site.fleet.nodes(site.name):
+        node.drive.sync_s = (0.05, 0.05)
+    restore(site, backup)
+    site.world.run_for(30)
+    assert site.admin.show(server_id).server["status"] == "ACTIVE"

@@ -142,13 +142,15 @@ class Sessions:
         def reconcile(tx: Transaction) -> tuple[list[Guest], list[Pair]]:
             self._session(peer, session.number)
             left = to_compare(tx, host, inventory.guests) if pairs is None else pairs
-            return self._reconciler.reconcile(tx, host, left, session.revision)
+            compared = self._reconciler.reconcile(tx, host, left, session.revision)
+            # Not after the commit, by when the other host's comparison may have ended the move.
+            session.put_off += put_off(tx, host, inventory.guests)
+            return compared
 
         while pairs != []:
             guests, pairs = await self._homes.write_now(reconcile)
             due |= {(host, guest.server_id): guest for guest in guests}
         session.reconciled.add(host)
-        session.put_off += put_off(self._homes.local, host, inventory.guests)
         session.unsent |= due
         return [guest for _, guest in session.send(list(due))]
 
