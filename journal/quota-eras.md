@@ -116,7 +116,7 @@ the same step, so the site would burn those rights as they came. It is not in th
 
 ## What the first review found
 
-Each has a test in `tests/quota/test_scenarios.py`, except the last two.
+Each has a test in `tests/quota/test_scenarios.py`, except the last three.
 
 | fault | found by | fix |
 |---|---|---|
@@ -130,8 +130,9 @@ Each has a test in `tests/quota/test_scenarios.py`, except the last two.
 | Placement failed on a region whose sites were all retired. | walk | The centre stands in for its hub. |
 | An idle project's spare rights went back and forth between the ledger and a site with no server, for ever. | walk | Placement no longer does that, and the walk checks for silence. |
 | A server that was deleted after a backup came back in `ERROR`. A hard reboot gave it a guest, although its rights had gone elsewhere: 6 instances of 5. | fleet seed | Such an action waits for the recount, and needs the project to be within its limit (`tests/quota/test_repair.py`). |
+| Such a server was still booting in the backup, so the restored site booted it again: 9 instances of 8. | fleet seed | It comes back in `ERROR` too (`tests/compute/test_restore.py`). |
 
-The reading had judged the last one harmless, as recorded use does not rise. The search misses it
+The reading had judged the last two harmless, as recorded use does not rise. The search misses them
 too, since it knows nothing of a server's actions.
 
 The first fault could also be closed by having a restored site refuse payments until the ledger has
@@ -146,7 +147,7 @@ met it. But then a cut region would stop a restored site's launches.
   drop a live project, even briefly.
 - A restored ledger has forgotten any drain. Until its recount ends it shows no enforced limit, and
   sites may spend what they hold.
-- A backup may hold an instruction to boot a server that was deleted later. That guest is counted,
-  but it is not held back until the recount.
+- A backup may hold a move in progress, of a server that was deleted later. That move goes on, and
+  its guest is counted, but it is not held back until the recount.
 - Guests on a fenced host are unknown until it returns. They then count, like a lowered limit.
 - A site that misses a recount's last notice keeps its old pairs until its next notice.

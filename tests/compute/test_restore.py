@@ -176,6 +176,20 @@ def test_a_server_that_a_restore_brings_back_cannot_boot_into_room_that_was_sold
     site.tenant.destroy(former).expect(204)
 
 
+def test_a_server_that_was_booting_in_the_backup_and_deleted_since_is_not_booted_again(site):
+    site.misbehave(boot_ms=2000)
+    server_id = site.tenant.launch().expect(202).id
+    backup = back_up(site)
+    site.tenant.wait_for(server_id, "ACTIVE")
+    site.tenant.destroy(server_id)
+    site.tenant.wait_for(server_id, "DELETED")
+
+    restore(site, backup)
+    site.world.run_for(10)
+    assert site.guests_of(server_id) == {}
+    assert site.tenant.show(server_id).server["status"] == "ERROR"
+
+
 def backed_up_in_mid_move(site, action, argument):
     server_id = site.tenant.boot()
     site.admin.act(server_id, action, argument).expect(202)

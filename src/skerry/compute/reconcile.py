@@ -15,6 +15,8 @@ from skerry.models.hosts import Address, Claim, Guest
 from skerry.models.servers import Move, Server
 from skerry.quota import SiteQuota
 
+NO_GUEST = "Its host no longer has its guest. Rebuild or delete it."
+
 # A server's id, and the guest that was found for it.
 Pair = tuple[str, Guest | None]
 
@@ -96,9 +98,16 @@ class Reconciler:
                 if claims.host_named(tx, source.host).reconciled_restore < tx.restored_at:
                     self._leave_again(tx, server, claim, source)
                     return False
-        if guest is None and not (server.move or claim.is_removal) and _was_sold_again(tx, claim):
-            self._give_up_room(tx, server, claim)
-            return False
+        host = claims.host_named(tx, claim.host)
+        is_first = host.reconciled_restore < tx.restored_at
+        if is_first and guest is None and not (server.move or claim.is_removal):
+            # It may have been deleted since the backup, and its room or its quota sold again.
+            if not host.capacity.covers(host.used):
+                self._give_up_room(tx, server, claim)
+                return False
+            if server.task:
+                server = in_error(tx, replace(server, power="absent"), NO_GUEST)
+                server = self._progress.save(tx, server)
         is_due = is_awaited(server, claim)
         if guest and is_newer:
             self._catch_up(tx, server, claim, guest)
@@ -156,7 +165,7 @@ class Reconciler:
         if server.status == "ERROR":
             pass
         elif guest is None:
-            seen = in_error(tx, seen, "Its host no longer has its guest. Rebuild or delete it.")
+            seen = in_error(tx, seen, NO_GUEST)
         elif (guest.shape, guest.image_id) != (server.flavor.shape, server.image_id):
             seen = in_error(
                 tx,
@@ -179,11 +188,6 @@ class Reconciler:
         self._quota.charge(tx, guest.project_id, guest.size)
         if guest.address is not None:
             _take_address(tx, record.site, guest)
-
-
-def _was_sold_again(tx: Transaction, claim: Claim) -> bool:
-    host = claims.host_named(tx, claim.host)
-    return host.reconciled_restore < tx.restored_at and not host.capacity.covers(host.used)
 
 
 def _outranking(tx: Transaction, server: Server, generation: int) -> Server:
