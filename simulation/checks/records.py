@@ -82,6 +82,8 @@ class Records:
         self._written: list[str] = []
         self._ever_fenced: set[str] = set()
         self._is_rewinding = False
+        # Guests on fenced hosts, whose servers may have come and gone since the backup.
+        self._forgotten_tombstones: set[tuple[str, str]] = set()
         # Affinity members that a restore brought back, until their site has asked the regions.
         self.revived_members: dict[str, str] = {}
         # For each host of a restored site, a revision that its next comparison will reach.
@@ -217,7 +219,10 @@ class Records:
         else:
             del self.claims[claim.host][claim.server_id]
         site = self._touched_site = self.hosts[claim.host].site
-        if after and after.unknown and after.server_id not in self.rewound_at:
+        if self._is_rewinding and before and before.tombstone:
+            self._forgotten_tombstones.add((claim.host, claim.server_id))
+        is_forgotten = (claim.host, claim.server_id) in self._forgotten_tombstones
+        if after and after.unknown and not (is_forgotten or after.server_id in self.rewound_at):
             raise Violation("every guest has its server", str(after))
         if claim.guest and (change := _unknown_size(after) - _unknown_size(before)):
             self._count(claim.guest.project_id, site, change)
