@@ -39,6 +39,20 @@ An idle site is sent no rows. What remains is a request every 4 minutes from eac
 At the peak nearly every project changes more often than its turn comes, so a site that is cut then refuses searches that find nothing. Keeping
 them all current would mean following each change, as an index does.
 
+## Spending less on rows that do not stay current
+
+Those 26 kbit/s bought one current project. A node's allowance now shrinks with the share of its projects that are current, down to a twenty-fifth, and an index
+does not look at a node that has none until it may be sent rows. The same command with seed 52, simulated, one run of each:
+
+| under the peak's changes | no rows kept | before | now |
+|---|---|---|---|
+| A site's listing traffic | 18.7 kbit/s | 44.2 kbit/s | 20.4 kbit/s |
+| Cores at the index nodes | 0.020 | 0.056 | 0.024 |
+| Projects kept / current | 0 | 95 / 1 | 95 / 0 |
+
+An idle site has all 95 current, as before. The price is that a busy site's rows can be hours old, and take longer to become current when it falls quiet.
+A lower fixed allowance would have slowed a quiet fleet too. One keeper for the whole site would save two thirds, but lose every row with that node.
+
 ## What went wrong on the way
 
 - **The first version stopped asking while it had no allowance**, and then had to doubt every project. One busy tenant cost all the others their
