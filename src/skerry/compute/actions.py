@@ -65,14 +65,14 @@ _VERBS = {
 }
 
 
-def no_such_server(server_id: str) -> NotFound:
-    return NotFound(f"Instance {server_id[:255]} could not be found.")
+def no_such_server(server_id: str, revision: int | None = None) -> NotFound:
+    return NotFound(f"Instance {server_id[:255]} could not be found.", revision=revision)
 
 
 def visible_server(reader: Reader, caller: Caller, server_id: str) -> Server:
     server = reader.get(Server, server_id)
     if server is None or not caller.has("reader", server.project_id):
-        raise no_such_server(server_id)
+        raise no_such_server(server_id, reader.revision)
     if server.group is not None and groups.is_deleted(reader, server.group):
         return replace(server, group=None)
     return server

@@ -128,8 +128,8 @@ class Compute:
         about = About(caller.token, server_id)
         try:
             return await self._homes.read(home, actions.SHOW, about, SHOW_TIMEOUT_S)
-        except NotFound:
-            self._listing.note_gone(server_id, caller.project_id)
+        except NotFound as error:
+            self._listing.note_gone(server_id, caller.project_id, error.details.get("revision"))
             raise
 
     async def user_data(self, caller: Caller, server_id: str) -> str | None:
@@ -162,7 +162,7 @@ class Compute:
                 act = replace(act, public_key=await self._public_key(caller, action.key_name))
         server = await self._homes.write(home, actions.ACT, act, self._siting.time_for_attempt())
         if server.status == "DELETED":
-            self._listing.note_gone(server.id, server.project_id)
+            self._listing.note_gone(server.id, server.project_id, server.revision)
         elif home != self._homes.site:
             self._listing.note_write(server)
         return server

@@ -253,7 +253,7 @@ class Assembly:
         await self._mirror.catch_up()
         now = self._clock.monotonic()
         return [
-            Note(server.id, self._number, server.project_id, server, now)
+            Note(server.id, self._number, server.project_id, server, server.revision, now)
             for server in map(rows.unpack, self._mirror.copy.since(revision).rows)
             if query.project_id in (None, server.project_id)
         ]

@@ -10,6 +10,8 @@ MAX_NOTES = 4096
 MAX_NOTES_PER_PROJECT = 1000
 # Only a site that the index has stopped hearing from makes a note last this long.
 KEEP_S = 3600.0
+# For a 404 that states no revision, which then stands until it expires.
+LAST_REVISION = 2**63 - 1
 
 
 class Note(NamedTuple):
@@ -18,6 +20,8 @@ class Note(NamedTuple):
     project_id: str
     # None if its home said that it does not exist.
     server: Server | None
+    # The home's, when it said so. Being gone is not final either: a restore brings servers back.
+    revision: int
     noted_at: float
 
 
@@ -33,8 +37,10 @@ class Forwarded:
     def __len__(self) -> int:
         return len(self._notes)
 
-    def add(self, server_id: str, site: int, project_id: str, server: Server | None) -> None:
-        note = Note(server_id, site, project_id, server, self._clock.monotonic())
+    def add(
+        self, server_id: str, site: int, project_id: str, server: Server | None, revision: int
+    ) -> None:
+        note = Note(server_id, site, project_id, server, revision, self._clock.monotonic())
         self.put(note)
         self.on_added(note)
 
@@ -42,9 +48,9 @@ class Forwarded:
         return list(self._notes.values())
 
     def put(self, note: Note) -> None:
-        server_id, _, project_id, server, _ = note
+        server_id, project_id = note.server_id, note.project_id
         if earlier := self._notes.get((project_id, server_id)):
-            if server and (earlier.server is None or earlier.server.revision > server.revision):
+            if earlier.revision > note.revision:
                 return
             self.drop(earlier)
         self._notes[project_id, server_id] = note

@@ -81,13 +81,14 @@ def overlay(
         return list(indexed)
     servers = {server.id: server for server in indexed}
     for note in notes:
-        server = note.server
-        if server is None:
+        if note.revision <= revisions.get(note.site, -1):
+            continue
+        if (server := note.server) is None:
             held = servers.get(note.server_id)
             # Only one project's rows come rendered, and the notes are then that project's.
             if held and (isinstance(held, Rendered) or held.project_id == note.project_id):
                 del servers[note.server_id]
-        elif server.revision > revisions.get(note.site, -1):
+        else:
             servers.pop(server.id, None)
             position = query.position(server)
             if filters.admit(server) and query.is_past(position, after):

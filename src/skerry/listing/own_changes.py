@@ -64,5 +64,5 @@ class OwnChanges:
         for change in latest.values():
             after = change.after
             if (server := after or change.before) and server.project_id == project_id:
-                notes.append(Note(server.id, self._site, project_id, after, now))
+                notes.append(Note(server.id, self._site, project_id, after, change.revision, now))
         return notes

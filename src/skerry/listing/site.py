@@ -14,7 +14,7 @@ from skerry.listing.assembly import Assembly, MixedPage, Wanted
 from skerry.listing.changes import Changes
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
-from skerry.listing.forwarded import Forwarded
+from skerry.listing.forwarded import LAST_REVISION, Forwarded
 from skerry.listing.merge import Batch
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import SITE_PAGE, SUMMARIES, Codec, PageRequest, SitePage
@@ -106,16 +106,16 @@ class SiteListing:
 
     def note_write(self, server: Server) -> None:
         """Another site returned this server to this endpoint."""
-        self._note(server.id, server.project_id, server)
+        self._note(server.id, server.project_id, server, server.revision)
 
-    def note_gone(self, server_id: str, project_id: str) -> None:
+    def note_gone(self, server_id: str, project_id: str, revision: int | None) -> None:
         """Another site told a member of this project that the server does not exist."""
-        self._note(server_id, project_id, None)
+        self._note(server_id, project_id, None, LAST_REVISION if revision is None else revision)
 
-    def _note(self, server_id: str, project_id: str, server: Server | None) -> None:
+    def _note(self, server_id: str, project_id: str, server: Server | None, revision: int) -> None:
         site = site_number_of(server_id)
         if site is not None and site != self._number:
-            self.forwarded.add(server_id, site, project_id, server)
+            self.forwarded.add(server_id, site, project_id, server, revision)
 
     def _note_site(self, group: Group) -> None:
         if group.kind == "site":
