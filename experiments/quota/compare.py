@@ -8,6 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import cache
 from statistics import mean
 
+import star
 from causes import cause_of
 from model import Fleet, Run, Tally
 
@@ -36,6 +37,7 @@ def run_part(kind: str, seed: int, part: int, policy: Policy, options) -> Tally:
         run = Run(fleet, policy, trace, seed, options.seconds)
         run.explain = cause_of if options.causes else None
         total.add(run.measure(options.warm_up))
+        del run
         gc.collect(0)
     total.counts["cpu_us"] = round((time.process_time() - began) * 1e6)
     return total
@@ -66,6 +68,8 @@ def figures(tally: Tally) -> dict[str, float]:
         "403s": len(refusals_s),
         "403p99": 1000 * refusals_s[int(0.99 * len(refusals_s))] if refusals_s else 0,
         "503s": counts["unavailable"],
+        "fill%": 100 * counts["fill_quota_waits"] / counts["fill_launches"],
+        "f.notes": counts["fill_notes"] / counts["fill_launches"],
         "step_ms": 1000 * tally.longest_step_s,
         "cpu_us": counts["cpu_us"] / launches,
     }
@@ -82,11 +86,12 @@ def main() -> None:
     parser.add_argument("--set", nargs="*", default=[], metavar="SETTING=VALUE")
     parser.add_argument("--notes", action="store_true", help="break the notes down by type")
     parser.add_argument("--causes", action="store_true", help="say why launches were slow")
+    parser.add_argument("--star", action="store_true", help="run the design in star.py")
     options = parser.parse_args()
     changes = (setting.split("=") for setting in options.set)
-    policy = Policy()
+    policy = star.POLICY if options.star else Policy()
     policy = dataclasses.replace(policy, **{k: type(getattr(policy, k))(v) for k, v in changes})
-    with ProcessPoolExecutor(options.jobs) as pool:
+    with ProcessPoolExecutor(options.jobs, None, star.install if options.star else None) as pool:
         runs = {
             (kind, seed): [
                 pool.submit(run_part, kind, seed, n, policy, options) for n in range(PARTS)

@@ -36,7 +36,7 @@ SITE_COMMIT_S = 0.002
 LOSS = 0.01
 RTO_FLOOR_S = 0.2
 # The servers that already run are launched over this time, which ends before the load begins.
-FILL_S, START_S = 25.0, 60.0
+FILL_S, START_S = 15.0, 20.0
 # The launches of a burst are separate requests, which a site takes in turn.
 BURST_GAP_S = 0.0005
 SLOW_S = 0.045
@@ -192,10 +192,14 @@ class Run:
     def measure(self, warm_up_s: float) -> Tally:
         trace, limit = self._trace, self.limit
         self.store(self._ledger).put(Ledger(project_id=self.project, limit=limit, enforced=limit))
-        for n, vm in enumerate(trace.prefill):
-            self._run_until(5 + FILL_S * n / len(trace.prefill))
+        for n, vm in enumerate(self._random.sample(trace.prefill, len(trace.prefill))):
+            self._run_until(FILL_S * n / len(trace.prefill))
             Launch(self, vm, self.now, is_counted=False).retry()
             self.launched_at[self.fleet.sites[vm.site]] = self.now
+        self._run_until(START_S)
+        self.tally.counts["fill_launches"] = len(trace.prefill)
+        for name in ("quota_waits", "notes"):
+            self.tally.counts["fill_" + name] = self._counts[name]
         self.later(START_S + warm_up_s - self.now, self._counts.clear)
         for vm in trace.launches:
             due, is_counted = START_S + vm.born_s, vm.born_s >= warm_up_s

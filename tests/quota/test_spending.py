@@ -380,3 +380,14 @@ def test_ask_of_the_hub_does_not_wait_for_the_sites_disks(borrower):
     fleet.world.run_for(0.09)
     assert count(fleet, hub, "quota_notes") > answers
     launch.result().expect(202)
+
+
+@pytest.mark.parametrize("servers", [1, 20])
+@pytest.mark.parametrize("site", [HUB, NEAR, FAR])
+def test_tenant_that_loses_its_only_site_can_start_again_with_much_of_its_spare(
+    fleet, site, servers
+):
+    tenant = fleet.new_tenant("bereft", instances=100, cores=100, ram=-1)
+    settle_at(tenant, site, servers)
+    fleet.cut(site)
+    tenant.at("site-009").launch(1, "site-009", min_count=(100 - servers) // 3).expect(202)

@@ -129,9 +129,11 @@ class Census:
         )
         self._uncounted, self._next_at = {}, now + gap_s
         picture.runtime.counts["quota_censuses"] += 1
-        count = Count(self._number, picture.entry(picture.centre).incarnation, recall)
+        incarnation = picture.entry(picture.centre).incarnation
         for group in awaited:
-            send(group, count, True)
+            # A lone asker would pay in each round what the last one had just brought it.
+            is_alone = len(self._askers) == 1 and group in self._askers
+            send(group, Count(self._number, incarnation, NOTHING if is_alone else recall), True)
 
     def _is_over(self, round_: _Round, now: float) -> bool:
         return now >= round_.ends_at or all(map(self._atlas.is_out_of_reach, round_.awaited))

@@ -13,6 +13,7 @@ from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.quota import placement
 from skerry.quota.census import Census, Send
+from skerry.quota.habits import generous
 from skerry.quota.notes import Appoint, Ask, Counted, Hints, Recount, Report, Standing
 from skerry.quota.picture import Picture
 from skerry.quota.step import Site, only_advice
@@ -26,6 +27,8 @@ REBALANCE_S, REBALANCE_S_PER_SITE = 0.1, 0.002
 STRAINED_REBALANCE_S = 2.0
 MOVE_EVERY_S = GREET_AGAIN_S = 5.0
 IN_TOUCH_S = 1.0
+# With this many times a need to spare, nobody has to be careful with it.
+AMPLE = 8
 # A step does about a millisecond of dealing, or sends this many greetings or hints, and pauses.
 WORK_A_STEP, NOTES_A_STEP, PAUSE_S = 1000, 24, 0.005
 # A wider project has rights everywhere, and its picture is too long to hand over in a step.
@@ -39,7 +42,7 @@ class Centre:
         self._atlas, self._policy = site.atlas, site.policy
         self._is_changed, self._hints_earned = False, float(NOTES_A_STEP)
         self._rebalance_at = self._deal_at = self._move_at = -math.inf
-        self._dealt_spare = NOTHING
+        self._dealt_spare = self._largest_need = NOTHING
         self._recount_after = ORDERS_AN_ERA
         self._dealing: Iterator[int] | None = None
         self._to_greet: list[str] = []
@@ -48,9 +51,16 @@ class Centre:
 
     @property
     def due(self) -> float:
-        if self._census.is_under_way:
-            return self._census.due
-        return self._rebalance_at if self._is_changed else math.inf
+        return min(self._census.due, self._rebalance_at if self._may_rebalance else math.inf)
+
+    @property
+    def _may_rebalance(self) -> bool:
+        """Not while a census gathers rights, unless there are far more than it needs."""
+        is_scarce = self._census.is_under_way and not self._is_ample(self._largest_need)
+        return self._is_changed and not is_scarce
+
+    def _is_ample(self, need: Size) -> bool:
+        return self._picture.spare.covers(need * AMPLE)
 
     def greet(self, names: list[str], now: float, send: Send) -> None:
         """Ask those that it has not heard from where they stand."""
@@ -93,11 +103,13 @@ class Centre:
                 with only_advice(picture.runtime):
                     is_routed = self._route(note, now, send)
                 if not is_routed:
+                    earlier = self._largest_need if self._census.is_under_way else NOTHING
+                    self._largest_need = earlier.at_least(note.need)
                     self._census.enrol(note)
 
     def wake(self, now: float, pool: Size, send: Send) -> None:
         self._census.wake(now, pool, send)
-        if self._is_changed and now >= self._rebalance_at and not self._census.is_under_way:
+        if self._may_rebalance and now >= self._rebalance_at:
             picture, self._is_changed = self._picture, False
             gap_s = STRAINED_REBALANCE_S if picture.runtime.strain.late_s else REBALANCE_S
             self._rebalance_at = now + max(gap_s, REBALANCE_S_PER_SITE * len(picture.entries))
@@ -110,32 +122,37 @@ class Centre:
     def hand_over(self, successor: str, now: float, send: Send) -> None:
         """What it knows saves the next centre from learning it again."""
         picture, draws = self._picture, self._picture.draws
-        for entry in picture.known():
-            demand = entry.demand_at(now, self._policy)
-            report = Report(
-                entry.name, entry.incarnation, entry.spare, entry.used, demand, draws, []
-            )
+        for e in picture.known():
+            demand = e.demand_at(now, self._policy)
+            report = Report(e.name, e.incarnation, e.spare, e.used, demand, draws, [])
             send(successor, report, False)
             draws = []
 
     def _route(self, ask: Ask, now: float, send: Send) -> bool:
         """Order the holders on the shortest way back to pay, if they seem to have enough."""
         picture, atlas = self._picture, self._atlas
-        if ask.is_stuck or ask.hops > MAX_ROUTED_HOPS:
+        if ask.hops > MAX_ROUTED_HOPS:
             return False
+        if ask.is_stuck:
+            # With rights in plenty, the first ask was most likely slow. A census would be slower.
+            asker = picture.entry(ask.site)
+            if now < asker.stuck_at + GREET_AGAIN_S or not self._is_ample(ask.need):
+                return False
+            asker.stuck_at, ask = now, replace(ask, is_stuck=False)
         holders = [e for e in picture.known() if e.name != ask.site and e.spare.at_least(NOTHING)]
         holders.sort(
             key=lambda e: (
                 atlas.round_trip_ms(picture.centre, e.name) + atlas.round_trip_ms(e.name, ask.site)
             )
         )
-        need, orders = ask.need, []
-        wanted = ask.amount
+        orders: list[tuple[str, Size, Size]] = []
+        need, wanted = ask.need, ask.amount
         for holder in (*holders, picture.entry(picture.ledger)):
-            part = wanted.at_most(holder.spare).at_least(NOTHING)
+            part = wanted if orders else generous(wanted, holder.spare, self._policy)
+            part = part.at_most(holder.spare).at_least(NOTHING)
             if part and not atlas.is_out_of_reach(holder.name):
                 orders.append((holder.name, part, need.at_most(part)))
-                wanted, need = wanted - part, need.beyond(part)
+                wanted, need = wanted.beyond(part), need.beyond(part)
                 if len(orders) == 1 and need:
                     wanted += need.part(0.5)
                 if not wanted or (holder.name == picture.centre and not need):
@@ -179,7 +196,7 @@ class Centre:
         if better and picture.entry(better).is_known:
             self._move_at = now + MOVE_EVERY_S
             send(picture.ledger, Appoint(better), False)
-        written_to = {picture.centre: None}
+        written_to, orders = {picture.centre: None}, picture.orders
         for payer, payee, amount in placement.transfers(picture):
             if payer.name != picture.centre or now < payee.heard_at + IN_TOUCH_S:
                 ask = picture.book(payer.name, Ask(payee.name, payee.incarnation, amount), now)
@@ -190,9 +207,11 @@ class Centre:
                 # This site may be cut off, and would then pay away all that it has to live on.
                 self._called[payee.name] = now
                 send(payee.name, Hints([], wants_report=True), False)
-        self._hint(written_to, now, send)
+        if picture.orders - orders >= placement.MAX_PAYEES // 2:
+            self._is_changed, self._rebalance_at = True, now + REBALANCE_S
+        self._hint(written_to, send)
 
-    def _hint(self, written_to: dict[str, None], now: float, send: Send) -> None:
+    def _hint(self, written_to: dict[str, None], send: Send) -> None:
         """Hints ride on other notes. Those that go alone are earned by launches, busiest first."""
         picture = self._picture
         for name in written_to:

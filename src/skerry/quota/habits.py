@@ -31,6 +31,11 @@ def demand_after_launch(rights: Rights, now_ms: int, policy: Policy) -> float:
     return demand_at(rights, now_ms, policy) + min(1.0, policy.weight_in_burst + gap_s)
 
 
+def generous(amount: Size, spare: Size, policy: Policy) -> Size:
+    """A site that has missed once is likely to miss again, before its centre has topped it up."""
+    return amount.at_least(spare.part(policy.generosity).at_most(amount * policy.most_times))
+
+
 @dataclass(slots=True)
 class Habits:
     """Of one project at one site. It is lost with the site's leader."""
@@ -46,6 +51,7 @@ class Habits:
     asked_at: float = -math.inf
     believed: Size = NOTHING
     """The spare rights that the centre takes this site to have."""
+    is_believed_used: bool = False
     orders: list[int] = field(default_factory=list)
     has_missed: bool = False
     report_at: float = math.inf
@@ -65,15 +71,16 @@ class Habits:
             self.orders.append(order)
             self.believed += change
 
-    def patience_s(self, spare: Size, policy: Policy) -> float:
+    def patience_s(self, rights: Rights, policy: Policy) -> float:
         """How long the centre may go on believing what it does."""
-        believed = self.believed
+        believed, spare = self.believed, rights.idle - rights.idle_reserve
         if not spare.covers(believed.part(policy.band)):
             is_alarming = not spare.covers(believed.part(policy.alarm))
             return policy.alarm_patience_s if is_alarming else policy.low_patience_s
         if self.has_missed or not believed.covers(spare.part(policy.band)):
             return policy.high_patience_s
-        return math.inf
+        # A site with no server must not be left with most of the spare.
+        return policy.low_patience_s if self.is_believed_used and not rights.used else math.inf
 
     def choose_holders(self, ask: Ask, site: Site, now: float) -> Iterator[tuple[str, Ask, Size]]:
         """The nearest that should have spare rights, the ask for each, and its likely surplus."""

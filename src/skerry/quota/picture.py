@@ -34,6 +34,7 @@ class Entry:
     """It is topped up to its target when it has less than this."""
     hints: dict[str, Size] = field(default_factory=dict)
     """As it was last told."""
+    stuck_at: float = -math.inf
     heard_at: float = -math.inf
     bookings: dict[int, tuple[Size, float]] = field(default_factory=dict)
     may_hold: bool = False
@@ -44,11 +45,8 @@ class Entry:
 
 class Picture:
     def __init__(self, site: Site, project_id: str) -> None:
-        self.project_id, self.centre, self.ledger = (
-            project_id,
-            site.name,
-            site.atlas.ledger_of(project_id),
-        )
+        self.project_id, self.centre = project_id, site.name
+        self.ledger = site.atlas.ledger_of(project_id)
         self.atlas, self.policy, self.runtime = site.atlas, site.policy, site.runtime
         self.entries: dict[str, Entry] = {}
         self.limit: Size | None = None

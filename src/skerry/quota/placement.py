@@ -59,7 +59,7 @@ def _auction(
 
     def offer(bidder: str) -> tuple[float, str, float]:
         (weight, had), held = bids[bidder], won[bidder]
-        step = sizes[bisect(sizes, held + max(grain, held / 5), hi=len(sizes) - 1)] - held
+        step = sizes[bisect(sizes, held + max(grain, held / 10), hi=len(sizes) - 1)] - held
         gain = weight * (cover(held + step) - cover(held)) / step
         return -gain * (1 + policy.incumbency * (held + step / 2 < had)), bidder, step
 
@@ -110,6 +110,8 @@ def deal(picture: Picture, spare: Size, now: float) -> Iterator[int]:
     parts = yield from _auction(1 - sum(shares.values()), bids, cover, policy)
     for region, part in parts.items():
         hub, near = atlas.hub_of(region, picture.project_id), sites[region]
+        if users == [picture.entries.get(hub)] and users[0].used:
+            hub = next((site for site in regions[region] if site != hub), hub)
         won = {hub: part}
         if part and near:
             # Anybody in the region can find what the hub holds, but must wait for it.
@@ -128,24 +130,27 @@ def _set_targets(
 ) -> Iterator[int]:
     """What the shares leave goes to the centre, or a site with servers, or back to the ledger."""
     most, left, reached = spare.part(MOST_WITHOUT_SERVERS), spare, 1e-9
+    awaited = before = NOTHING
     for entry in picture.entries.values():
         entry.share, entry.target, entry.low = 0.0, NOTHING, NOTHING
     for name, share in shares.items():
-        entry = picture.entry(name)
-        entry.share, before, reached = share, spare.part(reached), reached + share
-        target = spare.part(reached) - before
-        target = target if entry.used else target.at_most(most)
-        if entry.is_known and target.covers(ONE_OF_EACH) and not picture.is_provided_for(entry):
+        entry, reached = picture.entry(name), reached + share
+        entry.share, target = share, spare.part(reached) - before
+        # Whatever is too little for a launch goes to the next holder.
+        if target.covers(ONE_OF_EACH) and not picture.is_provided_for(entry):
+            before, target = before + target, target if entry.used else target.at_most(most)
             enough = cover(share) - picture.policy.tolerance / share
-            slack = next((s for s in (0.7, 0.5, 0.35) if cover(share * (1 - s)) > enough), 0.2)
-            entry.target, entry.low, left = target, target - target.part(slack), left - target
+            slack = next((s for s in (0.7, 0.5) if cover(share * (1 - s)) > enough), 0.3)
+            if entry.is_known:
+                entry.target, entry.low = target, target - target.part(slack)
+            left, awaited = left - target, awaited + target - entry.target
         yield 10
     busiest = max(picture.known(), key=lambda entry: entry.used.instances)
     for entry in filterfalse(picture.is_provided_for, (picture.entry(picture.centre), busiest)):
         more = left if entry.used else left.at_most(most.beyond(entry.target))
         entry.target, left = entry.target + more.at_least(NOTHING), left.beyond(more)
         entry.low = entry.low.at_least(entry.target.part(0.5))
-    picture.entry(picture.ledger).target, picture.holders = left, {}
+    picture.entry(picture.ledger).target, picture.holders = left + awaited, {}
     picture.largest_draw = spare.part(min(1.0, cover.largest))
     for entry in sorted((e for e in picture.known() if e.target), key=lambda e: -e.target.cores):
         picture.holders.setdefault(picture.atlas.region_of(entry.name), []).append(entry)
@@ -196,7 +201,11 @@ def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
     home = max(homes, key=lambda entry: (entry.used.instances, entry is ledger), default=ledger)
     for payer in rich:
         # A launch that needed the ledger's would wait for a region's commit.
-        is_astray = payer is ledger or not (payer.used or half.covers(payer.spare))
+        is_astray = (
+            bool(picture.holders)
+            if payer is ledger
+            else not (payer.used or half.covers(payer.spare))
+        )
         is_astray |= picture.is_provided_for(payer)
         if is_astray and payer is not home and (excess := payer.spare.beyond(payer.target)):
             yield payer, home, excess

@@ -8,7 +8,7 @@ from skerry.mapper import replace
 from skerry.models.quota import NOTHING, Era, Keeps, Rights
 from skerry.models.size import Size
 from skerry.quota.centre import Centre
-from skerry.quota.habits import Habits, demand_at
+from skerry.quota.habits import Habits, demand_at, generous
 from skerry.quota.notes import (
     BINDING,
     Appoint,
@@ -53,7 +53,7 @@ class Memory:
         """When the centre is next owed a report."""
         habits = self.habits
         with only_advice(site.runtime):
-            patience_s = habits.patience_s(rights.idle - rights.idle_reserve, site.policy)
+            patience_s = habits.patience_s(rights, site.policy)
             is_due = patience_s < math.inf and self.line is None
             habits.report_at = min(habits.report_at, now + patience_s) if is_due else math.inf
         return habits.report_at
@@ -204,16 +204,11 @@ class Turn:
         rights, habits, demand = self._purse.rights, self._memory.habits, 0.0
         with only_advice(self._site.runtime):
             demand = demand_at(rights, self._step.tx.now_ms, self._site.policy)
-        report = Report(
-            self._site.name,
-            rights.incarnation,
-            self._spare(),
-            rights.used,
-            demand,
-            list(habits.draws),
-            habits.orders,
-        )
-        habits.draws.clear()
+        name, spare, draws = self._site.name, self._spare(), list(habits.draws)
+        report = Report(name, rights.incarnation, spare, rights.used, demand, draws, habits.orders)
+        if self._centre_name != self._ledger:
+            habits.draws.clear()
+        habits.is_believed_used = bool(report.used)
         habits.believed, habits.orders = report.spare, []
         habits.has_missed, habits.report_at, self._owes_report = False, math.inf, False
         return report
@@ -226,8 +221,13 @@ class Turn:
 
     def _serve(self, ask: Ask, is_direct: bool) -> None:
         spare, habits = self._unneeded() if ask.is_forced else self._spare(), self._memory.habits
-        amount = ask.amount.at_most(spare)
-        paid = NOTHING if ask.site == self._site.name else self._pay(ask, amount, is_direct)
+        is_waiting = is_direct and ask.ticket and not ask.order
+        amount = generous(ask.amount, spare, self._site.policy) if is_waiting else ask.amount
+        paid = (
+            NOTHING
+            if ask.site == self._site.name
+            else self._pay(ask, amount.at_most(spare), is_direct)
+        )
         habits.note_order(ask.order, NOTHING - ask.amount)
         self._owes_report |= bool(ask.order) and paid != ask.amount
         if not (need := ask.need.beyond(paid)):

@@ -1,0 +1,74 @@
+"""What a centre does with its picture, on a fleet too large to simulate whole."""
+
+from collections import Counter
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from skerry.lab.bench.family import draw_geography
+from skerry.models.quota import NOTHING
+from skerry.models.size import Size
+from skerry.net.topology import Group, Topology
+from skerry.quota import placement
+from skerry.quota.atlas import Atlas
+from skerry.quota.centre import NOTES_A_STEP, Centre
+from skerry.quota.notes import Hints, Report
+from skerry.quota.picture import Picture
+from skerry.quota.policy import Policy
+from skerry.quota.step import Site
+from skerry.runtime.strain import Strain
+
+SMALL = Size(1, 2, 4096)
+
+
+def fail(error, _doing):
+    raise error
+
+
+@pytest.fixture(scope="module")
+def site():
+    world = draw_geography(1000, seed=1)
+    groups = [
+        Group(f"site-{n}", "site", n, f"region-{region}", (), position=at)
+        for n, (region, at) in enumerate(zip(world.regions, world.positions, strict=True))
+    ]
+    groups.append(Group("region-0", "region", 0, "region-0", (), True, world.positions[0]))
+    runtime = SimpleNamespace(random=Random(1), strain=Strain(), report_bug=fail)
+    return Site("site-0", Atlas(Topology(groups), lambda _: "region-0"), Policy(), runtime, bool)
+
+
+def report(name, spare=NOTHING, servers=1):
+    return Report(name, 0, spare, SMALL * servers, float(servers), [SMALL], [])
+
+
+def test_no_site_is_the_hub_for_most_of_a_regions_projects(site):
+    hubs = Counter(site.atlas.hub_of("region-3", f"project-{n}") for n in range(1000))
+    assert max(hubs.values()) < 3 * 1000 / len(site.atlas.regions["region-3"])
+
+
+def test_centre_of_a_project_on_1000_sites_sends_few_notes_a_step_and_then_falls_silent(site):
+    centre, sent, now = Centre(site, "wide"), [], 0.0
+    for name in site.atlas.sites():
+        centre.hear(name, report(name, SMALL * 5000 if name == "site-7" else NOTHING), now, None)
+    for _ in range(1000):
+        if centre.due == float("inf"):
+            break
+        now, before = max(now, centre.due), len(sent)
+        centre.wake(now, NOTHING, lambda _to, note, _is_urgent: sent.append(note))
+        assert len(sent) - before <= 3 * NOTES_A_STEP
+    assert centre.due == float("inf")
+    assert len({note.site for note in sent if not isinstance(note, Hints)}) > 900
+
+
+def test_site_is_not_told_again_of_holders_that_have_hardly_changed(site):
+    picture = Picture(site, "steady")
+    for name in ("site-0", "site-1", "site-500"):
+        picture.hear(report(name, servers=5), 0.0)
+
+    def hints_after_deal(spare):
+        list(placement.deal(picture, spare, 0.0))
+        return placement.fresh_hints(picture, picture.entry("site-1"))
+
+    assert "site-0" in dict(hints_after_deal(SMALL * 4))
+    assert not hints_after_deal(SMALL * 4 + Size(0, 1, 0))
