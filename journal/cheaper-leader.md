@@ -46,7 +46,8 @@ Faster packing of keys would have saved 0.2 µs of each of 32 calls, and was dro
   only to its host's session, and it costs 1,100 µs, or 620 µs at 1,000 a second. Each agent's greeting also read every host, and no longer does.
 - **Freeing the log and the feeds** every 2 s paused the leader for 18 ms on average. A busy replica now frees them a little at a time.
 - **The leader's syncs** often took over 8 ms. Its writer thread needs the interpreter twice for each, and CPython lets a busy thread
-  keep that for 5 ms. The interval is now 0.5 ms. Its effect was not measured alone.
+  keep that for 5 ms. We cut that to 0.5 ms, but at 1,529 lives a second it changed nothing that three pairs of runs could show: launch
+  p99s of 46, 172 and 185 ms against 48, 136 and 293, at the same CPU. It was taken out again, after the other figures here were measured.
 
 ## Quiet sites
 

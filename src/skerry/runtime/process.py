@@ -4,7 +4,6 @@ import asyncio
 import logging
 import os
 import secrets
-import sys
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
@@ -20,10 +19,6 @@ from skerry.runtime.strain import Strain
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
-
-# How long a thread waits for the interpreter: the log's writer behind a busy event loop, or that
-# loop behind a snapshot, after each of its system calls. CPython's own choice is 5 ms.
-THREAD_SWITCH_S = 0.0005
 
 
 class Clock(Protocol):
@@ -110,5 +105,4 @@ def _exit(error: BaseException) -> None:
 
 
 def real_runtime() -> Runtime:
-    sys.setswitchinterval(THREAD_SWITCH_S)
     return Runtime(SystemClock(), Random(), secrets.token_bytes, _in_thread, _exit)
