@@ -75,3 +75,36 @@ from 26 to 18, though several of the old ones live on as multiples of one, `PATI
 
 ## Figures
 
+These compare `22baa77` with `aab3066`, both with the old quota protocol, on a machine that was busy with other work. They are
+real processes at 1% loss, one run each (`skerry bench --fullness 0.2 --seconds 40`).
+
+| sites, load | code | status through another site, beyond its round trip, p50 / p99 / p99.9 ms | cores | WAN MB | WAN connections |
+|---|---|---|---|---|---|
+| 24, 0.6; at once, just before those commits | before | 2.4 / 235 / 242 | 2.11 | 43 | 1,646 |
+| | after | 2.7 / **4.7** / 14 | 2.08 | 55 | 1,470 |
+| 100, 0.12; in turn | before | 3.1 / 284 / 369 | 3.07 | 63 | 8,338 |
+| | after | 2.5 / **5.6** / 15 | 2.76 | 69 | 17,194 |
+
+The differences in CPU are within that machine's noise. Memory and WAN bytes at 1,000 sites were not measured.
+
+`python -m tests.net.sweep 0 47` freezes or kills two or three nodes on a call's way. All 1,939 calls were served, and the slowest took
+2.40 s. Its p99 of 1.9 to 2.2 s, for calls that go to a home, is above the 1.7 s [recorded earlier](forwarding.md#an-attempt-that-is-stuck-in-its-carrier) with other trials.
+
+### Under overload
+
+`benchmarks/collapse.py --sites 36 --load 0.2 --squeeze-to 1 --warmup-s 12` ran both versions at once, on the same cores. Each cell is before, then after.
+
+| seed | goodput during the squeeze | normal after, s | leaders given up | connections opened |
+|---|---|---|---|---|
+| 52801 | 184, 190 | 4, 6 | 115, 138 | 1,199, 147 |
+| 31958 | 87, 117 | 4, 8 | 80, 142 | 1,039, 109 |
+| 777 | 173, 210 | 4, 6 | 92, 144 | 1,198, 140 |
+| 52801, the new code started 5 s sooner | 183, 205 | 2, 4 | 86, 145 | 1,126, 133 |
+| 777, the same | 137, 207 | 10, 4 | 109, 107 | 1,085, 137 |
+
+Goodput was higher in all five. **In four, the new code recovered 2 to 4 s later and gave up more leaders.** The two squeezes did not begin
+together, and in the last two rows the lab whose squeeze came later recovered later, whichever code it ran. So a cost is neither shown nor ruled out.
+
+A new fleet now makes its handshakes at its start, and on cores that are already full it comes up more slowly. One attempt to compare three
+larger labs at once saturated its machine. It ran past a limit of 170 s in all three runs of the new code and in one of the old, whose other
+two took 158 s, and it gave no figure for the new code.

@@ -75,7 +75,7 @@ def test_a_restarted_caller_is_not_given_an_answer_that_was_kept_for_its_last_li
     nodes["a/1"].kill()
     nodes["a/1"].start()
     world.run_for(10)
-    time_a_call(nodes)
+    nodes["a/1"].program._dialer.want("b/1")
     world.run_for(3)
     assert len(links(nodes, "a/1", "b/1")) > 1
     time_a_call(nodes, b"new")
