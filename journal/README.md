@@ -1,8 +1,8 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, what failed, and why we chose as we did.
-A figure here is as it was measured then. Current ones are in [docs/](../docs/performance.md), and the options that lost
-are in [experiments/](../experiments).
+Each file records one key decision: the problem, the options with their numbers, what failed, and why we chose as we did. It describes the
+product as it was then, and the entries that a later decision replaced are marked. [The manual](../README.md) describes the present,
+and the options that lost are in [experiments/](../experiments).
 
 ## The whole
 
@@ -13,30 +13,47 @@ are in [experiments/](../experiments).
 
 - [Our own replicated store, and not etcd at each site](own-store.md)
 - [Replicas that forget](store-recovery.md)
-- [Forgetting request ids without trusting a clock](store-request-ids.md)
+- [A vouch must not reuse a term](vouching.md)
+- [A failed sync, and the process that comes after it](failed-syncs.md)
+- [Forgetting request ids without trusting a clock](store-request-ids.md). *Its 15 s rule for late calls is superseded by the next.*
+- [One deadline for each request](deadlines.md)
+- [Batches are bounded by bytes](batches-by-bytes.md)
 - [The store's own files, against SQLite and LMDB](store-files.md)
 - [A mapper that refuses, against ROME's that pretends](mapper.md)
+- [One query engine](one-query-engine.md)
 
 ## Quota
 
-- [The shape of the escrow](quota-escrow.md)
-- [Overlapping quota polls](overlapping-polls.md)
-- [Where idle rights sit](quota-policy.md)
+- [Paying directly: why the ledger left the launch's path](quota-direct-payments.md)
+- [Eras: keeping a limit exact while sites pay each other](quota-eras.md)
+- [Reserves, and quota as seen during a cut](reserves-and-use-in-a-cut.md)
+- [The shape of the escrow](quota-escrow.md). *Superseded by [direct payments](quota-direct-payments.md).*
+- [Overlapping quota polls](overlapping-polls.md). *Superseded by [direct payments](quota-direct-payments.md).*
+- [Where idle rights sit](quota-policy.md). *Superseded, as there are no pools now.*
 
 ## Compute
 
 - [Choosing a host](placement.md)
-- [Launches that name no site](launches-without-a-site.md)
+- [Launches that name no site](launches-without-a-site.md). *Its last section is superseded by [absence at a cut site](absence-at-a-cut-site.md).*
+- [Letting an affinity group move, and never split](server-groups.md)
 - [How agents follow their site](agent-sessions.md)
+- [Real guests](real-guests.md)
 
 ## Listings
 
-- [A full index in each region](listing-index.md)
+- [A full index in each region](listing-index.md). *Its copy in every region is superseded by the next.*
+- [A fixed number of copies of the index](listing-copies.md)
 - [Keeping a listing's age true, and small](listing-age.md)
+- [Ages on a clock that a time daemon slews](slewed-clocks.md)
+- [One tenant's burst](listing-bursts.md)
+- [Fewer rules for a failing index](listing-failover.md)
+- [Index nodes that stayed behind their peers](listing-lag.md). *Its rules are superseded by [fewer rules](listing-failover.md).*
+- [Taking over a site inside the bound](listing-takeover.md). *Its rules are superseded by [fewer rules](listing-failover.md).*
 - [Keeping a cut site's rows across a restart of the index](listing-archive.md)
-- [Index nodes that stayed behind their peers](listing-lag.md)
-- [Taking over a site inside the bound](listing-takeover.md)
+- [Absence at a cut site](absence-at-a-cut-site.md)
+- [Polling for changes](polling-for-changes.md)
 - [What a page costs](listing-cost.md)
+- [A busy endpoint reuses the index's answers](busy-endpoints.md)
 
 ## Identity and the API
 
@@ -47,32 +64,40 @@ are in [experiments/](../experiments).
 ## Speed
 
 - [Measuring the peak](measuring-the-peak.md)
+- [A family of loads, and what 0.3.0 does on it](family-of-loads.md)
 - [What broke only at 300 sites](full-peak.md)
 - [A fleet that ran short of CPU stayed down](collapse.md)
+- [Overload: what to admit, and how to know](overload.md)
+- [No call may stall a node](bounded-work.md)
+- [One way across the WAN](one-way-across.md)
+- [Forwarding between sites](forwarding.md). *Superseded by [one way across](one-way-across.md).*
+- [A cheaper leader](cheaper-leader.md)
+- [One hot site: 2,000 launches a second on one core](hot-site.md). *From before a node had workers, or a leader paced its commits.*
 - [Where a node's CPU goes](wake-ups.md)
 - [Shortening a cold node's paths](cold-paths.md)
 - [What a site's store costs, and how it compares with etcd](store-wake-ups.md)
-- [Forwarding between sites](forwarding.md)
-- [One hot site: 2,000 launches a second on one core](hot-site.md)
-- [Overload: what to admit, and how to know](overload.md)
 - [Rendering a server](rendering.md)
 - [What every call costs](calls.md)
 
 ## Evidence
 
 - [What the simulator found](bugs-found-in-simulation.md)
+- [Repairs among the simulator's faults](repairs-in-the-storm.md)
 - [Model-checking recovery](recovery-model.md)
 - [Checking the promises from outside](chaos.md)
 - [Power cuts and a first install, on separate machines](separate-machines.md)
 - [The final check: faults under the full peak](final-check.md)
+- [Figures from earlier commits](earlier-figures.md)
 
 ## Operating it
 
 - [The authority stays with the operator](enrolment.md)
 - [Revoking certificates when some sites hear nothing for a month](revocation.md)
+- [Certificates that end by revocation, and never by date](certificate-expiry.md)
 - [Repairs with nobody at the site](remote-repairs.md)
 - [Repairs that are interrupted](interrupted-repairs.md)
 - [Watching 300 sites that are idle most of the time](monitoring.md)
+- [A console that says only what it knows](console.md)
 - [An audit trail that a launch does not wait for](audit.md)
 
 ## The lab

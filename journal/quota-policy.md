@@ -5,8 +5,7 @@
 A wait on the region's pool fits in 50 ms, and a wait on a ledger does not. So the launch p99 is met
 exactly when under 1% of launches go to a ledger. On our load at 300 sites, an oracle that moves every
 spare core for free sends 0.60% there. We reach 0.84 to 0.87%, so **at 300 sites the target has little margin**. It has
-more at 30 and 100, where a small tenant has fewer regions to cover. The current figures are in
-[docs/quota.md](../docs/quota.md#figures).
+more at 30 and 100, where a small tenant has fewer regions to cover.
 
 ## The path
 
