@@ -15,6 +15,7 @@ from simulation.scenarios.load import NOT_SERVED
 from simulation.world import Process
 from skerry.compute.host_admin import HostAdmin
 from skerry.models.hosts import Host
+from skerry.models.servers import AffinityPin
 from skerry.monitoring.doctor import diagnose
 from skerry.runtime.errors import SkerryError
 
@@ -40,6 +41,8 @@ class Audit:
         self.eventually("every task ends", lambda: [s for s in records.living.values() if s.task])
         self.eventually("guests that a restore forgot are removed", self._remove_unknown_guests)
         self.eventually("a restored site confirms its groups", lambda: records.revived_members)
+        if astray := self._still(self._members_away_from_their_pins, RECOVERY_S):
+            raise Violation("server groups hold", f"the next member could go elsewhere: {astray}")
         self.eventually("guests match their servers", self._stray_guests)
         self.eventually("listings catch up", self._stale_listings)
 
@@ -137,6 +140,16 @@ class Audit:
         key = f"audit-{tenant.project_id}-{status}"
         fields = {"min_count": count, "max_count": count, "metadata": {"launch": key}}
         self._insist(partial(tenant.at(site).launch, 1, site, key, **fields), status)
+
+    def _members_away_from_their_pins(self) -> object:
+        topology = self._fleet.operator.program.topology
+        for server in self._records.living.values():
+            if server.host and server.group and server.group.policy == "affinity":
+                leader = self._fleet.current_leader(topology.region_for_name(server.group.id).name)
+                pin = leader and leader.program.homes.local.get(AffinityPin, server.group.id)
+                if not pin or pin.site != server.site:
+                    return server, pin
+        return None
 
     def _stray_guests(self) -> object:
         held = {
