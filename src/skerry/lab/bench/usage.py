@@ -1,6 +1,7 @@
 """What a lab's processes on this machine use: processor time, memory and the WAN."""
 
 import os
+import time
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
@@ -43,7 +44,8 @@ def cpu_seconds(pids: dict[str, list[int]]) -> dict[tuple[str, int], float]:
     for role in pids:
         for pid in pids[role]:
             with suppress(psutil.Error):
-                used[role, pid] = cpu_seconds_of(pid)
+                # This process's children send the load, and are counted under their own ids.
+                used[role, pid] = time.process_time() if pid == os.getpid() else cpu_seconds_of(pid)
     return used
 
 
