@@ -11,9 +11,10 @@ import click
 
 from skerry.cli.lab import dir_option
 from skerry.cli.numbers import Between
+from skerry.lab.bench import family
 from skerry.lab.bench.workload import FULLNESS
 from skerry.lab.chaos.checks.verdict import check_history
-from skerry.lab.chaos.faults import KINDS
+from skerry.lab.chaos.faults import KINDS, SITES_A_LOCAL_DECK
 from skerry.lab.chaos.run import Plan, run_chaos
 from skerry.node.process import allow_many_files
 
@@ -27,6 +28,17 @@ _directory = click.Path(file_okay=False, path_type=Path)
 @click.option("--load", type=Between(0.01, 100), default=1, help="Times the peak's rates.")
 @click.option(
     "--fullness", type=Between(0.05, 0.95), default=FULLNESS, help="Share of cores in use."
+)
+@click.option(
+    "--kind",
+    type=click.Choice([*family.KINDS, family.FULL]),
+    help="Also send this load of the family.",
+)
+@click.option(
+    "--sites-a-deck",
+    type=click.IntRange(1),
+    default=SITES_A_LOCAL_DECK,
+    help="So many sites share one stream of faults of their nodes.",
 )
 @click.option("--processes", type=click.IntRange(1, 256), help="Processes that send the load.")
 @click.option(
@@ -65,6 +77,7 @@ def chaos(
     Examples:
       skerry lab chaos
       skerry lab chaos --seconds 60 --fault pause_leader --fault cut
+      skerry lab chaos --kind tight
       skerry lab chaos --watch --seconds 600
       skerry lab chaos --check lab/chaos-1234
     """

@@ -1,6 +1,7 @@
 import pytest
 
 from skerry.lab.bench.client import BROKEN
+from skerry.lab.bench.traces import Amount
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.hosts import Guest, Guests
 from skerry.lab.chaos.ending import sizes_that_fill
@@ -138,3 +139,46 @@ def test_a_refill_asks_for_the_whole_quota(instances, cores):
     sizes = sizes_that_fill(instances, cores)
     assert sizes.total() == instances
     assert sum(size * count for size, count in sizes.items()) == cores
+
+
+def test_ram_is_limited_too_where_it_does_not_follow_from_cores(story):
+    story.limit(1, cores=8, ram_mb=10_000)
+    story.launch(2, "a", ram_mb=8192)
+    story.launch(3, "b", 403, ram_mb=2048)
+    assert not story.broken
+    story.launch(4, "c", 403, ram_mb=1024)
+    assert story.broken == {"over quota"}
+    story.launch(5, "d", ram_mb=2048)
+    assert story.broken == {"over quota", "quota"}
+
+
+@pytest.fixture
+def reserved(story):
+    """Half of the limit of 8 cores is kept for site 1."""
+    story.run.reserves = {0: {1: Amount(2, 4, 16384)}}
+    return story
+
+
+def test_other_sites_may_use_only_what_is_not_reserved(reserved):
+    reserved.launch(1, "a", cores=4)
+    reserved.launch(2, "b", 403)
+    reserved.launch(3, "c", cores=2, site=1, home=1)
+    assert not reserved.broken
+    reserved.launch(4, "d")
+    assert reserved.broken == {"quota"}
+
+
+def test_a_reserve_excuses_no_403_beside_it(reserved):
+    reserved.launch(1, "a", 403, cores=4)
+    assert reserved.broken == {"over quota"}
+
+
+@pytest.mark.parametrize(
+    ("status", "cores", "broken"),
+    [(202, 2, set()), (503, 2, {"reserves"}), (504, 2, {"reserves"}), (503, 4, set())],
+)
+def test_a_cut_site_must_launch_within_its_reserve(reserved, status, cores, broken):
+    reserved.out("site-1", "cut", 1, 9)
+    reserved.launch(2, "a", cores=2, site=1, home=1)
+    reserved.launch(3, "b", status, cores=cores, site=1, home=1)
+    assert reserved.broken == broken

@@ -27,6 +27,15 @@ def test_a_cut_site_may_refuse_a_listing_only_if_it_has_nothing_to_list(story):
     assert story.broken == {"service"}
 
 
+def test_a_cut_site_may_refuse_a_search_only_for_a_name_that_it_lacks(story):
+    story.out("site-0", "cut", 2, 50)
+    story.launch(3, "a")
+    story.listing(4, site=0, status=503, label="b")
+    assert not story.broken
+    story.listing(5, site=0, status=503, label="a")
+    assert story.broken == {"service"}
+
+
 def test_a_site_that_restarts_has_a_few_seconds_to_serve_again(story):
     story.launch(1, "a")
     story.out("site-0/node-1", "kill", 2, 10)

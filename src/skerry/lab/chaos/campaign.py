@@ -5,12 +5,15 @@ import random
 import shutil
 import sys
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import click
 
 from skerry.lab import launch
+from skerry.lab.bench.family import FULL, KINDS
+from skerry.lab.bench.workload import STATED
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.verdict import Verdict, resumption_lines
 from skerry.lab.chaos.run import Plan, run_chaos
@@ -25,14 +28,26 @@ LAB: dict[str, Any] = {
     "boot_ms": 50,
 }
 FIVE_REPLICAS_EVERY = 4
+FAMILY = (*KINDS, FULL)
+# The family's VMs need that much room. The stated load keeps its number of VMs.
+FAMILY_HOST_SCALE = 10
+
+
+def kind_of(seed: int) -> str | None:
+    """Half of the runs, with either number of replicas, also have a load of the family."""
+    return FAMILY[seed % len(FAMILY)] if seed // FIVE_REPLICAS_EVERY % 2 else None
 
 
 def run_in_new_lab(directory: Path, seed: int, replicas: int, seconds: float) -> Verdict:
     """The lab's disks and logs are kept only if a promise was broken."""
     home = directory / f"lab-{seed}"
-    lab = launch.up(home, owner=os.getpid(), seed=seed, replicas=replicas, **LAB)
+    plan, shape = Plan(seed, seconds), LAB
+    if kind := kind_of(seed):
+        plan = replace(plan, kind=kind, fullness=plan.fullness / FAMILY_HOST_SCALE)
+        shape = LAB | {"host_size": tuple(FAMILY_HOST_SCALE * unit for unit in LAB["host_size"])}
+    lab = launch.up(home, owner=os.getpid(), seed=seed, replicas=replicas, **shape)
     try:
-        verdict = run_chaos(home, directory / f"history-{seed}", Plan(seed, seconds))
+        verdict = run_chaos(home, directory / f"history-{seed}", plan)
     finally:
         lab.down()
     if verdict.is_clean:
@@ -57,7 +72,7 @@ def campaign(
         for seed in range(first, first + runs):
             replicas = 5 if seed % FIVE_REPLICAS_EVERY == 0 else 3
             run = pool.submit(run_in_new_lab, directory, seed, replicas, seconds)
-            started[run] = f"Seed {seed}, {replicas} replicas"
+            started[run] = f"Seed {seed}, {replicas} replicas, {kind_of(seed) or STATED} load"
         for run in as_completed(started):
             try:
                 verdicts.append(verdict := run.result())

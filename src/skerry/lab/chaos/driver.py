@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 from collections.abc import Callable
 from ctypes import c_bool
 from functools import cached_property
@@ -13,11 +14,20 @@ from skerry.lab.bench.driver import LARGE_PAGE_SHARE, LATENESS, LISTINGS, STATUS
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import Fleet, for_each
 from skerry.lab.bench.running import Running
-from skerry.lab.bench.workload import RESIZES_A_LAUNCH, Tenant, Workload, draw_cores, pick
-from skerry.lab.chaos.accounts import PLENTY, open_account
+from skerry.lab.bench.traces import Amount, Life
+from skerry.lab.bench.workload import (
+    RAM_MB_PER_CORE,
+    STATED,
+    Launch,
+    Tenant,
+    Workload,
+    draw_cores,
+    pick,
+)
+from skerry.lab.chaos.accounts import PLENTY, open_account, set_reserves
 from skerry.lab.chaos.ending import Ending, Subject
 from skerry.lab.chaos.habits import Habits
-from skerry.lab.chaos.history import NO_SITE, History, Tally
+from skerry.lab.chaos.history import NEVER, NO_SITE, History, Tally
 from skerry.lab.chaos.recorder import (
     LARGEST_BATCH,
     LARGEST_PAGE,
@@ -42,8 +52,15 @@ LIMIT_CHANGE_EVERY_S = 5.0
 CROWD_EVERY_S = 12.0
 CROWD_STAYS_S = 4.0
 LAST_SEARCHES = 4
-# The bench's tenants have the numbers below this.
-FIRST_OWN_TENANT = 1_000_000
+# One more rival has this reserve at every site, and the usual rival's limits on top.
+# It mostly stays within them, except at two sites, which want more than all the rest of its limit.
+RESERVE = Amount(6, 24, 24 * RAM_MB_PER_CORE)
+RESERVED_LAUNCHES_PER_SITE_S = 0.4
+GREEDY_SITES = 2
+# The stated load's tenants have the lowest numbers, and the family's the next.
+FIRST_FAMILY_TENANT, FIRST_OWN_TENANT = 500_000, 1_000_000
+RESERVING_TENANT = FIRST_OWN_TENANT - 2
+_NO_LAUNCH = Launch(NEVER, 0, 0, 0, 0, 0)
 
 
 class Driver:
@@ -60,7 +77,10 @@ class Driver:
         seed: int,
         must_stop: c_bool,
         lowers_limits: bool,
+        reserves: dict[int, Amount],
     ) -> None:
+        """It has a tenant with those reserves, if there are any."""
+        self._reserves, self._is_stated = reserves, workload.kind == STATED
         self._low_limits = RIVAL_LOW_LIMITS if lowers_limits else RIVAL_LIMITS
         self.advance: Callable[[], None] = lambda: None
         self._fleet, self._workload, self._tenants, self._access = fleet, workload, tenants, access
@@ -74,6 +94,8 @@ class Driver:
         self._accounts: dict[int, Account] = {}
         self._base: dict[int, list[Vm]] = {tenant.number: [] for tenant in tenants}
         self._recent: dict[int, list[Vm]] = {tenant.number: [] for tenant in tenants}
+        # The VMs of the fill that are deleted during the load, and when.
+        self._passing: list[tuple[Vm, float]] = []
         self._errors: list[BaseException] = []
         self._running = Running(self._errors.append)
 
@@ -97,25 +119,35 @@ class Driver:
     async def create_tenants(self) -> dict[str, int]:
         """The tenant's number for each project."""
 
-        async def create(wanted: tuple[int, int, int]) -> None:
-            self._accounts[wanted[0]] = await open_account(
-                self._fleet, self._access, self._recorder, *wanted
-            )
+        async def create(number: int, *limits: int) -> Account:
+            return await open_account(self._fleet, self._access, self._recorder, number, *limits)
 
+        async def create_for(tenant: Tenant) -> None:
+            first, units = (0, 2) if self._is_stated else (FIRST_FAMILY_TENANT, 3)
+            limits = tenant.limits[:units]
+            self._accounts[tenant.number] = await create(first + tenant.number, *limits)
+
+        await for_each(self._tenants, create_for, self._lanes)
         own = FIRST_OWN_TENANT + 3 * self._part
-        wanted = [(t.number, t.instances_limit, t.cores_limit) for t in self._tenants]
-        wanted += [(own, *RIVAL_LIMITS), (own + 1, *RIVAL_LIMITS), (own + 2, PLENTY, PLENTY)]
-        await for_each(wanted, create, self._lanes)
+        for number, limits in enumerate((RIVAL_LIMITS, RIVAL_LIMITS, (PLENTY, PLENTY)), own):
+            self._accounts[number] = await create(number, *limits)
         self._steady, self._squeezed, self._crowd = (self._accounts[own + n] for n in range(3))
-        return {account.project_id: number for number, account in self._accounts.items()}
+        if self._reserves:
+            sums = map(sum, zip(RIVAL_LIMITS, *self._reserves.values(), strict=False))
+            account = self._accounts[RESERVING_TENANT] = await create(RESERVING_TENANT, *sums)
+            await set_reserves(self._fleet, self._access, account, self._reserves)
+        return {account.project_id: account.number for account in self._accounts.values()}
 
     async def fill(self) -> None:
-        async def launch(wanted: tuple[int, int, int]) -> None:
-            tenant, site, cores = wanted
-            order = Order(self._habits.unique("vm"), cores, site)
-            self._base[tenant] += await self._habits.launch(self._accounts[tenant], order, site)
+        async def launch(wanted: tuple[int, Life]) -> None:
+            tenant, (_, dies_s, site, cores, ram_mb) = wanted
+            order = self._order(cores, ram_mb, site)
+            for vm in await self._habits.launch(self._accounts[tenant], order, site):
+                self._base[tenant].append(vm)
+                if dies_s < math.inf:
+                    self._passing.append((vm, dies_s))
 
-        base = [(tenant.number, *vm) for tenant in self._tenants for vm in tenant.base]
+        base = [(tenant.number, vm) for tenant in self._tenants for vm in tenant.prefill()]
         self._random.shuffle(base)
         await for_each(base, launch, self._lanes)
         gc.collect()
@@ -124,16 +156,25 @@ class Driver:
     async def run(self) -> Figures:
         """Open loop, until told to stop. Returns its lateness, and how many calls it skipped."""
         now, figures = self._recorder.now, Figures()
-        for work in (self._rival(self._steady), self._rival(self._squeezed)):
-            self._running.start(work)
+        sites = range(len(self._fleet.sites))
+        for rival in (self._steady, self._squeezed):
+            self._running.start(self._rival(rival, sites, RIVAL_LAUNCHES_PER_S))
+        if self._reserves:
+            rival, rate = (
+                self._accounts[RESERVING_TENANT],
+                RESERVED_LAUNCHES_PER_SITE_S * len(sites),
+            )
+            self._running.start(self._rival(rival, sites, rate))
+            self._running.start(self._rival(rival, sites[:GREEDY_SITES], 2 * RIVAL_LAUNCHES_PER_S))
+        self._running.start(self._end_passing())
         self._running.start(self._squeeze(self._squeezed))
         self._running.start(self._crowd_sites(self._crowd))
         self._running.start(self._seek_room())
         kinds = (self._status, self._listing, self._resize)
-        steps = list(accumulate((STATUS_CALLS, LISTINGS, RESIZES_A_LAUNCH)))
+        steps = list(accumulate((STATUS_CALLS, LISTINGS, self._workload.resizes_a_launch)))
         rate = self._share * self._workload.launches_per_s * steps[-1]
         began = other_due = now()
-        launch = next(self._launches)
+        launch = next(self._launches, _NO_LAUNCH)
         while not self._must_stop.value:
             due = min(began + launch.at_s, other_due)
             if due > now():
@@ -144,9 +185,9 @@ class Driver:
                 other_due += self._random.expovariate(rate)
                 work = pick(kinds, steps, self._random)(self._any_tenant())
             else:
-                account = self._accounts[launch.tenant]
-                work = self._live(account, launch.site, launch.cores, launch.life_s, USUAL_ODDITY)
-                launch = next(self._launches)
+                order = self._order(launch.cores, launch.ram_mb, launch.site)
+                work = self._live(launch.tenant, order, launch.life_s, USUAL_ODDITY)
+                launch = next(self._launches, _NO_LAUNCH)
             if len(self._running.tasks) < MAX_TASKS:
                 self._running.start(work)
             else:
@@ -175,7 +216,7 @@ class Driver:
         room = sum(self._fleet.site_cores()) * self._share / 3
         chosen = [self._steady, self._squeezed]
         for tenant in sorted(self._tenants, key=lambda t: (not t.is_tight, t.cores_limit)):
-            if tenant.cores_limit <= room and not tenant.is_slice:
+            if tenant.cores_limit <= room and self._is_stated and not tenant.is_slice:
                 room -= tenant.cores_limit
                 chosen.append(self._accounts[tenant.number])
         await self._ending.refill_quotas(chosen)
@@ -204,17 +245,28 @@ class Driver:
     def _any_tenant(self) -> Tenant:
         return pick(self._tenants, self._steps, self._random)
 
-    async def _live(
-        self, account: Account, site: int, cores: int, life_s: float, oddity: float
-    ) -> None:
-        habits, draw = self._habits, self._random.random
-        order = Order(habits.unique("vm"), cores, NO_SITE if draw() < oddity / 2 else site)
+    def _order(self, cores: int, ram_mb: int, site: int) -> Order:
+        return Order(
+            self._habits.unique("vm"), cores, site, ram_mb=0 if self._is_stated else ram_mb
+        )
+
+    async def _end_passing(self) -> None:
+        began = self._recorder.now()
+        for vm, dies_s in sorted(self._passing, key=lambda passing: passing[1]):
+            await self._habits.rest(began + dies_s - self._recorder.now())
+            self._running.start(self._habits.delete(vm))
+
+    async def _live(self, tenant: int, order: Order, life_s: float, oddity: float) -> None:
+        habits, draw, site = self._habits, self._random.random, order.site
+        account = self._accounts[tenant]
+        if draw() < oddity / 2:
+            order = order._replace(site=NO_SITE)
         if draw() < oddity:
             order = order._replace(key=habits.unique("key"))
         if draw() < oddity / 4:
             order = order._replace(min_count=2, max_count=self._random.randint(2, 4))
         for vm in await habits.launch(account, order, habits.entry(site)):
-            if (recent := self._recent.get(account.number)) is not None:
+            if (recent := self._recent.get(tenant)) is not None:
                 recent[:] = [*recent[-RECENT_VMS:], vm]
             is_restless = draw() < (oddity / 2 if oddity == USUAL_ODDITY else 2 * oddity)
             self._running.start(habits.live(vm, life_s, is_restless))
@@ -234,14 +286,13 @@ class Driver:
         if base := self._base[tenant.number]:
             await self._habits.resize(self._random.choice(base))
 
-    async def _rival(self, account: Account) -> None:
+    async def _rival(self, account: Account, sites: range, launches_per_s: float) -> None:
         while not self._habits.is_ending:
-            site, life_s = self._habits.entry(NO_SITE), self._random.expovariate(1 / RIVAL_LIFE_S)
-            self._running.start(
-                self._live(account, site, draw_cores(self._random), life_s, RIVALS_ODDITY)
-            )
+            site, life_s = self._random.choice(sites), self._random.expovariate(1 / RIVAL_LIFE_S)
+            order = Order(self._habits.unique("vm"), draw_cores(self._random), site)
+            self._running.start(self._live(account.number, order, life_s, RIVALS_ODDITY))
             self._running.start(self._habits.browse(account, self._habits.entry(NO_SITE), 100))
-            await self._habits.rest(self._random.expovariate(RIVAL_LAUNCHES_PER_S))
+            await self._habits.rest(self._random.expovariate(launches_per_s))
 
     async def _squeeze(self, account: Account) -> None:
         """Each lowering is a recall from every site that holds rights."""

@@ -1,7 +1,7 @@
 """The faults, and their seeded schedule.
 
-Faults inside one site and faults that reach across the WAN are dealt from two decks at once, so
-they overlap. No group ever has a majority of its disks damaged, which nothing could survive.
+Faults of a site's nodes, of its workers, and across the WAN are dealt from separate decks at once,
+so they overlap. No group ever has a majority of its disks damaged, which nothing could survive.
 """
 
 import asyncio
@@ -32,6 +32,7 @@ class Faults:
     def __init__(self, run: Run, levers: Levers, witness: Witness, random: Random) -> None:
         self._run, self._levers, self._witness, self.random = run, levers, witness, random
         self.resumed_s: float | None = None
+        self.deposed_by = ""
 
     async def kill_leader(self, site: int) -> list[str]:
         leader, _ = await self._roles(site)
@@ -187,7 +188,7 @@ class Faults:
         survivors = self._numbers(site, [node for node in self._nodes(site) if node != leader])
         async with self._levers.strike(leader, how) as began:
             if (resumed := await self._witness.write(site, survivors[:2])) is not None:
-                self.resumed_s = resumed - began
+                self.resumed_s, self.deposed_by = resumed - began, how
 
     async def _spoil_disk(self, group: list[str], is_old: bool) -> list[str]:
         node = self.random.choice(group)
@@ -245,8 +246,8 @@ LOCAL = (
     "empty_disk",
     "forgetful_majority",
     "late_agent",
-    "kill_workers",
 )
+WORKERS = ("kill_workers",)
 WIDE = (
     "cut",
     "strand_calls",
@@ -258,7 +259,7 @@ WIDE = (
     "pause_region_leader",
     "spoil_region_disk",
 )
-KINDS = tuple(dict.fromkeys(LOCAL + WIDE))
+KINDS = tuple(dict.fromkeys(LOCAL + WORKERS + WIDE))
 
 
 async def inflict(
@@ -267,13 +268,15 @@ async def inflict(
     witness: Witness,
     kinds: Collection[str],
     seconds: float,
+    sites_a_deck: int,
     say: Callable[[str], None],
 ) -> None:
     """Begins faults for that long, and returns when the last has ended."""
     until = witness.now() + seconds
     busy: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
 
-    async def deal(name: str, deck: list[str], rest_s: tuple[float, float]) -> None:
+    async def deal(name: str, whole: tuple[str, ...], rest_s: tuple[float, float]) -> None:
+        deck = [kind for kind in whole if kind in kinds]
         random = Random(f"{run.seed} {name}")
         await asyncio.sleep(random.uniform(1, 4))
         while deck:
@@ -289,14 +292,16 @@ async def inflict(
                     say(f"{began:6.1f} s  {kind.replace('_', ' ')}, seen from {target}")
                     touched = await getattr(faults, kind)(site)
                     run.episodes.append(
-                        Episode(kind, target, began, witness.now(), faults.resumed_s)
+                        Episode(
+                            kind, target, began, witness.now(), faults.resumed_s, faults.deposed_by
+                        )
                     )
                     await levers.wait_until_healthy(touched)
                 await asyncio.sleep(min(random.uniform(*rest_s), until - witness.now()))
 
     async with asyncio.TaskGroup() as decks:
-        decks.create_task(deal("wide", [kind for kind in WIDE if kind in kinds], WIDE_REST_S))
-        for number in range(math.ceil(len(run.sites) / SITES_A_LOCAL_DECK)):
-            local = [kind for kind in LOCAL if kind in kinds]
-            decks.create_task(deal(f"local {number}", local, LOCAL_REST_S))
+        decks.create_task(deal("wide", WIDE, WIDE_REST_S))
+        decks.create_task(deal("workers", WORKERS, WIDE_REST_S))
+        for number in range(math.ceil(len(run.sites) / sites_a_deck)):
+            decks.create_task(deal(f"local {number}", LOCAL, LOCAL_REST_S))
     await levers.wait_until_healthy([])

@@ -167,6 +167,8 @@ class Habits:
 
     async def _act(self, vm: Vm, action: Action, entry: int) -> bool:
         text, cores = "", 0
+        if action == "resize" and vm.account.ram_limit_mb:
+            action = "mark"  # The checker takes such a VM's RAM from its launch.
         if action in ("rename", "mark"):
             text = self.unique(action)
         elif action == "rebuild":

@@ -18,6 +18,7 @@ import zstandard
 from msgspec import Struct
 
 from skerry.lab.bench.client import BROKEN
+from skerry.lab.bench.traces import Amount
 from skerry.runtime.errors import Invalid
 
 T = TypeVar("T")
@@ -26,6 +27,7 @@ FORMAT = 1
 NEVER = float("inf")
 NO_SITE = -1
 TIMED_OUT = 504
+IDLE_SPAN_S = 10.0
 
 Action = Literal[
     "stop", "start", "reboot", "rebuild", "resize", "confirm", "revert", "rename", "mark", "delete"
@@ -64,6 +66,7 @@ class Launch(Call, kw_only=True, tag=True):
     key: str = ""
     min_count: int = 1
     max_count: int = 1
+    ram_mb: int = 0  # Only if it does not follow from the cores.
 
 
 class Change(Call, kw_only=True, tag=True):
@@ -75,6 +78,7 @@ class Change(Call, kw_only=True, tag=True):
 class Limit(Call, kw_only=True, tag=True):
     instances: int
     cores: int
+    ram_mb: int = 0
 
 
 class Login(Call, kw_only=True, tag=True):
@@ -149,6 +153,11 @@ class Episode(Struct):
     ended: float
     # From the leader's end to the first write that the site acknowledged after it.
     resumed_s: float | None = None
+    # How the leader ended, if the kind does not say.
+    deposed_by: str = ""
+
+    def resumed_after(self, how: Literal["kill", "pause"]) -> float | None:
+        return self.resumed_s if how in (self.deposed_by or self.kind) else None
 
 
 class Host(Struct):
@@ -174,6 +183,8 @@ class Run(Struct, kw_only=True):
     # The parts that each sent a slice of the same tenant.
     sharing_parts: list[list[int]] = []
     projects: dict[str, int] = {}
+    # By tenant and site. They are in force from before the first launch to the end.
+    reserves: dict[int, dict[int, Amount]] = {}
     # False when faults came from outside: who should have answered is then not known.
     knows_faults: bool = True
     has_one_clock: bool = True
@@ -183,6 +194,8 @@ class Run(Struct, kw_only=True):
     # A machine with no idle core makes its processes late, which is a fault that nobody recorded.
     relays_late_p99_ms: float = 0.0
     load_late_p99_ms: float = 0.0
+    # Of this machine's CPU, for each IDLE_SPAN_S under the load.
+    idle_percents: list[float] = []
 
     def parts_by_tenants(self) -> list[list[int]]:
         """Every part, in groups that have no tenant in common."""

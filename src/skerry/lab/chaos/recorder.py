@@ -36,6 +36,7 @@ SHUN_S = 2.0
 MESSAGE_BYTES = 400
 LARGEST_PAGE = 1000
 LARGEST_BATCH = 500
+TOKENS = "/identity/v3/auth/tokens"
 
 
 @dataclass(eq=False)
@@ -45,6 +46,8 @@ class Account:
     token: str
     instances_limit: int
     cores_limit: int
+    # Only for a tenant whose flavors' RAM does not follow from their cores.
+    ram_limit_mb: int = 0
     vms: dict[str, "Vm"] = field(default_factory=dict)  # Until each is seen to be gone.
 
 
@@ -64,6 +67,7 @@ class Order(NamedTuple):
     key: str = ""
     min_count: int = 1
     max_count: int = 1
+    ram_mb: int = 0
 
 
 class _Flavor(Struct, gc=False):
@@ -130,7 +134,7 @@ class Recorder:
     async def launch(self, account: Account, order: Order, entry: int) -> Launch:
         server: dict[str, Any] = {
             "name": order.label,
-            "flavorRef": flavor_id(order.cores),
+            "flavorRef": flavor_id(order.cores, order.ram_mb or None),
             "imageRef": IMAGE_ID,
             "networks": "auto",
             "metadata": {"launch": order.label},
@@ -208,9 +212,9 @@ class Recorder:
 
     async def set_limits(self, account: Account, entry: int, instances: int, cores: int) -> Limit:
         def record(_: Answer, **call: Any) -> Limit:
-            return Limit(instances=instances, cores=cores, **call)
+            return Limit(instances=instances, cores=cores, ram_mb=account.ram_limit_mb, **call)
 
-        path, limits = quota_order(account.project_id, instances, cores)
+        path, limits = quota_order(account.project_id, instances, cores, account.ram_limit_mb)
         request = ("PUT", path, self._access.admin_token, limits)
         return await self._send(account.number, entry, None, request, record, self.events.add)
 
@@ -218,12 +222,7 @@ class Recorder:
         def record(_: Answer, **call: Any) -> Login:
             return Login(home=site, **call)
 
-        user = {"id": self._access.user_id, "password": self._access.password}
-        auth = {
-            "identity": {"methods": ["password"], "password": {"user": user}},
-            "scope": {"project": {"id": account.project_id}},
-        }
-        request = ("POST", "/identity/v3/auth/tokens?nocatalog", "", {"auth": auth})
+        request = ("POST", f"{TOKENS}?nocatalog", "", login_order(self._access, account))
         return await self._send(account.number, site, None, request, record, self.events.add)
 
     async def census(self, account: Account, site: int, host: str = "") -> Census:
@@ -323,6 +322,12 @@ class Recorder:
             "revert": {"revertResize": None},
         }
         return "POST", "/action", orders[action]
+
+
+def login_order(access: Access, account: Account) -> object:
+    user = {"id": access.user_id, "password": access.password}
+    identity = {"methods": ["password"], "password": {"user": user}}
+    return {"auth": {"identity": identity, "scope": {"project": {"id": account.project_id}}}}
 
 
 def _message_of(answer: Answer) -> str:

@@ -14,6 +14,7 @@ from random import Random
 from typing import Any
 
 import msgspec
+import psutil
 import uvloop
 
 from skerry.lab.bench.accounts import prepare
@@ -21,15 +22,16 @@ from skerry.lab.bench.driver import LATENESS
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import Fleet
 from skerry.lab.bench.shares import Shares, divide, spread
+from skerry.lab.bench.traced import trace_workload
 from skerry.lab.bench.usage import relayed_here
-from skerry.lab.bench.workload import FULLNESS, Tenant, Workload, plan_workload
+from skerry.lab.bench.workload import FULLNESS, STATED, Tenant, Workload, plan_workload
 from skerry.lab.chaos.checks.verdict import Verdict, check_history
-from skerry.lab.chaos.driver import SKIPPED, Driver
+from skerry.lab.chaos.driver import RESERVE, RESERVING_TENANT, SKIPPED, Driver
 from skerry.lab.chaos.ending import Subject
-from skerry.lab.chaos.faults import KINDS, inflict
+from skerry.lab.chaos.faults import KINDS, SITES_A_LOCAL_DECK, inflict
 from skerry.lab.chaos.guests import GuestsCopy, copying
 from skerry.lab.chaos.habits import Habits
-from skerry.lab.chaos.history import History, Host, Run, Site, Tally
+from skerry.lab.chaos.history import IDLE_SPAN_S, History, Host, Run, Site, Tally
 from skerry.lab.chaos.levers import Levers
 from skerry.lab.chaos.recorder import Recorder
 from skerry.lab.chaos.witness import Witness
@@ -43,6 +45,8 @@ LAUNCHES_PER_TENANT_PROCESS_S = 60
 # Past the 5 s in which the directory and listings must catch up.
 SETTLE_S = 6.0
 MARGIN_S = 2.0
+# The last faults may end this long after the plan's seconds.
+OVERRUN_S = 120.0
 # The last round's counts stand, whatever landed during it.
 MAX_CLOSING_ROUNDS = 3
 
@@ -56,6 +60,9 @@ class Plan:
     load: float = 1.0
     fullness: float = FULLNESS
     processes: int | None = None
+    # A kind of the family, whose tenants are sent and checked beside the stated load's.
+    kind: str | None = None
+    sites_a_deck: int = SITES_A_LOCAL_DECK
     # None when faults come from outside.
     faults: tuple[str, ...] | None = KINDS
     admin_moves: bool = False
@@ -77,11 +84,14 @@ def run_chaos(
     fleet = Fleet(directory)
     if plan.faults and fleet.cluster["settings"]["machines"]:
         raise Invalid("This lab spans machines, so fail them from outside and give --watch.")
-    workload = plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)
+    workloads = [plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)]
+    if plan.kind:
+        positions, seconds = [site["position"] for site in fleet.sites], plan.seconds + OVERRUN_S
+        workloads.append(trace_workload(plan.kind, plan.seed, positions, seconds, plan.load))
     if history.exists() and any(history.iterdir()):
         raise Conflict(f"{history} is not empty. Name a new directory for the history.")
     history.mkdir(parents=True, exist_ok=True)
-    recording = _Recording(directory, History(history), plan, workload, say)
+    recording = _Recording(directory, History(history), plan, workloads, say)
     try:
         uvloop.run(recording.record(action))
     finally:
@@ -104,14 +114,14 @@ def under_load(directory: Path, action: Callable[[], object], **options: Any) ->
 
 class _Recording:
     def __init__(
-        self, directory: Path, history: History, plan: Plan, workload: Workload, say: Say
+        self, directory: Path, history: History, plan: Plan, workloads: list[Workload], say: Say
     ) -> None:
         self._lab, self._history, self._plan, self._say = Lab(directory), history, plan, say
-        access = uvloop.run(prepare(Fleet(directory)))
-        rate = workload.launches_per_s / plan.parts
-        count = plan.processes or math.ceil(rate / LAUNCHES_PER_PROCESS_S)
-        tenants = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
-        tenants = spread(tenants, LAUNCHES_PER_TENANT_PROCESS_S / workload.launches_per_s)
+        flavors = [flavor for workload in workloads for flavor in workload.flavors()]
+        access = uvloop.run(prepare(Fleet(directory), flavors))
+        shares = [(workload, own) for workload in workloads for own in _shares(workload, plan)]
+        self._fleet = Fleet(directory)
+        self._run = _describe(self._fleet, history, plan, [own for _, own in shares])
         self._must_stop: c_bool = multiprocessing.RawValue(c_bool, False)
         self._shares = Shares(
             [
@@ -125,15 +135,15 @@ class _Recording:
                     plan.seed,
                     self._must_stop,
                     plan.lowers_limits,
+                    self._run.reserves.get(RESERVING_TENANT, {}) if n == 0 else {},
                 )
-                for n, own in enumerate(tenants)
+                for n, (workload, own) in enumerate(shares)
             ]
         )
         # The witness has the last part.
-        self._fleet, part = Fleet(directory), len(tenants)
-        self._run = _describe(self._fleet, history, plan, tenants)
+        part = len(shares)
         self._recorder = Recorder(self._fleet, access, history, part)
-        self._habits = Habits(self._recorder, workload, part, Random(plan.seed))
+        self._habits = Habits(self._recorder, workloads[0], part, Random(plan.seed))
         self._witness = Witness(self._fleet, access, self._recorder, self._habits)
         self._levers = Levers(self._lab, self._recorder.now)
         self._run.outages = self._levers.outages
@@ -175,23 +185,24 @@ class _Recording:
     async def _hold(self, action: Callable[[], object] | None) -> None:
         plan, relayed_before = self._plan, relayed_here(self._lab.folder.path)
         load = asyncio.create_task(self._step("run", "Holding the load"))
-        censuses = asyncio.create_task(self._witness.take_censuses(Random(plan.seed)))
+        watching = asyncio.gather(
+            self._witness.take_censuses(Random(plan.seed)),
+            self._witness.revoke_tokens() if plan.faults else asyncio.sleep(0),
+            self._note_idle_cpu(),
+        )
         if action:
             await asyncio.sleep(MARGIN_S)
             await asyncio.to_thread(action)
         least = asyncio.create_task(asyncio.sleep(plan.seconds))
         if plan.faults:
-            await self._unless_stuck(
-                inflict(
-                    self._run, self._levers, self._witness, plan.faults, plan.seconds, self._say
-                )
-            )
+            schedule = plan.faults, plan.seconds, plan.sites_a_deck, self._say
+            await self._unless_stuck(inflict(self._run, self._levers, self._witness, *schedule))
             await self._unless_stuck(asyncio.to_thread(self._levers.undo_all))
         await least
         self._must_stop.value = self._habits.is_ending = True
         relayed = combine([relayed_here(self._lab.folder.path)], since=relayed_before)
         self._run.relays_late_p99_ms = percentile_ms(relayed.late, 99)
-        await censuses
+        await watching
         figures = Figures()
         for part in await load:
             figures.merge(part)
@@ -201,6 +212,13 @@ class _Recording:
             self._say(
                 f"The load fell behind, and left out {skipped:,} calls. Give more --processes."
             )
+
+    async def _note_idle_cpu(self) -> None:
+        psutil.cpu_times_percent()
+        await self._habits.rest(IDLE_SPAN_S)
+        while not self._habits.is_ending:
+            self._run.idle_percents.append(psutil.cpu_times_percent().idle)
+            await self._habits.rest(IDLE_SPAN_S)
 
     async def _end(self) -> None:
         late: list[Subject] = []
@@ -245,6 +263,17 @@ class _Recording:
         return GuestsCopy(record, self._history.guests_path(site["name"]))
 
 
+def _shares(workload: Workload, plan: Plan) -> list[list[Tenant]]:
+    """The tenants of each process on this machine. Only the stated load's can be sliced."""
+    count = plan.processes or math.ceil(
+        workload.launches_per_s / plan.parts / LAUNCHES_PER_PROCESS_S
+    )
+    ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
+    if workload.kind != STATED:
+        return ours
+    return spread(ours, LAUNCHES_PER_TENANT_PROCESS_S / workload.launches_per_s)
+
+
 def _describe(fleet: Fleet, history: History, plan: Plan, shares: list[list[Tenant]]) -> Run:
     def names(group: dict[str, Any]) -> list[str]:
         return [node["name"] for node in group["nodes"]]
@@ -253,6 +282,7 @@ def _describe(fleet: Fleet, history: History, plan: Plan, shares: list[list[Tena
     for part, (tenant, *_) in enumerate(shares):
         if tenant.is_slice:
             slices.setdefault(tenant.number, []).append(part)
+    reserves = {RESERVING_TENANT: dict.fromkeys(range(len(fleet.sites)), RESERVE)}
     return Run(
         seed=plan.seed,
         began_wall_s=time.time() - time.monotonic() + history.began,
@@ -263,6 +293,8 @@ def _describe(fleet: Fleet, history: History, plan: Plan, shares: list[list[Tena
         regions={region["name"]: names(region) for region in fleet.cluster["regions"]},
         parts=len(shares) + 1,
         sharing_parts=list(slices.values()),
+        # A repair from outside may take a reserve away for a while.
+        reserves=reserves if plan.faults else {},
         knows_faults=plan.faults is not None,
         has_one_clock=not fleet.cluster["settings"]["machines"],
         admin_moves=plan.admin_moves,

@@ -12,6 +12,7 @@ from skerry.lab.chaos.ending import Ending, Subject
 from skerry.lab.chaos.habits import MAX_UNKNOWN_CHANGES, Habits
 from skerry.lab.chaos.history import NO_SITE, Tally
 from skerry.lab.chaos.recorder import LARGEST_PAGE, Account, Order, Recorder, Vm
+from skerry.lab.chaos.revoker import revoke_tokens
 
 CENSUS_EVERY_S = 0.5
 DELETE_WITHIN_S = 5.0
@@ -92,6 +93,9 @@ class Witness:
             host = "" if fits_a_page else random.choice(hosts)["name"]
             await self._recorder.census(self._account, site, host)
             await self._habits.rest(CENSUS_EVERY_S)
+
+    async def revoke_tokens(self) -> None:
+        await revoke_tokens(self._fleet, self._access, self._account, self._recorder, self._habits)
 
     async def leave(self) -> None:
         await self.ending.audit([self._account])

@@ -58,12 +58,12 @@ class Reads:
                 self._check_page(read)
 
     def may_find_nothing(self, read: Read) -> bool:
-        """Whether it is a refused first page, of a tenant with no certain VM at that site."""
+        """Whether it is a refused first page, and no VM that it seeks is surely at that site."""
         if read.status != 503 or read.after:
             return False
         self._catch_up(read.answered)
-        here = self._alive[read.tenant, read.site]
-        return not any(self._servers[id].known_at < read.sent for id in here)
+        here = (self._servers[id] for id in self._alive[read.tenant, read.site])
+        return not any(s.known_at < read.sent and read.label in ("", s.launch.label) for s in here)
 
     def finish(self) -> None:
         for key, (first_from, first_to, last_from, last_to) in self._spans.items():

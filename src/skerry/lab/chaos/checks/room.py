@@ -4,12 +4,14 @@ The calls of every tenant give the most that a site can have held. Those cores a
 its hosts in the way that spoils the most slots, so whatever room is left was certainly there.
 """
 
+import math
 import sys
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from skerry.lab.bench.accounts import DISK_GB_PER_CORE
+from skerry.lab.bench.traces import Amount
 from skerry.lab.bench.workload import RAM_MB_PER_CORE
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.quota import Total
@@ -67,8 +69,8 @@ def check_room(run: Run, held: Occupancy, shared: Container[str], findings: Find
 
 class _Room:
     def __init__(self, run: Run, site: Site, stays: list[Stay]) -> None:
-        self._came = Total([(came, 1, cores) for _, cores, came, _ in stays])
-        self._went = Total([(went, 1, cores) for _, cores, _, went in stays])
+        self._came = Total([(came, Amount(0, cores, 0)) for _, cores, came, _ in stays])
+        self._went = Total([(went, Amount(0, cores, 0)) for _, cores, _, went in stays])
         self._sizes = [
             min(host.vcpus, host.ram_mb // RAM_MB_PER_CORE, host.disk_gb // DISK_GB_PER_CORE)
             for host in site.hosts
@@ -83,8 +85,8 @@ class _Room:
     def slots_during(self, launch: Launch) -> int:
         if self._unheard.touch(launch):
             return 0
-        cores = launch.cores
-        claimed = self._came.until(launch.answered)[1] - self._went.before(launch.sent)[1]
+        cores = _as_cores(launch)
+        claimed = self._came.until(launch.answered).cores - self._went.before(launch.sent).cores
         slots = sum(size // cores for size in self._sizes)
         # A host's first slot is spoiled by one core more than is spare there, and others by a slot.
         for cost in sorted(size % cores + 1 for size in self._sizes if size >= cores):
@@ -94,10 +96,15 @@ class _Room:
         return slots - claimed // cores
 
 
+def _as_cores(launch: Launch) -> int:
+    """A VM with more than the usual RAM takes the room of the cores that go with that RAM."""
+    return max(launch.cores, math.ceil(launch.ram_mb / RAM_MB_PER_CORE))
+
+
 def _stays(server: Server) -> Iterator[Stay]:
     """From its first resize on, a VM may hold its two largest sizes at once."""
     # Results travel as JSON, which has no infinity.
-    cores, went = server.launch.cores, min(server.gone_at, sys.float_info.max)
+    cores, went = _as_cores(server.launch), min(server.gone_at, sys.float_info.max)
     yield server.site, cores, server.asked_at, went
     if resizes := [change for change in server.changes if change.may_act and change.cores]:
         sizes = sorted([cores, *(change.cores for change in resizes)])

@@ -100,6 +100,18 @@ class Service:
         elif not self._site_out[call.site].touch(call):
             self._check_served(call, may_find_nothing)
 
+    def take_reserved(self, launch: Launch) -> None:
+        """It fits its site's reserve, so that site alone can serve it."""
+        site = launch.site
+        if launch.home != site or self._site_out[site].touch(launch):
+            return
+        if not self._node_out[site][launch.node].touch(launch):
+            self._findings.checked["reserves"] += 1
+            is_cut = launch.is_done and self._cut[site].cover(launch)
+            self._findings.counts["served at a cut site: launch within a reserve"] += is_cut
+            if launch.status in (503, 504):
+                self._findings.violation("reserves", str(launch))
+
     def _check_served(self, call: Call, may_find_nothing: bool) -> None:
         findings = self._findings
         needs_rights = isinstance(call, Launch) or (isinstance(call, Change) and call.cores > 0)
@@ -124,9 +136,9 @@ class Service:
 
 def check_resumption(run: Run, findings: Findings) -> None:
     for episode in run.episodes:
-        if episode.resumed_s is not None and "kill" in episode.kind:
+        if (resumed_s := episode.resumed_after("kill")) is not None:
             findings.checked["resumption"] += 1
-            if episode.resumed_s > RESUME_WITHIN_S:
+            if resumed_s > RESUME_WITHIN_S:
                 findings.violation("resumption", str(episode))
 
 

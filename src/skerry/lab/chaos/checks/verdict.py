@@ -18,12 +18,13 @@ import msgspec
 from skerry.lab.chaos.checks.findings import PROMISES, Findings
 from skerry.lab.chaos.checks.hosts import Guest, Guests, check_census
 from skerry.lab.chaos.checks.linearize import linearize
-from skerry.lab.chaos.checks.quota import Limits, check_excess, check_refusals
+from skerry.lab.chaos.checks.quota import Limits, MostHeld, check_excess, check_refusals
 from skerry.lab.chaos.checks.reads import Reads
 from skerry.lab.chaos.checks.room import Occupancy, check_room
 from skerry.lab.chaos.checks.servers import Server, gather_servers
 from skerry.lab.chaos.checks.service import Service, check_resumption
 from skerry.lab.chaos.history import (
+    IDLE_SPAN_S,
     Census,
     Change,
     Episode,
@@ -33,6 +34,7 @@ from skerry.lab.chaos.history import (
     Part,
     Run,
     Tally,
+    workers_name,
 )
 
 
@@ -58,6 +60,7 @@ class Verdict:
         return {
             "seed": self.run.seed,
             "is_clean": self.is_clean,
+            "idle_percents": self.run.idle_percents,
             "episodes": msgspec.to_builtins(self.run.episodes),
             **vars(self.findings),
         }
@@ -78,6 +81,11 @@ class Verdict:
                 f"At p99 the WAN relays were late by {run.relays_late_p99_ms:g} ms and the load by "
                 f"{run.load_late_p99_ms:g} ms; over 20 means too few cores."
             )
+        if run.idle_percents:
+            yield (
+                f"This machine's CPU was {statistics.fmean(run.idle_percents):.0f}% idle under the "
+                f"load, and {min(run.idle_percents):.0f}% in its busiest {IDLE_SPAN_S:g} s."
+            )
         if not self.run.knows_faults:
             yield "Faults came from outside, so failed and slow calls are counted but not judged."
         result = "no violation" if self.is_clean else f"{findings.broken.total():,} VIOLATIONS"
@@ -89,7 +97,7 @@ class Verdict:
 
 def resumption_lines(episodes: list[Episode]) -> Iterator[str]:
     for fault in ("kill", "pause"):
-        if times := [e.resumed_s for e in episodes if fault in e.kind and e.resumed_s is not None]:
+        if times := [s for e in episodes if (s := e.resumed_after(fault)) is not None]:
             yield (
                 f"Writes resumed after a leader's {fault} in {statistics.median(times):.2f} s "
                 f"(median of {len(times)}), at worst {max(times):.2f} s."
@@ -116,6 +124,9 @@ def check_history(path: Path) -> Verdict:
     guests.check_quotas(whole.highest_limits)
     check_room(run, whole.occupancy, guests.shared_sites, whole.findings)
     check_resumption(run, whole.findings)
+    for outage in run.outages:
+        if outage.name.startswith(workers_name("")):
+            whole.findings.counts["API workers killed or frozen"] += 1
     return Verdict(run, whole.findings, path)
 
 
@@ -151,8 +162,15 @@ def check_part(run: Run, part: Part) -> PartResult:
     for tenant in sorted({*limits, *by_tenant}):
         own, own_limits = by_tenant[tenant], Limits(limits[tenant])
         holdings = {server: linearize(server, run.admin_moves, findings) for server in own}
-        check_excess(holdings, own_limits, findings)
-        check_refusals(refused[tenant], own, own_limits, findings)
+        reserves = run.reserves.get(tenant, {})
+        check_excess(holdings, own_limits, reserves, findings)
+        most_held = MostHeld(own, reserves)
+        check_refusals(refused[tenant], most_held, own_limits, findings)
+        for event in part.events if reserves else ():
+            if not isinstance(event, Launch) or event.tenant != tenant:
+                continue
+            if most_held.is_within_reserve(event):
+                service.take_reserved(event)
     result.launched = set(servers)
     result.occupancy.take(run, servers.values(), part.events)
     result.highest_limits = {

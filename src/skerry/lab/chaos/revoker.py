@@ -1,0 +1,48 @@
+"""Revokes tokens, and tries each at once at the endpoint that acknowledged its revocation."""
+
+import asyncio
+from random import Random
+
+from skerry.lab.bench.accounts import Access
+from skerry.lab.bench.fleet import SERVERS, Fleet
+from skerry.lab.chaos.habits import Habits
+from skerry.lab.chaos.history import Tally
+from skerry.lab.chaos.recorder import TOKENS, Account, Recorder, login_order
+
+EVERY_S = 0.5
+# At once, so that they take several connections and reach the node's several workers.
+TRIES = 6
+# Below the most that one user may have.
+MOST_REVOKED = 900
+
+
+async def revoke_tokens(
+    fleet: Fleet, access: Access, account: Account, recorder: Recorder, habits: Habits
+) -> None:
+    random, login = Random(), login_order(access, account)
+
+    async def revoke_one() -> None:
+        site = random.randrange(len(fleet.sites))
+        endpoint = random.choice(fleet.endpoints[site])
+        if (issued := await endpoint.call("POST", f"{TOKENS}?nocatalog", "", login)).status != 201:
+            return
+        token = issued.headers[b"x-subject-token"].decode()
+
+        async def use() -> list[int]:
+            calls = [endpoint.call("GET", f"{SERVERS}?limit=1", token) for _ in range(TRIES)]
+            return [answer.status for answer in await asyncio.gather(*calls)]
+
+        where = f"at {fleet.sites[site]['name']}, {recorder.now():.3f} s"
+        refused = (await use()).count(401)
+        recorder.events.add(Tally("tokens", f"refusals of a new token {where}", 0, refused))
+        subject = f"X-Subject-Token: {token}\r\n"
+        if (await endpoint.call("DELETE", TOKENS, token, None, subject)).status == 204:
+            served = (await use()).count(200)
+            recorder.events.add(Tally("tokens", f"uses of a revoked token {where}", 0, served))
+
+    async with asyncio.TaskGroup() as revocations:
+        for _ in range(MOST_REVOKED):
+            if habits.is_ending:
+                break
+            revocations.create_task(revoke_one())
+            await habits.rest(EVERY_S)
