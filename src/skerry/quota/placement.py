@@ -141,6 +141,7 @@ def _set_targets(
             before, target = before + target, target if entry.used else target.at_most(most)
             enough = cover(share) - picture.policy.tolerance / share
             slack = next((s for s in (0.7, 0.5) if cover(share * (1 - s)) > enough), 0.3)
+            slack = 0.1 if share >= 0.5 and entry.used else slack
             if entry.is_known:
                 entry.target, entry.low = target, target - target.part(slack)
             left, awaited = left - target, awaited + target - entry.target

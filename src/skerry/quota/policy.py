@@ -21,10 +21,10 @@ class Policy:
     to_strays: float = 0.25
 
     # A site reports when its spare rights leave this band around what the centre believes.
-    band: float = 0.7
+    band: float = 0.62
     alarm: float = 0.4
     alarm_patience_s: float = 0.1
-    low_patience_s: float = 3.0
+    low_patience_s: float = 4.0
     high_patience_s: float = 0.5
 
     # A short site asks this many holders for its need, and for this many times its draw besides.
@@ -35,10 +35,10 @@ class Policy:
     # A holder that is rich pays more than it is asked: this part of its spare, up to a multiple.
     generosity: float = 0.3
     most_times: int = 4
-    hints_a_launch: float = 0.4
+    hints_a_launch: float = 0.25
 
     # A holder is topped up when it would otherwise miss this share of the project's launches.
-    tolerance: float = 0.02
+    tolerance: float = 0.03
     deal_every_s: float = 3.0
     deal_on_shift: float = 1.3
     # What a hub's bid is worth for its region's known sites, and for the others.
