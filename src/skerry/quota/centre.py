@@ -148,8 +148,8 @@ class Centre:
         orders: list[tuple[str, Size, Size]] = []
         need, wanted = ask.need, ask.amount
         for holder in (*holders, picture.entry(picture.ledger)):
-            part = wanted if orders else generous(wanted, holder.spare, self._policy)
-            part = part.at_most(holder.spare).at_least(NOTHING)
+            spare = holder.in_hand(now)
+            part = (wanted if orders else generous(wanted, spare, self._policy)).at_most(spare)
             if part and not atlas.is_out_of_reach(holder.name):
                 orders.append((holder.name, part, need.at_most(part)))
                 wanted, need = wanted.beyond(part), need.beyond(part)

@@ -11,7 +11,7 @@ from skerry.quota.policy import Policy
 from skerry.quota.step import Site
 
 # A booked payment that no report has shown by then was lost, or is in the next one anyway.
-BOOKING_S = 1.0
+BOOKING_S, FLIGHT_S = 1.0, 0.3
 # What an unlimited project is taken to have spare. Totals only rise, so they must rise slowly.
 MOST_SPARE = Size(instances=2**20, cores=2**23, ram_mb=2**35)
 ONE_OF_EACH = Size(1, 1, 1)
@@ -38,6 +38,11 @@ class Entry:
     heard_at: float = -math.inf
     bookings: dict[int, tuple[Size, float]] = field(default_factory=dict)
     may_hold: bool = False
+
+    def in_hand(self, now: float) -> Size:
+        """Its spare rights, less those that may still be on their way to it."""
+        coming = (change for change, at in self.bookings.values() if now < at + FLIGHT_S)
+        return self.spare.beyond(sum((change.at_least(NOTHING) for change in coming), NOTHING))
 
     def demand_at(self, now: float, policy: Policy) -> float:
         return self.demand * math.exp2((self.heard_at - now) / policy.demand_half_life_s)
@@ -128,10 +133,8 @@ class Picture:
 
     def _sample(self, draw: Size) -> None:
         """Old draws give way to new ones, so the sample follows the project."""
-        self._draws_seen += 1
+        self._draws_seen = min(self._draws_seen + 1, 4 * DRAWS_KEPT)
         if len(self.draws) < DRAWS_KEPT:
             self.draws.append(draw)
-        elif (n := self.runtime.random.randrange(min(self._draws_seen, 4 * len(self.draws)))) < len(
-            self.draws
-        ):
+        elif (n := self.runtime.random.randrange(self._draws_seen)) < DRAWS_KEPT:
             self.draws[n] = draw

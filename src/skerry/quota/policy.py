@@ -30,12 +30,12 @@ class Policy:
     # A short site asks this many holders for its need, and for this many times its draw besides.
     # It counts on a part of that surplus, and asks no more until its launches outgrow it.
     holders_asked: int = 4
-    surplus: float = 1.5
+    surplus: float = 2.0
     hope: float = 0.6
     # A holder that is rich pays more than it is asked: this part of its spare, up to a multiple.
     generosity: float = 0.3
     most_times: int = 4
-    hints_a_launch: float = 0.25
+    hints_a_launch: float = 0.4
 
     # A holder is topped up when it would otherwise miss this share of the project's launches.
     tolerance: float = 0.03
