@@ -13,7 +13,7 @@ from skerry.net.topology import Group, Topology
 from skerry.quota import placement
 from skerry.quota.atlas import Atlas
 from skerry.quota.centre import NOTES_A_STEP, Centre
-from skerry.quota.notes import Hints, Report
+from skerry.quota.notes import Ask, Count, Hints, Report
 from skerry.quota.picture import Picture
 from skerry.quota.policy import Policy
 from skerry.quota.step import Site
@@ -34,7 +34,7 @@ def site():
         for n, (region, at) in enumerate(zip(world.regions, world.positions, strict=True))
     ]
     groups.append(Group("region-0", "region", 0, "region-0", (), True, world.positions[0]))
-    runtime = SimpleNamespace(random=Random(1), strain=Strain(), report_bug=fail)
+    runtime = SimpleNamespace(counts=Counter(), random=Random(1), strain=Strain(), report_bug=fail)
     return Site("site-0", Atlas(Topology(groups), lambda _: "region-0"), Policy(), runtime, bool)
 
 
@@ -72,3 +72,22 @@ def test_site_is_not_told_again_of_holders_that_have_hardly_changed(site):
 
     assert "site-0" in dict(hints_after_deal(SMALL * 4))
     assert not hints_after_deal(SMALL * 4 + Size(0, 1, 0))
+
+
+def test_census_recalls_nothing_from_the_only_site_that_it_gathers_for(site):
+    centre, sent = Centre(site, "tight"), {}
+    for name in ("site-1", "site-2"):
+        centre.hear(name, report(name, SMALL), 0.0, None)
+    centre.hear("site-1", Ask("site-1", 0, SMALL, SMALL, ticket=1, is_stuck=True), 0.0, None)
+    centre.wake(0.0, NOTHING, lambda to, note, _is_urgent: sent.update({(to, type(note)): note}))
+    assert [sent[name, Count].recall for name in ("site-1", "site-2")] == [NOTHING, SMALL]
+
+
+def test_ask_is_not_routed_to_rights_that_are_still_on_their_way(site):
+    centre, payers = Centre(site, "hasty"), []
+    for name, spare in (("site-1", NOTHING), ("site-2", NOTHING), ("site-500", SMALL * 100)):
+        centre.hear(name, report(name, spare), 0.0, None)
+    for name in ("site-1", "site-2"):
+        ask = Ask(name, 0, SMALL, SMALL, ticket=1)
+        centre.hear(name, ask, 0.0, lambda to, *_: payers.append(to))
+    assert payers == ["site-500", "site-500"]
