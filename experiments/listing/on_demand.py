@@ -32,11 +32,8 @@ class OwnRegion(Collection):
         self._peers = {}
         self._duties = {n: d for n, d in self._duties.items() if d.site.region == self._rpc.group}
         for duty in self._duties.values():
-            duty.earlier_collectors = []
+            duty.earlier = []
         self.own = [duty.site.number for duty in self._duties.values()]
-
-    def _is_rebuilt(self, now):
-        return all(number in self._index.copies for number in self.own)
 
 
 class DemandListing(RegionListing):
@@ -83,7 +80,7 @@ class DemandListing(RegionListing):
                 asked_at = self._clock.monotonic()
                 reading, packed, is_last = await self._rpc.call(peer, FOLLOW, request, TIMEOUT_S)
                 clock = self._clocks.setdefault(peer, PeerClock(0, asked_at, reading))
-                clock.refine(asked_at, reading)
+                clock.refine(asked_at, reading, self._clock.monotonic())
                 self._take(peer, packed)
                 request = []
 
