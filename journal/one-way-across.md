@@ -35,6 +35,11 @@ still need a handshake for each pair. aioquic also asks for a client's certifica
 Datagrams sealed for a peer's public key would need no links at all. We did not build that. Replay protection, forward
 secrecy and the [conversion of deadlines](deadlines.md) all come from a handshake, and we would have had to design each again.
 
+**We first believed that serving both copies was harmless**, as every such call is safe to repeat. It is not: a strained node
+can shed the first copy, saying that nothing was done, and then serve the second. That happens once it has forgotten the first
+among 1,024 others, and always at a node of 0.3.0. A floor under forgotten calls would have mended only the first case. So the
+caller waits for the refusal of a write on both links, which costs a refusal, and no success, the time of a lost packet.
+
 **The lab loses packets independently.** A real queue that overflows may take both twins, as they leave microseconds apart.
 Such a call is no slower than before, but the gain on a real WAN is not measured.
 

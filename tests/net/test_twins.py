@@ -5,14 +5,17 @@ import asyncio
 import pytest
 
 from simulation.world.network import RETRANSMIT_S
+from skerry.net import twins
 from skerry.net.channel import MAX_TWIN_BYTES
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity
+from skerry.runtime.errors import Overloaded
 from tests.net.test_routes import start_nodes
 from tests.store.test_replication import starve
 
 ECHO = Method("echo", bytes, bytes, may_shed=True)
 CHORE = Method("chore", bytes, bytes)
+WRITE = Method("write", None, None, may_shed=True)
 
 
 @pytest.fixture
@@ -90,3 +93,56 @@ def test_only_small_urgent_calls_are_sent_twice(world, nodes):
 def test_a_node_that_is_short_of_cpu_sends_nothing_twice(world, nodes):
     starve(world, [nodes["a/1"]], 3)
     assert count_frames(world, lambda: time_a_call(nodes)) == 2
+
+
+def write_to_a_node_that_sheds_one(nodes):
+    """Returns the call, and what became of each copy that was served."""
+    fates = []
+
+    async def write(_peer, _):
+        fates.append("done" if fates else "shed")
+        if fates == ["shed"]:
+            raise Overloaded("Nothing was done.")
+
+    nodes["b/1"].program.serve(WRITE, write, any_node)
+    rpc = nodes["a/1"].program
+    return nodes["a/1"].begin(rpc.call_group("b", WRITE, None, 8, 1.0, has_effects=True)), fates
+
+
+def test_a_write_that_is_refused_on_both_links_is_refused_at_once(nodes):
+    call, fates = write_to_a_node_that_sheds_one(nodes)
+    with pytest.raises(Overloaded):
+        call.result()
+    assert fates == ["shed"] and call.ended_at - call.began_at < 0.04
+
+
+@pytest.mark.parametrize("number", [0, 1])
+def test_a_write_is_not_refused_while_its_forgotten_copy_may_still_land(
+    world, nodes, monkeypatch, number
+):
+    monkeypatch.setattr(twins, "MAX_UNPAIRED", 1)
+    hold_up(nodes, "a/1", "b/1", number)
+    call, fates = write_to_a_node_that_sheds_one(nodes)
+    time_a_call(nodes)
+    world.run_for(1)
+    assert fates == ["shed", "done"]
+    call.result()
+
+
+def test_a_write_is_not_refused_by_a_node_that_serves_both_copies(world, nodes, monkeypatch):
+    """As one of 0.3.0 does."""
+    monkeypatch.setattr(twins.Twins, "is_second", lambda *_: False)
+    call, fates = write_to_a_node_that_sheds_one(nodes)
+    world.run_for(1)
+    assert fates == ["shed", "done"]
+    call.result()
+
+
+@pytest.mark.parametrize("after_s", [0.001, 0.1], ids=["before the refusal", "after it"])
+def test_a_refusal_is_not_final_if_the_other_link_is_lost(world, nodes, after_s):
+    link = links(nodes, "a/1", "b/1")[1]
+    link.swallowed = True
+    world.after(after_s, link.reset)
+    call, fates = write_to_a_node_that_sheds_one(nodes)
+    call.result()
+    assert fates == ["shed", "done"]

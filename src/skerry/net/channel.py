@@ -19,7 +19,14 @@ from skerry.net.link import MAX_FRAME_BYTES, Link
 from skerry.net.link_clock import LinkClock, Seconds, Term
 from skerry.net.topology import Identity
 from skerry.runtime import Clock
-from skerry.runtime.errors import OutcomeUnknown, Overloaded, PackedError, TooLarge, Unavailable
+from skerry.runtime.errors import (
+    OutcomeUnknown,
+    Overloaded,
+    PackedError,
+    SkerryError,
+    TooLarge,
+    Unavailable,
+)
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -95,6 +102,7 @@ class Call(Generic[Reply]):
         self.is_sent = self.is_urgent = False
         self.origin: Identity | None = None
         self.channels: tuple[Channel, ...] = ()
+        self.refusals = 0
         self.answer: asyncio.Future[Reply] = loop.create_future()
         # A group call waits on this, for whichever of its attempts ends first.
         self.alert: asyncio.Future[None] | None = None
@@ -111,6 +119,10 @@ class Call(Generic[Reply]):
     def give_up(self, reason: str = "did not answer in time") -> None:
         kind = OutcomeUnknown if self.is_sent else Unavailable
         self.fail(kind(f"{self.target} {reason}."))
+
+    def give_up_if_unheld(self, reason: str) -> None:
+        if not any(self.id in channel.calls for channel in self.channels):
+            self.give_up(reason)
 
     def succeed(self, reply: Reply) -> None:
         self.forget()
@@ -253,8 +265,16 @@ class Channel:
         self._on_change(self)
         calls, self.calls = self.calls, {}
         for call in calls.values():
-            if not any(call.id in channel.calls for channel in call.channels):
-                call.give_up(reason)
+            call.give_up_if_unheld(reason)
+
+    def _take_error(self, call: Call[Any], error: SkerryError) -> None:
+        """The other copy of a call with effects may yet be served, until it is refused too."""
+        call.refusals += 1
+        is_final = call.deadline == math.inf or call.refusals == len(call.channels)
+        if is_final or isinstance(error, OutcomeUnknown):
+            return call.fail(error)
+        del self.calls[call.id]
+        call.give_up_if_unheld("answered only one copy of the request")
 
     def _receive(self, frame: bytes) -> None:
         self._heard_at = now = self._clock.monotonic()
@@ -283,6 +303,6 @@ class Channel:
                 if kind == REPLY:
                     call.succeed(call.method.decode_reply(envelope.body))
                 else:
-                    call.fail(_decode_error(envelope.body).unpack())
+                    self._take_error(call, _decode_error(envelope.body).unpack())
             except (*MALFORMED, TypeError) as error:
                 call.give_up(f"sent an answer that this version cannot read ({error})")

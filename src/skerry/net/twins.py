@@ -2,7 +2,8 @@
 
 TCP takes a round trip and 200 ms to replace a lost packet, so an urgent call is sent twice. Both
 copies go between the same two processes and arrive together, so the second wakes nobody. Only
-calls that are safe to repeat are sent so: forgetting one here costs work, never a right answer.
+calls that are safe to repeat are sent so, and a caller believes the refusal of one with effects
+only when it has come on both links. So forgetting a call here costs work, never a right answer.
 """
 
 from typing import Any
