@@ -5,9 +5,10 @@ from collections import deque
 import pytest
 
 from skerry.models.quota import NOTHING, Appointment, Era, Ledger
+from skerry.models.size import Size
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Books, Ledgers, read_ledger
-from skerry.quota.notes import Ask, Count, Envelope, Recount
+from skerry.quota.notes import Ask, Count, Envelope, Notice, Pay, Recount, Statement
 from skerry.quota.policy import Policy
 from skerry.quota.rights import read_rights
 from skerry.quota.step import Site, Step
@@ -187,6 +188,45 @@ def test_site_that_is_restored_from_before_it_had_a_reserve_gets_it_back(play):
     play.restore_empty("a")
     play.remind()
     assert play.rights("a").reserve == ONE
+
+
+def notice(minted):
+    return Notice(9, 0, minted, NOTHING, NOTHING, 0, True, False)
+
+
+@pytest.mark.parametrize(("sender", "idle"), [(LEDGER, ONE), ("b", NOTHING), ("region-9", NOTHING)])
+def test_only_the_ledger_may_mint(play, sender, idle):
+    play.tell(sender, "a", notice(ONE))
+    assert play.rights("a").idle == idle
+
+
+@pytest.mark.parametrize(("sender", "idle"), [("b", ONE), (LEDGER, NOTHING), ("z", NOTHING)])
+def test_only_a_site_on_the_map_may_pay(play, sender, idle):
+    play.tell(sender, "a", Pay(ONE, 0, 0))
+    assert play.rights("a").idle == idle
+
+
+@pytest.mark.parametrize("amount", [Size(cores=-4), Size(cores=2**63)], ids=["negative", "huge"])
+@pytest.mark.parametrize(
+    ("sender", "receiver", "make_note"),
+    [
+        (LEDGER, "a", notice),
+        ("b", "a", lambda amount: Pay(amount, 0, 0)),
+        ("b", "a", lambda amount: Ask("b", 0, amount, amount)),
+        ("b", "a", lambda amount: Count(1, 0, amount)),
+        ("b", LEDGER, lambda amount: Ask("b", 0, amount, amount)),
+        ("b", LEDGER, lambda amount: Count(1, 0, amount)),
+        ("a", LEDGER, lambda amount: Statement(0, ONE, amount, NOTHING, [], False, False)),
+    ],
+)
+def test_nonsense_makes_and_loses_no_right(play, sender, receiver, make_note, amount):
+    play.mint("a")
+    play.tell(sender, receiver, make_note(amount))
+    play.deliver()
+    idle = [play.rights(site).idle for site in "abc"]
+    assert all(each.covers(NOTHING) for each in idle)
+    assert sum(idle, NOTHING) == play.ledger.out
+    assert ONE.covers(play.ledger.out)
 
 
 def test_region_whose_sites_are_all_retired_has_the_centre_for_its_hub():

@@ -181,7 +181,7 @@ def test_cut_of_a_site_with_no_server_leaves_over_half_of_the_spare_quota(fleet,
     remove(tenant, settle_at(tenant, NEAR))
     settle_at(tenant, "site-009")
     fleet.cut(cut)
-    tenant.at(FAR).launch(1, FAR, min_count=28).expect(202)
+    tenant.at(FAR).launch(1, FAR, min_count=30).expect(202)
 
 
 def test_cut_centre_does_not_pay_its_rights_away(fleet):
