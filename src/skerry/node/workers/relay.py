@@ -99,7 +99,7 @@ class RelayedRpc(Rpc):
         self.name, self.site, self.group = identity.name, identity.site, group_of(identity.name)
         self._ask = questions.ask
 
-    serve = serve_promptly = receive = keep_direct = on_disconnect = _leave_to_the_node
+    serve = serve_promptly = receive = on_disconnect = _leave_to_the_node
 
     def is_connected(self, member: str) -> bool:
         return True
