@@ -65,20 +65,22 @@ def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet
     # Or it would be answered by the collector, which has the rows first.
     near = [node.name for node in fleet.nodes("region-01")]
     fleet.world.internet.partition([f"{READERS[-1]}/node-1"], near)
-    acknowledged, worst_ms = burst(fleet, is_distinct=True), 0
+    acknowledged, strict_answers = burst(fleet, is_distinct=True), []
     for number in range(15):
         fleet.tenant.at(SITE).launch(name=f"other-{number}").expect(202)
         fleet.world.run_for(1)
         for at in READERS:
             assert age_ms(fleet.tenant, at) <= BOUND_MS
             assert count(fleet.tenant, at) >= number - 2
+        began = fleet.world.now
+        strict = fleet.admin.at(READERS[-1]).list("all_tenants=1&complete=true&name=first")
         reply = fleet.heavy.at(READERS[-1]).list("freshness=true&limit=1").expect(200, 503)
         for newest in reply.json.get("servers", ()):
             missed = [at for at in acknowledged.values() if at > acknowledged[newest["name"]]]
             assert all(at >= fleet.world.now - newest["skerry:age_ms"] / 1000 for at in missed)
-            worst_ms = max(worst_ms, newest["skerry:age_ms"])
-    assert worst_ms > BOUND_MS
-    fleet.admin.at(READERS[-1]).list("all_tenants=1&complete=true&name=first").expect(503)
+            if newest["skerry:age_ms"] - 1000 * (fleet.world.now - began) > BOUND_MS:
+                strict_answers.append(strict.status)
+    assert set(strict_answers) == {503}
     fleet.world.run_for(120)
     for at in READERS:
         assert count(fleet.heavy, at) == SERVERS + 1
