@@ -219,7 +219,7 @@ class Records:
         else:
             del self.claims[claim.host][claim.server_id]
         site = self._touched_site = self.hosts[claim.host].site
-        if self._is_rewinding and before and before.tombstone:
+        if self._is_rewinding and before and before.tombstone and after is None:
             self._forgotten_tombstones.add((claim.host, claim.server_id))
         is_forgotten = (claim.host, claim.server_id) in self._forgotten_tombstones
         if after and after.unknown and not (is_forgotten or after.server_id in self.rewound_at):

@@ -1,6 +1,8 @@
 """What an admin does meanwhile: limits, reserves, fencing hosts and editing the directory."""
 
 import random
+from collections.abc import Callable
+from functools import partial
 
 from simulation.checks import Violation
 from simulation.checks.answers import is_refusal
@@ -25,6 +27,7 @@ class Admins:
         """`scale` multiplies the limits."""
         self._load, self._chance, self._admin = load, load.chance, load.fleet.admin
         self._records, self._project_ids, self._scale = records, project_ids, scale
+        self._first_sites = list(load.fleet.sites)
         # Flavors' ids, by their names, which several creates compete for.
         self._made: dict[str, str] = {}
         self._refused: set[str] = set()
@@ -75,8 +78,16 @@ class Admins:
     def _send_limits(self, admin: Client, project_id: str) -> Pending[Reply]:
         limits = _random_limits(self._chance, self._scale)
         pending = admin.begin_set_limits(project_id, **limits)
-        # It is refused if it is below the project's reserves.
-        return self._follow_setting(admin, project_id, limits, pending, (200, 409))
+        check = partial(self._check_conflict, project_id, limits)
+        return self._follow_setting(admin, project_id, limits, pending, (200, 409), check)
+
+    def _check_conflict(self, project_id: str, limits: dict[str, int], began: float) -> None:
+        """Only a limit below the project's reserves may be refused."""
+        most_reserved, sites = self._records.limits.most_reserved, self._first_sites
+        for unit, limit in limits.items():
+            if 0 <= limit < sum(most_reserved(project_id, site, unit, began) for site in sites):
+                return
+        raise Violation("only documented answers", f"{limits} for {project_id} got 409")
 
     def _reserve(self) -> None:
         chance, admin = self._chance, self._load.somewhere(self._admin)
@@ -98,11 +109,14 @@ class Admins:
         amounts: dict[str, int],
         pending: Pending[Reply],
         statuses: tuple[int, ...],
+        check_conflict: Callable[[float], None] = lambda _: None,
     ) -> Pending[Reply]:
         known = self._records.limits
         setting = known.sent(key, amounts)
 
-        def judge(_: float, reply: Reply) -> None:
+        def judge(began: float, reply: Reply) -> None:
+            if reply.status == 409:
+                check_conflict(began)
             if reply.status < 300:
                 known.acknowledged(key, setting)
             elif is_refusal(reply):
