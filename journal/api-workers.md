@@ -1,0 +1,50 @@
+# API workers
+
+## The problem
+
+A site used one core for each replica, however large its machines. A status call costs about 0.09 ms when hot, a launch with its
+delete 1.25 ms, and a page over 1 ms, so the fleet's peak needs five to nine cores at the one site that a flash crowd or a failover
+picks. Version 0.3.0 held 400 to 740 launches a second of that mix. Only about a third of the work has to be done by a replica.
+
+## Options
+
+A throwaway prototype came first. It met no fault, and answered these questions.
+
+| option | result |
+|---|---|
+| Workers that ask their replica for each row | It leaves the replica most of a read's cost, and listings and revocation need a feed anyway. |
+| Workers that read a shared LMDB file | No faster than a copy, and it needs the feed too. |
+| Workers with a copy that the replica feeds | 11,400 to 13,400 reads a core, and 30 µs a read at the replica in place of 130. Chosen. |
+| Workers that always run | A quiet site used 25% more CPU, so they run only while a node is busy. |
+
+These were weighed on paper.
+
+| option | why, or why not |
+|---|---|
+| Push each applied entry to every worker | The replica would queue for a slow worker, and need a bound and a policy for it. A worker pulls instead, and its queue is a place in the log that the replica keeps anyway. |
+| Copy the whole state at once for a new worker | That stops the replica for as long as the site is large. The keys are sent a piece at a time while they change, and the log is played over them. The same path serves a worker that is behind a snapshot. |
+| Copy only the tables that the API reads | A handler that later read another table would find it empty, and say 404. Following every table is about a sixth of a worker's time. |
+| Give each worker the node's certificate | Every peer would see up to seven times the links, under one name. The node makes the calls instead. |
+| `SO_REUSEPORT` | The kernel deals connections to a frozen worker too, resets those queued at one that stops, and knows nothing of load. The node accepts them and passes the descriptors. |
+| Move open connections by their descriptors | It cannot move TLS. `Connection: close` moves both kinds, and clients already meet it at every restart. |
+| Ask the node for a turn for every request | Reads cost the node nearly nothing, and its queue cannot see a worker's full loop. Only writes take its turns. |
+| Run logins in workers | They would need the signing key, and each would count wrong passwords alone. |
+
+## One rule gives the same answers
+
+We began with a list of things that could differ between processes: revocations, a deleted flavor, the fleet map, notes of forwarded
+writes. Each could have had a mechanism. One rule covers them all: a request waits for one exchange with the node that began after it
+arrived. It costs a status call a second wait of about a millisecond, which we chose over a fast path that would have had to check the token twice.
+
+To learn what else differed, we ran the API, compute, quota and monitoring tests, and those of polls and cut sites, with two workers on every node,
+each request sent to a random process. Of 1,070, ten failed. Nine count something that each process has for itself, such as log lines
+a second or reads of a canvass, or patch the node's own process. In the tenth, a worker's audit entry lacked the name of a user who had been created
+a moment before, since it makes the entry at once and a node makes it up to five seconds later. The entry has the user's id.
+
+## What went wrong
+
+- Workers died after ten idle seconds. `self._heard_at += await ...` reads the old value before it waits.
+- Workers first used the node's rule for turns, whose marker passes through the leader. With the leader at a full core, they refused a fifth
+  of all reads while they used half a core each. Their marker now passes only through their own loop.
+- The planted bug that keeps a forwarded write to one worker survived 200 seeds, because simulated tenants seldom listed at the endpoint of their last
+  launch. Where there are workers they now do so after every launch, and the second seed catches it.
