@@ -48,3 +48,16 @@ a moment before, since it makes the entry at once and a node makes it up to five
   of all reads while they used half a core each. Their marker now passes only through their own loop.
 - The planted bug that keeps a forwarded write to one worker survived 200 seeds, because simulated tenants seldom listed at the endpoint of their last
   launch. Where there are workers they now do so after every launch, and the second seed catches it.
+
+## What a site then carries
+
+The [figures](../docs/performance.md#one-site-at-the-fleets-peak) are from a slow machine. Workers doubled what the site can serve, from about 550 launches a second with their reads to
+about 1,150, and missed the target of 2,000. On a faster but shared machine, one run at `88bd600` was offered 2,000 and served 1,614, with a profiler attached.
+
+In every run the limit was the leader's one core, while the followers used about half of theirs and the workers had room. The leader's profile is flat. Of its loop's samples at
+1,000 launches a second, a third are transactions, a quarter are Raft and applying the log, about a tenth are the pipes to its four workers, and most of the rest is receiving and answering forwarded writes.
+It also uses 0.9 of a core at only 600 a second, so much of its cost is for each message and not for each launch.
+
+A node's workers now share one confirmation of reads every 2 ms, which should spare the leader messages. We could not show the gain: the machine was so loaded
+that three runs in a row served 1,058 without it, 930 with it, and 1,398 with it and a worker's batches 4 ms apart. That slower pace is the next thing to try on a quiet machine.
+After it come sending a node's forwarded writes as one message, and keeping clients away from the node that leads.
