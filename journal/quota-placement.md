@@ -133,7 +133,7 @@ That is one run of each, on ten simulated sites of whole nodes.
 - **At 300 sites, 1.25% of the stated load's launches wait beyond their region,** so its p99 is 59 and not under 42. They are bursts, tight quotas and first launches in a region, in
   that order. A small tenant gives too few launches to learn its odds from. A site could learn a prior from all of its tenants, which is not tried: the model runs each tenant alone.
 - The family's mean p99 at 300 sites is 104 to 112, and p99.9 passed 250 in two of those 27 runs.
-- One-site tenants waited on over 0.5% of launches in six of 48 runs. On the tuning seeds, most such waits were a project's very first launch.
+- One-site tenants waited on over 0.5% of launches in at least six of 48 runs. On the tuning seeds, most such waits were a project's very first launch.
 - The busiest site has 3 to 4 times the mean site's notes on the stated load, and up to 14 times on the family.
 - The longest step was 8 ms, for 300 sites and for 1,000. A new centre still greets all of its peers in one step, and a census asks all holders in one.
-- On `full` at 300 sites (seed 201, 60 s timed), the p99 of a refusal was 2,594 ms. On the stated load it was 320 to 690.
+- On `full` at 300 sites (seed 201, 60 s timed), the p99 of a refusal was 2,594 ms, and 2,470 before this tuning. It is not diagnosed. On the stated load it was 320 to 690.
