@@ -28,6 +28,7 @@ from skerry.store.operations import download_backup
 log = logging.getLogger(__name__)
 
 RETRY_S = 0.3
+PIN_ROUNDS = 4
 # The audit needs this many.
 FEWEST_SITES = 3
 
@@ -121,13 +122,18 @@ class Repairs:
             lambda _: download_backup(crew.rpc.runtime, crew.rpc, group)
         )
         # A region must not forget where these went, and pin them elsewhere afterwards.
-        pin_groups = self._pin_groups if group in self._fleet.regions else lambda: None
-        pin_groups()
+        yield from self._scatter_groups(group)
         yield self._chance.uniform(0, 5)
         yield from self._spare_disks(self._targets[group])
         yield from self._going_back(group, began, backups.restore, backup, even_if_serving=True)
+        yield from self._scatter_groups(group)
         yield from self._release(group)
-        pin_groups()
+
+    def _scatter_groups(self, restored: str) -> Steps:
+        """Several times, as most launches in a storm are refused."""
+        for _ in range(PIN_ROUNDS if restored in self._fleet.regions else 0):
+            self._pin_groups()
+            yield self._chance.uniform(0, 1)
 
     def _going_back(
         self, group: str, since: float, command: Command, *arguments: Any, **options: Any
