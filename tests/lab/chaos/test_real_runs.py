@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from skerry.cli.chaos import chaos
 from skerry.lab.chaos.checks.verdict import check_history
-from skerry.lab.chaos.driver import Driver
+from skerry.lab.chaos.driver import FIRST_FAMILY_TENANT, RESERVING_TENANT, Driver
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.recorder import Order
 from skerry.lab.chaos.run import SETTLE_S, Plan, run_chaos, under_load
@@ -18,6 +18,11 @@ SMALL = {"hosts": 4, "host_size": (64, 262144, 1000)}
 COUNT_TIMEOUTS_FROM_ARRIVAL = """
 from skerry.net.link_clock import LinkClock
 LinkClock.deadline_of = lambda clock, term, now: now + term.within_s
+"""
+OVERLOOK_REVOCATIONS = """
+from skerry.mapper import Reader
+get = Reader.get
+Reader.get = lambda r, kind, *key: None if kind.__name__ == "Revocation" else get(r, kind, *key)
 """
 
 
@@ -110,6 +115,23 @@ def test_a_call_that_lands_after_its_504_and_a_later_change_is_caught(
     assert set(verdict.findings.broken) == ({"linearizability"} if is_planted else set()), str(
         verdict
     )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_planted", [False, True], ids=["as shipped", "with no revocations"])
+def test_a_load_of_the_family_a_reserve_and_tokens_are_checked_through_a_cut(
+    make_real_fleet, tmp_path, monkeypatch, is_planted
+):
+    with monkeypatch.context() as at_start:
+        if is_planted:
+            (tmp_path / "sitecustomize.py").write_text(OVERLOOK_REVOCATIONS)
+            at_start.setenv("PYTHONPATH", str(tmp_path))
+        lab = make_real_fleet(hosts=4, host_size=(640, 2621440, 10000)).lab
+    plan = Plan(1, seconds=5, load=0.2, fullness=0.05, kind="full", faults=("cut",))
+    verdict = run_chaos(lab.folder.path, tmp_path / "history", plan)
+    assert any(FIRST_FAMILY_TENANT <= n < RESERVING_TENANT for n in verdict.run.projects.values())
+    assert verdict.findings.checked["reserves"] > 0
+    assert set(verdict.findings.broken) == ({"tokens"} if is_planted else set()), str(verdict)
 
 
 @pytest.mark.slow
