@@ -1,4 +1,30 @@
-# The final check: faults under the full peak
+# The final check
+
+## The check of 0.4.0
+
+Quota, the network, listings and the API's processes were all rewritten for 0.4.0, so the promises were listed afresh.
+[Guarantees](../docs/guarantees.md#what-checks-each-promise) has the result. The chaos run had four gaps.
+
+| gap | what closed it |
+|---|---|
+| It sent only the stated load, in which RAM never binds alone. | `--kind` records a load of the family beside it, and the quota checks count RAM. Its VMs are not resized, and its quotas are read at the end but not refilled. |
+| No tenant had a reserve. | One has a reserve at every site, and wants far more at two of them. Each site is charged the larger of its use and its reserve. A launch that surely fits the reserve may get neither 403 nor 503. |
+| Workers failed in one local fault of ten, so a short run could have none, and nothing said so. | They have a deck of their own, and the report counts them. |
+| No token was ever revoked, though workers now check tokens against a copy. | A token is revoked twice a second, and tried at once at the same endpoint. |
+
+Running `skerry bench --kind` beside the faults was the other way to close the first. But the bench counts a false 403 or 503 as a
+failure and not as a wrong answer, and its guests would have turned off the check of 409s.
+
+One wrong answer was fixed in the product. An endpoint that had seen a server gone hid it for 5 s more after a restore had brought it back (`fleet` seed 88001131).
+Its note now carries the home's revision, and yields to a later index.
+
+Two rules of the checker were wrong, and became gentler:
+
+- Seed 610004 reported two searches at a cut site that got 503. Each sought a name that no VM had, which is the documented refusal. The rule
+  had excused that only if the tenant had no VM at all at the site. It now asks for a VM of that name.
+- `kill_workers` ends by killing or freezing the leader, and both were timed as deaths. A freeze is now timed as a freeze, which has no limit of 1 s.
+
+## The check of 0.3.0: faults under the full peak
 
 Three runs of one schedule, each made once with seed 662041, by checkers that wrote none of Skerry. A fourth never started, so **no commit after `cfcbcf8` has been checked at the peak.**
 A fifth, at a third of the peak on one machine, failed.
@@ -219,7 +245,7 @@ because they ended during the cut. All were sent in the 4 s before it began, so 
 
 ### What it shows
 
-C is a fair test of [the promises of time](../docs/guarantees.md#time-and-answers), which have asked for idle cores since they were written. No machine of the system was under 10% idle in any second,
+C is a fair test of [the promises of time](../docs/guarantees.md#time), which have asked for idle cores since they were written. No machine of the system was under 10% idle in any second,
 and the probe's 50 ms sleep was never over 14 ms late. Its limits:
 
 - The documents give no figure for "idle". C broke nothing at 40-66%, `4acd5b0` had 7 violations at 20-38%, and B failed at 6-28%. The commits differ, so these do not locate a threshold.
@@ -388,3 +414,35 @@ Nothing was lost or exceeded. Writes resumed within 0.66 s of a leader's death, 
   sites, shedding on a node that is short of CPU, and a load that slices its largest tenants.
 
 Its schedule was never committed, and did not wait for a replica to recover. This one skips a fault that would leave no healthy majority.
+
+## The figures that 0.3.0 published
+
+The campaign is `python -m skerry.lab.chaos.campaign --first-seed 57000`, five runs at once on a 32-core virtual
+machine. Each of the twenty has six sites in two regions, 1% loss and five minutes of faults; five have five replicas. Each peak is one
+run of [`verification/peak`](../verification/peak/README.md), with the same seeds: 300 sites on 8-core machines, and five minutes of faults.
+
+| | The campaign | The peak on 40 machines | On 20 | On 20 that also sent the load |
+|---|---|---|---|---|
+| Commit | `5c452f6` | `cfcbcf8` | `c4a3c14` | `c4a3c14` |
+| The machines' idle CPU | | 40-66% | 6-28% | 5-21% |
+| Calls; faults | 4,280,631; 595 | 12,334,843; 1,036 | 11,458,367; 1,027 | 11,688,135; 1,016 |
+| Writes lost, limits exceeded, histories not linearizable | 0 | 0 | 0 | 0 |
+| Rows missing from listings | 0 | 0 | 22 | 1 |
+| Calls that failed, were late, or named a healthy site, with no fault to excuse them | 0 | 0 | **111,152** | **1,782,420** |
+| Writes resumed after a leader was killed, at worst | 0.20 s, of 111 | 0.77 s, of 189 | **4.5 s** | **8.7 s** |
+| After a leader was frozen | 0.79 s, of 41 | 0.92 s, of 114 | 3.2 s | 13.4 s |
+| Listings whole after 15 sites healed | | 1.9 s | **not in 10 s** | **not in 10 s** |
+
+**The check passes on forty machines, and fails on twenty, which ran out of CPU.** Forty were chosen after those two failures. The 23 missing rows are almost surely false alarms,
+and the checker's rule was then corrected. Most of the last column's failures are one load generator's collapse.
+
+No later commit has been checked at the peak, as the machines could not be had. At `5c452f6`, a third of the peak on one 32-core machine, 2% idle, had 299 faults and 3,914,302 calls.
+Nothing was lost, exceeded or missing, and every history was linearizable, but **159,225 calls failed or were late**, and writes took up to 3.4 s to resume.
+
+The promises of time need idle cores. Where the limit lies between the first two peaks is not known: 0.2.0 had 7 failed calls at 20-38% idle. With ten runnable processes to a core, answers stay right, but in seven runs
+resuming took up to 2.4 s. A launch that got no answer may land at any later time; the checker then repeats its ending.
+
+On nine virtual machines, with one replica of a site on each, 31 power cuts in five minutes (single
+machines, whole sites, and all nine) broke no check in 267,274 calls. A build without the log's sync,
+run beside it, failed *nothing acknowledged is lost* 1,107 times. The hypervisors' records were not
+checked. [Separate machines](separate-machines.md) has the commands.
