@@ -26,10 +26,11 @@ and the options that lost are in [experiments/](../experiments).
 
 - [Paying directly: why the ledger left the launch's path](quota-direct-payments.md)
 - [Eras: keeping a limit exact while sites pay each other](quota-eras.md)
+- [Where spare rights rest, and whom a short site asks](quota-placement.md)
 - [Reserves, and quota as seen during a cut](reserves-and-use-in-a-cut.md)
 - [The shape of the escrow](quota-escrow.md). *Superseded by [direct payments](quota-direct-payments.md).*
 - [Overlapping quota polls](overlapping-polls.md). *Superseded by [direct payments](quota-direct-payments.md).*
-- [Where idle rights sit](quota-policy.md). *Superseded, as there are no pools now.*
+- [Where idle rights sit](quota-policy.md). *Superseded by [the new placement](quota-placement.md).*
 
 ## Compute
 
@@ -71,6 +72,7 @@ and the options that lost are in [experiments/](../experiments).
 - [No call may stall a node](bounded-work.md)
 - [One way across the WAN](one-way-across.md)
 - [Forwarding between sites](forwarding.md). *Superseded by [one way across](one-way-across.md).*
+- [API workers](api-workers.md)
 - [A cheaper leader](cheaper-leader.md)
 - [One hot site: 2,000 launches a second on one core](hot-site.md). *From before a node had workers, or a leader paced its commits.*
 - [Where a node's CPU goes](wake-ups.md)

@@ -174,3 +174,25 @@ The `--large` figures are from before vouching was modelled, when only voters st
 
 Seventeen variants each take one rule away, and each ends in a violation.
 [The journal](recovery-model.md) lists them.
+
+## Listings
+
+On real processes a page of the peak's mix costs 1.4 and 1.6 ms of CPU, endpoint and index together: two runs of
+`python -m experiments.listing.on_and_off --seconds 50` in a lab of 20 sites with 1% loss, on the same machine.
+
+What one index node spends on finding and packing a page of 100, without rendering it, from one run of
+`python -m experiments.listing.page_cost`. The index takes 260 MB, and a rendered page about 9 kB on the wire.
+
+| Page | First time | Afterwards |
+|---|---|---|
+| Project of 200 servers | 0.3 ms | 0.1 ms |
+| Project of 44,000: first page, or a deep one | 0.2 ms | 0.1 ms |
+| The same, sorted by name | 139 ms | 0.1 ms |
+| The same, one name / a pattern / a rare status | 18 / 6 / 6 ms | 1 / 3 / 6 ms |
+| The same, one host | 34 ms | 34 ms |
+| Every project: first page / a deep one | 739 / 0.1 ms | 0.1 ms |
+| Every project, one name | 129 ms | 6 ms |
+
+An unfiltered page costs the same in any project. A filter that matches little reads the whole
+project, in turns of a few milliseconds (3.5 ms at most here), so that the node's other work goes
+on. The longest single stall is loading a whole site: 29 ms for 18,500 servers.
