@@ -59,5 +59,6 @@ In every run the limit was the leader's one core, while the followers used about
 It also uses 0.9 of a core at only 600 a second, so much of its cost is for each message and not for each launch.
 
 A node's workers now share one confirmation of reads every 2 ms, which should spare the leader messages. We could not show the gain: the machine was so loaded
-that three runs in a row served 1,058 without it, 930 with it, and 1,398 with it and a worker's batches 4 ms apart. That slower pace is the next thing to try on a quiet machine.
-After it come sending a node's forwarded writes as one message, and keeping clients away from the node that leads.
+that three runs in a row served 1,058 without it, 930 with it, and 1,398 with it and a worker's batches 4 ms apart. One more pair, at 800 a second, had a launch p99 of 416 ms at 2 ms and 137 ms at 4 ms, but
+the machine itself ran a fixed loop 65% slower in the first, and the leader was nearly full in both. So the pace stays at 2 ms.
+The next things to try are sending a node's forwarded writes as one message, and keeping clients away from the node that leads.
