@@ -16,6 +16,11 @@ def host_named(reader: Reader, name: str) -> Host:
     return host
 
 
+def is_unheard(reader: Reader, host: str) -> bool:
+    """Whether the site was restored, and the host has yet to say which guests it has."""
+    return host_named(reader, host).reconciled_restore < reader.restored_at
+
+
 def claim_on(reader: Reader, host: str, server_id: str) -> Claim:
     claim = reader.get(Claim, host, server_id)
     assert claim is not None, f"{server_id} has no claim on {host}"

@@ -177,13 +177,17 @@ class Progress:
         tx.delete(UnconfirmedResize(server_id=server.id))
         server = _entering(server, STEPS["revert"])
         if move.source == move.target:
+            # A restore may have forgotten a confirmation, which freed the old flavor's quota.
+            is_old = claims.claim_on(tx, move.source, server.id).instructed_at < tx.restored_at
+            if is_old and server.charge != move.new_flavor.size:
+                self._quota.require_covered(tx, server.project_id)
             return _restart_at_source(tx, server, move)
         return _instruct(tx, server, claims.claim_on(tx, move.target, server.id), "absent")
 
     def keep_only(
         self, tx: Transaction, server: Server, kept: Claim, flavor: ServerFlavor
     ) -> Server:
-        """End an unconfirmed move with no instruction, as its other copy is found to be gone."""
+        """End a move with no instruction, as its other copy is found to be gone."""
         assert kept.guest is not None
         tx.delete(UnconfirmedResize(server_id=server.id))
         for claim in claims.claims_of(tx, server):
@@ -191,7 +195,8 @@ class Progress:
                 claims.release(tx, claim)
         server = self._end_move(tx, replace(server, power=kept.guest.power), kept.host, flavor)
         # Its guest may be larger than the record says.
-        claims.reserve(tx, claims.claim_on(tx, kept.host, server.id), kept.reserved)
+        at_most = replace(kept.guest, shape=kept.reserved)
+        claims.cover(tx, claims.claim_on(tx, kept.host, server.id), at_most)
         return server
 
     # Carrying them on.
@@ -211,7 +216,7 @@ class Progress:
             if report.error is None:
                 self.save(tx, self.succeeded(tx, server, claim))
             else:
-                self.save(tx, self._failed(tx, server, claim, report.power, report.error))
+                self.save(tx, self.failed(tx, server, claim, report.power, report.error))
 
     def succeeded(self, tx: Transaction, server: Server, claim: Claim) -> Server:
         assert claim.guest is not None
@@ -238,11 +243,18 @@ class Progress:
 
     def require_quota(self, tx: Transaction, server: Server, host: str) -> None:
         """For an action that may boot a guest which is gone, or make one larger."""
-        is_unheard = claims.host_named(tx, host).reconciled_restore < tx.restored_at
+        is_unheard = claims.is_unheard(tx, host)
         claim = tx.get(Claim, host, server.id)
         is_whole = claim and claim.guest and claim.guest.shape.covers(server.flavor.shape)
         if is_unheard or server.power == "absent" or (server.status == "ERROR" and not is_whole):
             self._quota.require_covered(tx, server.project_id)
+
+    def hold_unknown(self, tx: Transaction, host: str, guest: Guest) -> None:
+        claim = Claim(
+            host=host, server_id=guest.server_id, reserved=guest.shape, guest=guest, unknown=True
+        )
+        claims.hold(tx, claims.host_named(tx, host), claim)
+        self._quota.charge(tx, guest.project_id, guest.size)
 
     def release_unknown(self, tx: Transaction, claim: Claim) -> None:
         guest = claim.guest
@@ -264,7 +276,7 @@ class Progress:
             return self._end_move(tx, server, move.target, move.new_flavor)
         return _restart_at_source(tx, server, move)
 
-    def _failed(
+    def failed(
         self, tx: Transaction, server: Server, claim: Claim, power: Power, error: str
     ) -> Server:
         move = server.move
@@ -316,6 +328,9 @@ class Progress:
     def _next_host(self, tx: Transaction, server: Server, flavor: ServerFlavor) -> Host | None:
         if server.host_was_named or len(server.failed_hosts) >= MAX_HOSTS_TRIED:
             return None
+        if claims.is_unheard(tx, server.failed_hosts[-1]):
+            # The task came with a backup, and its quota may have been spent again since.
+            return None
         try:
             return self._scheduler.choose(tx, _need(server, flavor, None))
         except NoCapacity:
@@ -333,7 +348,7 @@ class Progress:
             return self._removed(tx, server, claim)
         is_new_there = server.task in (*_BOOTING, ARRIVING)
         power: Power = "absent" if is_new_there else server.power
-        return self._failed(tx, server, claim, power, "Its host was fenced.")
+        return self.failed(tx, server, claim, power, "Its host was fenced.")
 
 
 def in_error(tx: Transaction, server: Server, message: str) -> Server:

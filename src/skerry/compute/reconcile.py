@@ -9,16 +9,20 @@ match, and whatever they occupy is claimed so that it is not sold again.
 from skerry.compute import addresses, claims, hosts
 from skerry.compute.lifecycle import ARRIVING, DELETING, STATUS_AT_REST, STEPS
 from skerry.compute.progress import Progress, in_error, is_awaited
+from skerry.compute.restored_tasks import hold_back
 from skerry.compute.settings import settings_of
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Address, Claim, Guest
 from skerry.models.servers import Move, Server
-from skerry.quota import SiteQuota
 
 NO_GUEST = "Its host no longer has its guest. Rebuild or delete it."
 
 # A server's id, and the guest that was found for it.
 Pair = tuple[str, Guest | None]
+
+
+def _is_newer(guest: Guest | None, claim: Claim) -> bool:
+    return guest is not None and guest.generation > (claim.guest.generation if claim.guest else 0)
 
 
 def to_compare(reader: Reader, host: str, guests: list[Guest]) -> list[Pair]:
@@ -43,8 +47,8 @@ def put_off(reader: Reader, host: str, guests: list[Guest]) -> list[str]:
 
 
 class Reconciler:
-    def __init__(self, quota: SiteQuota, progress: Progress) -> None:
-        self._quota, self._progress = quota, progress
+    def __init__(self, progress: Progress) -> None:
+        self._progress = progress
 
     def reconcile(
         self, tx: Transaction, host: str, pairs: list[Pair], up_to: int
@@ -68,8 +72,8 @@ class Reconciler:
 
     def _check(self, tx: Transaction, claim: Claim, guest: Guest | None) -> bool:
         """Whether the claim's instruction is still to be carried out."""
-        is_newer = guest and guest.generation > (claim.guest.generation if claim.guest else 0)
         if claim.tombstone:
+            is_newer = _is_newer(guest, claim)
             if guest and is_newer:
                 claims.clear_tombstone(tx, claim)
                 self._adopt(tx, claim.host, guest)
@@ -80,6 +84,13 @@ class Reconciler:
             return guest is not None and claim.is_removal
         server = tx.get(Server, claim.server_id)
         assert server is not None, f"the claim of {claim.server_id} outlived it"
+        is_first = claims.is_unheard(tx, claim.host)
+        if is_first and server.task != DELETING:
+            server = hold_back(tx, self._progress, server, claim, guest)
+            if (remaining := tx.get(Claim, claim.host, server.id)) is None:
+                return False
+            claim = remaining
+        is_newer = _is_newer(guest, claim)
         if (move := server.move) and server.task is None:
             # Or a confirmation, which also comes by itself, could destroy the only guest.
             if guest is None and move.source != move.target:
@@ -89,17 +100,16 @@ class Reconciler:
                 return False
             if move.source == move.target and (guest is None or is_newer):
                 server = self._end_at_source(tx, server, move, claim, guest)
-        elif move and server.task in (STEPS["resize"].task, ARRIVING):
+        elif move and server.task in (STEPS["resize"].task, ARRIVING, STEPS["revert"].task):
             # Or the move would stop a guest that has gone on living here, and boot another.
             if claim.host == move.source and is_newer:
                 server = self._end_at_source(tx, server, move, claim, guest)
-            elif claim.host != move.source and claim.guest and guest is None:
+            elif claim.host != move.source and server.task == ARRIVING and guest is None:
                 source = claims.claim_on(tx, move.source, server.id)
-                if claims.host_named(tx, source.host).reconciled_restore < tx.restored_at:
+                if claims.is_unheard(tx, source.host):
                     self._leave_again(tx, server, claim, source)
                     return False
         host = claims.host_named(tx, claim.host)
-        is_first = host.reconciled_restore < tx.restored_at
         if is_first and guest is None and not (server.move or claim.is_removal):
             # It may have been deleted since the backup, and its room or its quota sold again.
             if not host.capacity.covers(host.used):
@@ -180,14 +190,9 @@ class Reconciler:
             self._progress.save(tx, seen)
 
     def _adopt(self, tx: Transaction, host: str, guest: Guest) -> None:
-        claim = Claim(
-            host=host, server_id=guest.server_id, reserved=guest.shape, guest=guest, unknown=True
-        )
-        record = claims.host_named(tx, host)
-        claims.hold(tx, record, claim)
-        self._quota.charge(tx, guest.project_id, guest.size)
+        self._progress.hold_unknown(tx, host, guest)
         if guest.address is not None:
-            _take_address(tx, record.site, guest)
+            _take_address(tx, claims.host_named(tx, host).site, guest)
 
 
 def _outranking(tx: Transaction, server: Server, generation: int) -> Server:

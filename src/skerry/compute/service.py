@@ -76,7 +76,7 @@ class Compute:
         gate = AdminGate(homes, tokens)
         Launches(homes, tokens, quota, scheduler)
         Actions(homes, tokens, progress)
-        sessions = Sessions(homes, tokens, progress, Reconciler(quota, progress))
+        sessions = Sessions(homes, tokens, progress, Reconciler(progress))
         serve_blueprints(homes, tokens)
         Consoles(homes, tokens)
         Upkeep(homes, progress)
