@@ -138,6 +138,27 @@ too, since it knows nothing of a server's actions.
 The first fault could also be closed by having a restored site refuse payments until the ledger has
 met it. But then a cut region would stop a restored site's launches.
 
+## Tasks that a backup catches
+
+The first review left one assumption: that a move in a backup may go on. So
+`tests/compute/test_restored_tasks.py` takes a backup in 21 stages of a task, with either host heard
+first, and then spends the quota or the room elsewhere. The code failed 87 of its 172 cases, in five
+ways.
+
+| since the backup | what the restored site did |
+|---|---|
+| The server was deleted. | It finished the move and booted a guest, or showed a server without one as fit to reboot. All 12 stages with a move under way failed. |
+| The server was deleted, and its host is fenced before it is heard. | It tried the build, evacuation or move on another host. |
+| A resize failed, which freed its growth. | It grew the guest. |
+| A shrink was confirmed. | It let the shrink be reverted. |
+| The move ended, and the guest was then shrunk. | For a few seconds it allowed a hard reboot to the larger flavor. |
+
+We considered pausing such a task until the recount. That needs a new state, and something to wake
+it, and it would still bring back a server that its owner deleted. Instead the task ends when its
+host is first heard, unless a guest is found that already uses the quota. Whatever the owner asks
+next passes the existing check. The cost is that an honest resize, caught before its guest grew,
+fails and must be asked for again.
+
 ## What is assumed
 
 - A recount of everybody can ask only the sites on the ledger's map. If a new site is paid by one
@@ -147,7 +168,5 @@ met it. But then a cut region would stop a restored site's launches.
   drop a live project, even briefly.
 - A restored ledger has forgotten any drain. Until its recount ends it shows no enforced limit, and
   sites may spend what they hold.
-- A backup may hold a move in progress, of a server that was deleted later. That move goes on, and
-  its guest is counted, but it is not held back until the recount.
 - Guests on a fenced host are unknown until it returns. They then count, like a lowered limit.
 - A site that misses a recount's last notice keeps its old pairs until its next notice.
