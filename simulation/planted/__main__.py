@@ -29,7 +29,7 @@ BUGS = {
         *in_deadlines.IN_STORE,
     )
 }
-MOST_SEEDS = {"store": 3000, "fleet": 200}
+MOST_SEEDS = {"store": 3000, "fleet": 600}
 
 
 def hunt(bug: Bug, jobs: int) -> tuple[int, Verdict | None]:
