@@ -47,3 +47,17 @@ site as answered, which could give a false 403. So a group trades only once all 
   rights only to a site that it has just heard from.
 - The earlier simulation let every site know the centre for free. A site that has never seen the project does not, and asking the ledger
   would have put the region's commit back on the path. Such a site asks its hub, and the centre greets every hub.
+
+## Left unsolved: a large tenant that stays at its limit
+
+On the load `full` at 300 sites, the event model's p99 of a 403 is 0.5 to 2.8 s by seed, against a target of 0.5. The slow ones are large
+launches of a tenant with over a hundred sites and a room that hovers near zero. The census finds room, so it cannot refuse, but smaller
+launches take each right as it comes in, until the room is gone. Two mends were tried on the sixty largest tenants of three tuning seeds:
+
+| | p99 of a 403, s | p99 of a launch, s |
+|---|---|---|
+| As it is | 1.72, 1.02, 2.85 | 0.39, 0.29, 0.87 |
+| The centre saves up for the oldest launch that has room | 1.92, 0.77, 1.93 | 0.45, 0.30, 1.39 |
+| And routes no other ask meanwhile | 1.69, 0.76, 1.91 | 0.43, 0.28, 1.98 |
+
+Both make launches that succeed slower by more than they speed up refusals, so neither was kept.
