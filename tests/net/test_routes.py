@@ -2,9 +2,10 @@
 
 import pytest
 from msgspec import Raw
+from msgspec.structs import replace
 
 from skerry.net import dialer, retries
-from skerry.net.channel import IDLE_CLOSE_S, encode
+from skerry.net.channel import IDLE_CLOSE_S, Channel, encode
 from skerry.net.mesh import Mesh
 from skerry.net.routes import BUSY_CALLS, DELIVER, PASS_ON, Delivered, Relayed
 from skerry.net.rpc import Method, Rpc, any_node
@@ -75,6 +76,32 @@ def test_two_sites_are_joined_before_they_talk_and_their_nodes_share_the_links(w
     assert nodes["r/1"].runtime.counts["calls_relayed"] == 0
     # Two to each of a, c, h and the region.
     assert nodes["b/1"].runtime.counts["connections_opened"] == opened == 8
+
+
+def test_idle_links_cost_nothing_and_a_lost_one_is_still_replaced(world, nodes, monkeypatch):
+    share_a_link(world, nodes)
+    world.run_for(20)
+    looks, door = [], nodes["a/1"].program._dialer
+    with monkeypatch.context() as patch:
+        patch.setattr(Channel, "check", lambda *_, **__: looks.append("at a link"))
+        patch.setattr(door, "kept", lambda: looks.append("at the mesh") or [])
+        world.run_for(IDLE_CLOSE_S / 2)
+    assert looks == []
+
+    nodes["a/1"].call(next(channel for channel in door.open["b/1"] if channel.is_own).close)
+    world.run_for(2)
+    assert sorted(channel.is_own for channel in door.open["b/1"]) == [False, True]
+
+
+def test_a_link_that_is_no_longer_kept_closes_once_it_is_idle(world, nodes, monkeypatch):
+    share_a_link(world, nodes)
+    monkeypatch.setattr(Mesh, "doors_to", lambda *_: ("", ""))
+    for node in nodes.values():
+        topology = node.program.topology
+        node.call(topology.put, replace(topology.group("c"), version=7))
+    world.run_for(IDLE_CLOSE_S + 5)
+    assert not nodes["a/1"].program.is_connected("b/1")
+    assert nodes["a/1"].program.is_connected("r/1")
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

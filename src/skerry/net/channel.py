@@ -45,6 +45,7 @@ PROBE_TIMEOUT_S = 3 * PATIENCE_S
 LONG_WAIT_S = 10.0
 SET_ASIDE_FOR_S = 30.0
 IDLE_CLOSE_S = 300.0
+KEEP_ALIVE_S = 0.8 * IDLE_CLOSE_S
 
 
 class Method(Generic[Request, Reply]):
@@ -161,8 +162,10 @@ class Channel:
         self.calls: dict[int, Call[Any]] = {}
         self.serving = 0
         self.closed = self.is_set_aside = False
-        # Whether this end dialled it, and whether it has asked since the last check to keep it.
+        # Whether this end dialled it, and whether it keeps it open even while it is idle.
         self.is_own = self.is_kept = False
+        # `check` has nothing to do before then. Most of a node's links are idle most of the time.
+        self.check_at = -math.inf
         self._clock = clock
         self._on_request, self._on_change = on_request, on_change
         self._heard_at = self._quiet_since = clock.monotonic()
@@ -181,7 +184,7 @@ class Channel:
         if self.link.backlog_bytes > MAX_BACKLOG_BYTES:
             return call.fail(Overloaded(f"The link to {call.target} is full. Try again later."))
         call.channels, call.is_sent = (*call.channels, self), True
-        self.calls[call.id] = call
+        self.calls[call.id], self.check_at = call, now
         if call.timeout_s <= LONG_WAIT_S and self._doubt_at == math.inf:
             self._doubt_at, self._probe_at = now + DOUBT_S, min(self._probe_at, now + PATIENCE_S)
         elif self._probe_at == math.inf:
@@ -191,7 +194,8 @@ class Channel:
     def message(self, name: str, body: Any) -> None:
         if self.link.backlog_bytes <= MAX_BACKLOG_BYTES:
             if self._probe_at == math.inf:
-                self._probe_at = self._clock.monotonic() + PATIENCE_S
+                self.check_at = now = self._clock.monotonic()
+                self._probe_at = now + PATIENCE_S
             self.link.send(encode((MESSAGE, 0, name, body)))
 
     def answer(self, call_id: int, kind: int, body: Any) -> bytes:
@@ -210,7 +214,7 @@ class Channel:
         `excused_s` of its silence may be this process's own fault.
         """
         if self._heard_at > self._quiet_since:
-            self._quiet_since = now
+            self._quiet_since = min(now, self._heard_at + PATIENCE_S)
         if excused_s and self.is_silent and not self.is_set_aside:
             self._dead_at = min(self._dead_at + excused_s, now + PROBE_TIMEOUT_S)
         quiet_s = now - self._quiet_since
@@ -221,16 +225,17 @@ class Channel:
         elif (
             now >= self._probe_at
             or (self.calls and quiet_s >= LONG_WAIT_S / 2)
-            or (self.is_kept and quiet_s >= 0.8 * IDLE_CLOSE_S)
+            or (self.is_kept and quiet_s >= KEEP_ALIVE_S)
         ):
             self._probe(now)
-        self.is_kept = False
+        elif not self.calls and self._probe_at == self._dead_at == math.inf:
+            self.check_at = self._quiet_since + KEEP_ALIVE_S
 
     def set_aside(self) -> None:
         if not self.is_set_aside:
             self.is_set_aside = True
             self._probe(now := self._clock.monotonic())
-            self._dead_at = now
+            self._dead_at = self.check_at = now
             self._end_calls("fell silent before it answered")
 
     @property

@@ -85,6 +85,8 @@ class Dialer:
         self._channels: dict[Channel, None] = {}
         self._set_aside: dict[str, list[Channel]] = {}
         self._wanted: dict[str, None] = {}
+        # Those of `kept` that lack a link. None once a link or the fleet map has changed.
+        self._lacking: list[str] | None = None
         self._due_at: dict[str, float] = {}
         self._last_twin = 0
         self._dials: dict[str, _Dial] = {}
@@ -169,7 +171,7 @@ class Dialer:
         return True
 
     def _use(self, channel: Channel) -> None:
-        name = channel.peer.name
+        name, self._lacking = channel.peer.name, None
         self.open[name] = [channel, *self.open.get(name, ())]
         # Closing them drops the abandoned requests that the kernel would go on sending.
         for replaced in self._set_aside.pop(name, ()):
@@ -241,7 +243,7 @@ class Dialer:
         return link
 
     def _note_change(self, channel: Channel) -> None:
-        name = channel.peer.name
+        name, self._lacking = channel.peer.name, None
         if channel.closed:
             del self._channels[channel]
         if channel in (set_aside := self._set_aside.get(name, [])):
@@ -280,6 +282,7 @@ class Dialer:
             listener(name)
 
     def _expel(self, _changed: Group) -> None:
+        self._lacking = None
         for channel in list(self._channels):
             if not self._topology.admits(channel.peer):
                 channel.close()
@@ -289,7 +292,7 @@ class Dialer:
         while True:
             lost_s = await self._runtime.strain.sleep(now, PATIENCE_S)
             checked_at = now()
-            for channel in list(self._channels):
+            for channel in [each for each in self._channels if each.check_at <= checked_at]:
                 # What held this process up may have held up its peer for as long.
                 channel.check(checked_at, excused_s=2 * lost_s)
             # A process that is short of time makes do with the links that it has.
@@ -299,7 +302,11 @@ class Dialer:
     def _dial_in_background(self, now: float) -> None:
         wanted, self._wanted = self._wanted, {}
         missing = [name for name in wanted if len(self.open.get(name, ())) < 2]
-        missing += [name for name in self.kept() if not self._keep_own_link(name)]
+        if self._lacking is None:
+            for channel in self._channels:
+                channel.is_kept = False
+            self._lacking = [name for name in self.kept() if not self._keep_own_link(name)]
+        missing += self._lacking
         missing = [name for name in missing if not (name in self._dials or name in self._set_aside)]
         due = {name: at for name in missing if (at := self._due_at.get(name, -math.inf)) <= now}
         for name in sorted(due, key=due.__getitem__)[:BACKGROUND_DIALS_A_CHECK]:
