@@ -6,7 +6,8 @@ One leader runs every transaction of its site, and should carry 2,000 lives a se
 report, a delete and its report. **That aim is missed.** With real processes and calls sent only to followers, 2,000 lives a second
 filled the leader's core in three runs each of `d613cf1` and `3f17336`, on a 32-core AMD EPYC that ran nothing else of ours. The launch
 p99 was 0.14, 5.4 and 7.6 s before, and 11.5 to 12.0 s after; past capacity it counts the bench's retries. Each commit ran its own
-bench, and the later one used over twice the CPU. Why the later commit does worse once it is overloaded was not found.
+bench, and the later one reported over twice the CPU. [A later look](dearer-calls.md#the-overload) found that it counted its senders twice,
+and that this p99 nears 10 s whenever the load is past capacity.
 
 ## Pacing
 
