@@ -159,6 +159,11 @@ host is first heard, unless a guest is found that already uses the quota. Whatev
 next passes the existing check. The cost is that an honest resize, caught before its guest grew,
 fails and must be asked for again.
 
+Fleet seed 77100093 then passed a limit in another way, with 130 cores of 128. A guest had grown
+from 1 core to 4 since the backup. The site held its room, but charged only the recorded flavor, so
+the recount minted the other 3 again. A server is now charged for the size that was found, until its
+guest obeys another instruction or is deleted.
+
 ## What is assumed
 
 - A recount of everybody can ask only the sites on the ledger's map. If a new site is paid by one

@@ -176,7 +176,7 @@ class Records:
             del self.living[server.id]
             self.revived_members.pop(server.id, None)
         self._touched_site = server.site
-        self._count(server.project_id, server.site, _charge(after) - _charge(before))
+        self._count(server.project_id, server.site, _in_use(after) - _in_use(before))
         if not self._is_rewinding:
             self.on_server(before, after)
             self._written.append(server.id)
@@ -299,6 +299,10 @@ class Records:
 
 def _unknown_size(claim: Claim | None) -> Size:
     return claim.guest.size if claim and claim.guest and claim.unknown else Size()
+
+
+def _in_use(server: Server | None) -> Size:
+    return _charge(server).at_least((server and server.found_size) or Size())
 
 
 def _charge(server: Server | None) -> Size:

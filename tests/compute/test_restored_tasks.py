@@ -280,3 +280,22 @@ def test_a_last_copy_that_a_move_was_removing_is_either_removed_or_shown(story, 
     assert (list(found), shown.status) in [([], "ERROR"), ([host], "ACTIVE"), ([host], "SHUTOFF")]
     assert cores_used(story.tenant) == 4
     assert all(site.host(name).used == site.hypervisor.used(name) for name in copies)
+
+
+@pytest.mark.parametrize("ending", ["reboot", "delete"])
+def test_a_guest_that_has_grown_since_is_charged_until_it_is_smaller(story, ending):
+    site, far = story.site, story.tenant.at("site-002")
+    story.settle()
+    backup = story.back_up()
+    story.play([GROW, CONFIRM])
+
+    restore(site, backup)
+    site.world.run_for(30)
+    far.launch(1, "site-002").expect(403)
+    assert (cores_used(story.tenant), site.findings()) == (LIMIT, [])
+    if ending == "reboot":
+        story.play([HARD_REBOOT, Story.settle])
+    else:
+        story.delete()
+    story.spend_elsewhere(LIMIT - story.cores_here())
+    far.launch(1, "site-002").expect(403)

@@ -223,6 +223,9 @@ class Progress:
         move = server.move
         if claim.is_removal:
             return self._removed(tx, server, claim)
+        if server.found_size is not None:
+            charge, server = server.charge, replace(server, found_size=None)
+            self._quota.release(tx, server.project_id, charge - server.charge)
         if move is None:
             claims.reserve(tx, claim, claim.guest.shape)
             if server.has_setup:
@@ -248,6 +251,13 @@ class Progress:
         is_whole = claim and claim.guest and claim.guest.shape.covers(server.flavor.shape)
         if is_unheard or server.power == "absent" or (server.status == "ERROR" and not is_whole):
             self._quota.require_covered(tx, server.project_id)
+
+    def charge_found(self, tx: Transaction, guest: Guest) -> None:
+        """A resize that a restore forgot, or a fence wrote off, has no quota but this."""
+        server = tx.get(Server, guest.server_id)
+        if server and (excess := guest.size.beyond(server.charge)):
+            self._quota.charge(tx, server.project_id, excess)
+            tx.put(replace(server, found_size=server.charge + excess))
 
     def hold_unknown(self, tx: Transaction, host: str, guest: Guest) -> None:
         claim = Claim(

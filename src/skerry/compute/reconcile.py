@@ -63,6 +63,9 @@ class Reconciler:
             if claim := tx.get(Claim, host, server_id):
                 if self._check(tx, claim, guest) and claim.guest and claim.instructed_at <= up_to:
                     due.append(claim.guest)
+                kept = tx.get(Claim, host, server_id)
+                if guest and kept and not (kept.unknown or kept.tombstone):
+                    self._progress.charge_found(tx, guest)
             elif guest is not None:
                 self._adopt(tx, host, guest)
         left, record = list(rest), claims.host_named(tx, host)

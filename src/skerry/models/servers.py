@@ -183,6 +183,8 @@ class Server(Record, kw_only=True, frozen=True):
     has_setup: bool = False
     # The least that its image needed when the guest was built; None if that was not recorded.
     image_minimum: Shape | None = None
+    # Its guest was found larger than its flavor, and has obeyed no instruction since.
+    found_size: Size | None = None
 
     @property
     def locked(self) -> bool:
@@ -208,9 +210,9 @@ class Server(Record, kw_only=True, frozen=True):
     @property
     def charge(self) -> Size:
         """The quota that it holds: during a resize, enough for either outcome."""
-        if self.move is None:
-            return self.flavor.size
-        return self.move.old_flavor.size.at_least(self.move.new_flavor.size)
+        move = self.move
+        size = move.old_flavor.size.at_least(move.new_flavor.size) if move else self.flavor.size
+        return size if self.found_size is None else size.at_least(self.found_size)
 
 
 @model("guest_setup", home="site", key=("server_id",))
