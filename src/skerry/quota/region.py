@@ -16,8 +16,8 @@ from skerry.models.size import Size
 from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
-from skerry.quota.desk import Desk
 from skerry.quota.ledger import Books, Ledgers, read_ledger
+from skerry.quota.runner import Runner
 from skerry.quota.step import Step
 from skerry.quota.usage import READ_LEDGER, Inquiry, LedgerView, Limits, ledger_view, require
 from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
@@ -70,11 +70,11 @@ class RegionQuota:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._tokens = homes, tokens
         self._atlas = atlas = Atlas(homes.topology, partial(project_region, homes.topology))
-        self._desk = Desk(homes, lambda: Ledgers(homes.group, atlas))
+        self._runner = Runner(homes, lambda: Ledgers(homes.group, atlas))
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
         homes.serve_write(SET_RESERVE, self._set_reserve, nodes_and_operators)
         homes.serve_read(READ_LEDGER, self._read_ledger, nodes_and_operators)
-        homes.while_leading(partial(self._desk.lead, self._take_up))
+        homes.while_leading(partial(self._runner.lead, self._take_up))
         homes.while_leading(self._publish_missing_limits)
 
     async def _publish_missing_limits(self) -> None:
@@ -108,7 +108,7 @@ class RegionQuota:
             except SkerryError:
                 await asyncio.sleep(upgrade.ASK_EVERY_S)
         for project_id in unfinished:
-            self._desk.wake_by(project_id)
+            self._runner.wake_by(project_id)
             await asyncio.sleep(RECOUNT_GAP_S_PER_SITE * len(homes.topology.sites()))
 
     def _unfinished(self, tx: Transaction) -> list[str]:
@@ -151,7 +151,7 @@ class RegionQuota:
 
     def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
         self._require_project(tx, project_id)
-        if not self._desk.is_upgraded(tx):
+        if not self._runner.is_upgraded(tx):
             raise upgrade.not_upgraded(self._homes.group)
         step = Step(tx, self._homes.runtime.clock.monotonic())
         books = Books(step, self._atlas, project_id)
@@ -164,7 +164,7 @@ class RegionQuota:
                 "Nothing was changed. Shrink a reserve, or raise the limit."
             )
         books.close()
-        self._desk.follow_up(step)
+        self._runner.follow_up(step)
         return books.ledger
 
     def _read_ledger(self, reader: Reader, inquiry: Inquiry) -> LedgerView:

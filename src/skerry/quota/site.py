@@ -12,11 +12,11 @@ from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
-from skerry.quota.desk import Desk
 from skerry.quota.holder import Holder
 from skerry.quota.policy import Policy
 from skerry.quota.region import SET_LIMITS, LimitChange
 from skerry.quota.rights import read_rights
+from skerry.quota.runner import Runner
 from skerry.quota.step import Site
 from skerry.quota.usage import CHECK_EVERY_S, READ_SITE, Inquirer, Limits, site_view, watch
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
@@ -32,9 +32,9 @@ class SiteQuota:
         ledger_of = partial(project_region, homes.topology)
         self._atlas = Atlas(homes.topology, ledger_of, homes.rpc.is_out_of_reach)
         site = Site(homes.group, self._atlas, Policy(), homes.runtime, knows_its_use)
-        self._desk: Desk[Holder] = Desk(homes, lambda: Holder(site, self._desk.wake_by))
+        self._runner: Runner[Holder] = Runner(homes, lambda: Holder(site, self._runner.wake_by))
         homes.serve_read(READ_SITE, partial(site_view, tokens, homes.group), nodes_and_operators)
-        homes.while_leading(partial(self._desk.lead, self._take_up))
+        homes.while_leading(partial(self._runner.lead, self._take_up))
 
     def spend(self, tx: Transaction, project_id: str, size: Size) -> None:
         """Charge the project, once in a transaction.
@@ -49,23 +49,23 @@ class SiteQuota:
         self, tx: Transaction, project_id: str, unit: Size, min_count: int, max_count: int
     ) -> int:
         """Like `spend`, for as many units as the quota has room for."""
-        if self._desk.is_upgraded(tx):
-            return self._desk.party.spend(tx, project_id, unit, min_count, max_count)
+        if self._runner.is_upgraded(tx):
+            return self._runner.party.spend(tx, project_id, unit, min_count, max_count)
         if not read_rights(tx, project_id).idle.covers(unit * max_count):
             raise upgrade.not_upgraded(self._homes.group)
         upgrade.change_former_use(tx, project_id, unit * max_count)
         return max_count
 
     def release(self, tx: Transaction, project_id: str, size: Size) -> None:
-        if not self._desk.is_upgraded(tx):
+        if not self._runner.is_upgraded(tx):
             upgrade.change_former_use(tx, project_id, NOTHING - size)
         elif size:
-            self._desk.party.release(tx, project_id, size)
+            self._runner.party.release(tx, project_id, size)
 
     def charge(self, tx: Transaction, project_id: str, size: Size) -> None:
         """Record use that exists already, such as a guest found after a restore. Never refuses."""
-        if self._desk.is_upgraded(tx):
-            self._desk.party.charge(tx, project_id, size)
+        if self._runner.is_upgraded(tx):
+            self._runner.party.charge(tx, project_id, size)
         else:
             upgrade.change_former_use(tx, project_id, size)
 
@@ -140,6 +140,6 @@ class SiteQuota:
                 is_restored = rights.incarnation != homes.local.restored_at or rights.inherited
                 is_short = not rights.idle.covers(rights.idle_reserve)
                 if is_restored or is_short or homes.local.row(Project, rights.project_id) is None:
-                    self._desk.wake_by(rights.project_id)
+                    self._runner.wake_by(rights.project_id)
             after = rows[-1].project_id
             await asyncio.sleep(CHECK_EVERY_S)

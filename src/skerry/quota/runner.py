@@ -27,7 +27,7 @@ STEPS_A_TURN = 8
 SHARE_WITHIN_S = 0.04
 
 
-class Desk(Generic[P]):
+class Runner(Generic[P]):
     def __init__(self, homes: Homes, make_party: Callable[[], P]) -> None:
         self._homes, self._runtime, self._make_party = homes, homes.runtime, make_party
         self._party: P | None = None
