@@ -23,7 +23,7 @@ from skerry.directory.membership import Memberships
 from skerry.net.rpc import operators
 from skerry.net.topology import Identity, Member, group_of
 from skerry.node.care import orders, restoring
-from skerry.node.care.agents import AgentDesk, take_orders
+from skerry.node.care.agents import AgentMailbox, take_orders
 from skerry.node.care.caretaker import ACT_AFTER_S
 from skerry.node.install import register, token_keys
 from skerry.node.install.inventory import Machine
@@ -131,7 +131,7 @@ class Desk:
                 program.homes.replica.withdraw(why)
             program.homes.rpc.serve(orders.CARE, partial(self._obey, node, data_dir), operators)
             if process.identity.role == "site":
-                AgentDesk(program.homes)
+                AgentMailbox(program.homes)
             return program
 
         node.main = main

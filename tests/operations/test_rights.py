@@ -14,7 +14,7 @@ from simulation.world import World
 from skerry.directory import claims
 from skerry.mapper import Procedure, replace
 from skerry.net.rpc import Method
-from skerry.node.care.agents import AgentDesk
+from skerry.node.care.agents import AgentMailbox
 from skerry.node.care.caretaker import NodeCaretaker
 from skerry.runtime.errors import Forbidden, SkerryError, Unauthenticated
 from tests.operations.rights_table import ADMIN, OPERATOR, PEER, RIGHTS, USER
@@ -48,7 +48,7 @@ def fleet():
         config, path = SimpleNamespace(token_key=None), SimpleNamespace(absolute=str)
         for node in (fleet[SITE], fleet[REGION]):
             node.call(NodeCaretaker, node.program, None, config, path, None)
-        fleet[SITE].call(AgentDesk, fleet[SITE].program.homes)
+        fleet[SITE].call(AgentMailbox, fleet[SITE].program.homes)
         group = {"server_group": {"name": "together", "policy": "affinity"}}
         made = fleet.tenant.post("/compute/v2.1/os-server-groups", group).expect(200)
         group_id = made.json["server_group"]["id"]

@@ -29,7 +29,7 @@ from skerry.net.rpc import Rpc
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Topology, group_of
 from skerry.node.care import keyring
-from skerry.node.care.agents import AgentDesk, take_orders
+from skerry.node.care.agents import AgentMailbox, take_orders
 from skerry.node.care.caretaker import Caretaker, NodeCaretaker
 from skerry.node.care.fleet_map import load_topology
 from skerry.node.care.https import HttpsKeys
@@ -175,7 +175,7 @@ async def _node(
     node.monitoring.trail.keep_in(config.data_dir / "audit")
     caretaker = NodeCaretaker(node, network, config, path, https)
     if isinstance(node, SiteNode):
-        AgentDesk(node.homes)
+        AgentMailbox(node.homes)
         if config.api is not None:
             _serve_api(node, config.api, config.log_level, caretaker)
     yield caretaker

@@ -42,7 +42,7 @@ ANSWER = Method[Answer, None]("care.answer", Answer, None)
 FOR_AGENT = Method[tuple[str, Order], Report]("care.for_agent", tuple[str, Order], Report)
 
 
-class AgentDesk:
+class AgentMailbox:
     """A site node's end."""
 
     def __init__(self, homes: Homes) -> None:
