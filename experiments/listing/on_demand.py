@@ -30,10 +30,12 @@ class OwnRegion(Collection):
     def _read_fleet_map(self):
         super()._read_fleet_map()
         self._peers = {}
-        self._duties = {n: d for n, d in self._duties.items() if d.site.region == self._rpc.group}
-        for duty in self._duties.values():
-            duty.earlier = []
-        self.own = [duty.site.number for duty in self._duties.values()]
+        self._followed_sites = {
+            n: d for n, d in self._followed_sites.items() if d.site.region == self._rpc.group
+        }
+        for followed in self._followed_sites.values():
+            followed.earlier = []
+        self.own = [followed.site.number for followed in self._followed_sites.values()]
 
 
 class DemandListing(RegionListing):

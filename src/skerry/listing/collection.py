@@ -10,7 +10,7 @@ import math
 from contextlib import suppress
 
 from skerry.listing.archive import Archive
-from skerry.listing.duty import Duty
+from skerry.listing.followed_site import FollowedSite
 from skerry.listing.index import Index
 from skerry.listing.lateness import PATIENCE_S
 from skerry.listing.protocol import CONFIRM, PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
@@ -38,7 +38,7 @@ class Collection:
         self.lateness = self._intake.lateness
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
-        self._duties: dict[str, Duty] = {}
+        self._followed_sites: dict[str, FollowedSite] = {}
         self._hedges = Budget(self._clock, HEDGES_PER_S, MAX_HEDGES_AT_ONCE)
         # Since when this node has run without a stall.
         self._awake_since = self._clock.monotonic()
@@ -66,15 +66,20 @@ class Collection:
             if peer != name
         }
         lateness.compared_at = {n: lateness.compared_at.get(n, -math.inf) for n in self._peers}
-        duties = {}
+        followed_sites = {}
         for site in topology.sites():
             regions = [members for _, members in index_line(topology, site)]
             line = [member for members in regions for member in members]
             if name in line and site.members:
-                duty = duties[site.name] = self._duties.get(site.name) or Duty(self._intake, site)
-                duty.site, duty.earlier = site, [self._peers[n] for n in line[: line.index(name)]]
-                duty.is_far = not any(name in members for members in regions[:NEAR_REGIONS])
-        self._duties = duties
+                followed = followed_sites[site.name] = self._followed_sites.get(
+                    site.name
+                ) or FollowedSite(self._intake, site)
+                followed.site, followed.earlier = (
+                    site,
+                    [self._peers[n] for n in line[: line.index(name)]],
+                )
+                followed.is_far = not any(name in members for members in regions[:NEAR_REGIONS])
+        self._followed_sites = followed_sites
 
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         if upstream := self._peers.get(peer.name):
@@ -89,8 +94,8 @@ class Collection:
             self.lateness.hear_another_site(self.is_ready)
         if upstream := self._peers.get(peer.name):
             upstream.receive(push)
-        elif duty := self._duties.get(peer.site):
-            duty.receive(peer.name, push)
+        elif followed := self._followed_sites.get(peer.site):
+            followed.receive(peer.name, push)
 
     async def _run(self) -> None:
         now = self._clock.monotonic()
@@ -102,14 +107,14 @@ class Collection:
                 self._awake_since = now
             next_round_at = now + until_next(self._intake.beat_at, now)
             late = [
-                duty
-                for duty in self._duties.values()
-                if now - duty.pushed_at < SILENT_S
-                and duty.site.number not in self._intake.collected
+                followed
+                for followed in self._followed_sites.values()
+                if now - followed.pushed_at < SILENT_S
+                and followed.site.number not in self._intake.collected
             ]
             self._publish()
             self._tend_peers(now)
-            self._tend_duties(now)
+            self._tend_sites(now)
             if late := await self._publish_late(late, RESEND_S):
                 self._ask_other_replicas(late)
                 await self._publish_late(late, ROUND_S - RESEND_S - MARGIN_S)
@@ -130,23 +135,23 @@ class Collection:
         if archive:
             await archive.keep()
 
-    async def _publish_late(self, late: list[Duty], wait_s: float) -> list[Duty]:
+    async def _publish_late(self, late: list[FollowedSite], wait_s: float) -> list[FollowedSite]:
         """As soon as all have pushed, or else after the wait. Returns those that have not."""
         if late:
-            self._intake.awaited = {duty.site.number for duty in late}
+            self._intake.awaited = {followed.site.number for followed in late}
             self._intake.all_collected.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):
                     await self._intake.all_collected.wait()
             self._publish()
-        return [duty for duty in late if duty.site.number in self._intake.awaited]
+        return [followed for followed in late if followed.site.number in self._intake.awaited]
 
-    def _ask_other_replicas(self, late: list[Duty]) -> None:
+    def _ask_other_replicas(self, late: list[FollowedSite]) -> None:
         """A packet that was lost twice holds up its connection for 0.7 s, and thrice for 1.6."""
-        for duty in late:
-            if (name := duty.spare_replica()) and self._hedges.take():
+        for followed in late:
+            if (name := followed.spare_replica()) and self._hedges.take():
                 self._rpc.runtime.counts["listing_feeds_hedged"] += 1
-                duty.follow(name).tend(self._clock.monotonic())
+                followed.follow(name).tend(self._clock.monotonic())
 
     def _publish(self) -> None:
         copies, collected = self._index.copies, self._intake.collected
@@ -163,34 +168,42 @@ class Collection:
             if now - self._awake_since > SILENT_S or now - upstream.asked_at > PATIENCE_S:
                 upstream.tend(now)
 
-    def _tend_duties(self, now: float) -> None:
+    def _tend_sites(self, now: float) -> None:
         runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S
         slack_s = SLACK_TIMES * runtime.strain.late_s
-        for duty in self._duties.values():
-            if duty.earlier and not duty.upstreams and held.get(duty.site.number, old) > old:
+        for followed in self._followed_sites.values():
+            if (
+                followed.earlier
+                and not followed.upstreams
+                and held.get(followed.site.number, old) > old
+            ):
                 continue
-            if duty.earlier and not self._must_stand_in(duty, now, slack_s):
-                duty.give_up()
+            if followed.earlier and not self._must_stand_in(followed, now, slack_s):
+                followed.give_up()
                 continue
-            if duty.earlier and not duty.upstreams:
-                runtime.counts["listing_far_attempts" if duty.is_far else "listing_takeovers"] += 1
-                self._publisher.restart(duty.site.number)
-            duty.tend(now, slack_s)
+            if followed.earlier and not followed.upstreams:
+                runtime.counts[
+                    "listing_far_attempts" if followed.is_far else "listing_takeovers"
+                ] += 1
+                self._publisher.restart(followed.site.number)
+            followed.tend(now, slack_s)
 
-    def _must_stand_in(self, duty: Duty, now: float, slack_s: float) -> bool:
-        number = duty.site.number
-        if any(now - peer.pushed_at.get(number, -math.inf) <= SILENT_S for peer in duty.earlier):
+    def _must_stand_in(self, followed: FollowedSite, now: float, slack_s: float) -> bool:
+        number = followed.site.number
+        if any(
+            now - peer.pushed_at.get(number, -math.inf) <= SILENT_S for peer in followed.earlier
+        ):
             return False
-        if duty.upstreams and (not duty.is_far or now - duty.pushed_at < SILENT_S):
+        if followed.upstreams and (not followed.is_far or now - followed.pushed_at < SILENT_S):
             return True
         # A slow link can hold pushes back for seconds, and a far collector would only load it more.
-        silent_since = now - slack_s - (BOUND_S if duty.is_far else SILENT_S)
+        silent_since = now - slack_s - (BOUND_S if followed.is_far else SILENT_S)
         alive = sum(
             max(peer.heard_at, self._awake_since) > silent_since
             and not self._rpc.is_down(peer.publisher)
-            for peer in duty.earlier
+            for peer in followed.earlier
         )
-        if duty.is_far:
+        if followed.is_far:
             # To a node that is cut off every peer is dead, and it must not dial the whole fleet.
             return not alive and now - self.lateness.cut_off_at(SILENT_S) > SILENT_S
         age_s = now - max(self._index.watermarks.get(number, -math.inf), self._awake_since)

@@ -13,7 +13,7 @@ from skerry.listing.upstream import Intake, Upstream
 from skerry.net.topology import Group
 
 
-class Duty:
+class FollowedSite:
     def __init__(self, intake: Intake, site: Group) -> None:
         self.site = site
         # The subscriptions to the index nodes that come before this one in the site's line.
