@@ -99,13 +99,15 @@ async def answer_404_when_the_home_is_silent(show, *arguments):
         raise NotFound(error.message) from None
 
 
-@plant("listing.merge.Dating.__init__", "ages are true")
-def understate_an_age(date, dating, ages, asked_at, now):
+@plant("listing.merge.CurrentAges.__init__", "ages are true")
+def understate_an_age(date, current_ages, ages, asked_at, now):
     halved = {site: age_ms // 2 for site, age_ms in ages.by_site.items()}
-    date(dating, replace(ages, by_site=halved, others=ages.others // 2), asked_at, now)
+    date(current_ages, replace(ages, by_site=halved, others=ages.others // 2), asked_at, now)
 
 
-@plant("listing.merge.Dating.freshness", "ages are true", "a listing names its unavailable sites")
+@plant(
+    "listing.merge.CurrentAges.freshness", "ages are true", "a listing names its unavailable sites"
+)
 def leave_an_unavailable_site_unnamed(freshness, *arguments):
     return replace(freshness(*arguments), unavailable_sites=())
 

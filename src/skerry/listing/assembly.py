@@ -14,7 +14,7 @@ from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, Indexes
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
 from skerry.listing.kept import KeptRows
-from skerry.listing.merge import Answered, Batch, Dating
+from skerry.listing.merge import Answered, Batch, CurrentAges
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges, sync
 from skerry.listing.protocol import LOOK_UP, NO_AGES, Codec, LookUp, PageRequest
@@ -48,7 +48,7 @@ class _Fetched(NamedTuple):
     """An index's rows, their ages, and those of the notes that it has not overtaken."""
 
     indexed: Batch
-    dating: Dating
+    current_ages: CurrentAges
     notes: list[Note]
     answered_at: float
     is_answered: bool
@@ -56,7 +56,7 @@ class _Fetched(NamedTuple):
     has_own_rows: bool = False
 
     def servers(self, wanted: Wanted, own: list[Note]) -> list[Server | Rendered]:
-        notes, revisions = self.notes + own, self.dating.revisions
+        notes, revisions = self.notes + own, self.current_ages.revisions
         return merge.overlay(
             self.indexed.servers, notes, revisions, wanted.query, wanted.filters, wanted.after
         )
@@ -110,8 +110,8 @@ class Assembly:
         if sites >> self._number & 1:
             # A client counts on seeing at its own site what it just did there. Without a quorum
             # that cannot be promised, so the site is named, and this replica adds what it can.
-            fetched.dating.doubted_site = self._number
-            revision = fetched.dating.revisions.get(self._number)
+            fetched.current_ages.doubted_site = self._number
+            revision = fetched.current_ages.revisions.get(self._number)
             fetched.notes.extend(await self._applied_after(revision, wanted.query))
         servers = fetched.servers(wanted, [])
         return self._page(wanted, fetched, servers, [fetched.indexed], sites, NO_SITE)
@@ -134,7 +134,7 @@ class Assembly:
         servers = [server for server in fetched.servers(wanted, []) if server.id == server_id]
         if not servers:
             return None
-        age = fetched.dating.age_of(fetched.notes, NO_SITE, server_id)
+        age = fetched.current_ages.age_of(fetched.notes, NO_SITE, server_id)
         return Listed(cast(Server, servers[0]), *age)
 
     async def _fetch(
@@ -156,7 +156,7 @@ class Assembly:
                 "indexes, and would leave some out. Try again shortly, or at another site."
             )
         fetched, others = self._read(asked, notes), sites & ~(1 << self._number)
-        if others and not others & fetched.dating.held:
+        if others and not others & fetched.current_ages.held:
             fetched = await self._recall(wanted, fetched)
         return fetched if without_site == self._number else fetched._replace(has_own_rows=True)
 
@@ -166,28 +166,30 @@ class Assembly:
         if kept is None:
             return nothing
         is_outdated, ages, asked_at = not kept.is_current, kept.ages, kept.asked_at
-        dating = Dating(ages, asked_at, nothing.answered_at)
+        current_ages = CurrentAges(ages, asked_at, nothing.answered_at)
         found = await self._kept.search(kept, wanted.query, wanted.filters, wanted.after)
-        notes = [note for note in nothing.notes if not dating.is_newer_than(note)]
+        notes = [note for note in nothing.notes if not current_ages.is_newer_than(note)]
         # Kept rows have no revision to rank a note by, so they are dated as the oldest note may be.
-        dating = Dating(ages, asked_at - merge.LONGEST_CALL_S, nothing.answered_at)
-        return _Fetched(Batch(found, True), dating, notes, nothing.answered_at, False, is_outdated)
+        current_ages = CurrentAges(ages, asked_at - merge.LONGEST_CALL_S, nothing.answered_at)
+        return _Fetched(
+            Batch(found, True), current_ages, notes, nothing.answered_at, False, is_outdated
+        )
 
     def _read(self, asked: Answered | None, notes: list[Note]) -> _Fetched:
         now = self._clock.monotonic()
         if asked is None:
-            return _Fetched(Batch([], True), Dating(NO_AGES, now, now), notes, now, False)
-        dating, standing = Dating(asked.answer.ages, asked.asked_at, now), []
+            return _Fetched(Batch([], True), CurrentAges(NO_AGES, now, now), notes, now, False)
+        current_ages, standing = CurrentAges(asked.answer.ages, asked.asked_at, now), []
         for note in notes:
-            if dating.has_passed(note):
+            if current_ages.has_passed(note):
                 self._forwarded.drop(note)
             else:
                 standing.append(note)
-        return _Fetched(asked.batch, dating, standing, now, True)
+        return _Fetched(asked.batch, current_ages, standing, now, True)
 
     def _patched(self, wanted: Wanted, fetched: _Fetched, others: int) -> MixedPage | None:
         """With this site's latest changes. None if they are unknown, or leave the page short."""
-        own = self._own_changes.since(fetched.dating, wanted.query.project_id or "")
+        own = self._own_changes.since(fetched.current_ages, wanted.query.project_id or "")
         if own is None:
             return None
         servers = fetched.servers(wanted, own)
@@ -217,19 +219,19 @@ class Assembly:
         exact_site: int,
     ) -> MixedPage:
         servers, next_marker = merge.cut_page(servers, sources, wanted.query)
-        dating = fetched.dating
+        current_ages = fetched.current_ages
         if self._retired:
             # The index may not know yet of a retirement, and the page states no age for that site.
             servers = [
                 server for server in servers if merge.site_in(server.id) not in self._retired
             ]
-        dating.move_to(self._clock.monotonic())
-        freshness = dating.freshness(dated_sites, self._homes.topology)
-        age_of = partial(dating.age_of, fetched.notes, exact_site)
+        current_ages.move_to(self._clock.monotonic())
+        freshness = current_ages.freshness(dated_sites, self._homes.topology)
+        age_of = partial(current_ages.age_of, fetched.notes, exact_site)
         named = map(self._homes.topology.group, freshness.unavailable_sites)
         # Rows from an index's disk may lack the last minutes before it stopped.
         is_blind = fetched.is_outdated or any(
-            dating.site_age_ms(site.number) >= UNKNOWN_AGE_S * 1000 and may_have_servers(site)
+            current_ages.site_age_ms(site.number) >= UNKNOWN_AGE_S * 1000 and may_have_servers(site)
             for site in named
         )
         return AgedPage(servers, freshness, next_marker, age_of, is_blind)
@@ -244,8 +246,8 @@ class Assembly:
         return now - then > AGED_AFTER_S and named(then) < named(now)
 
     def _named(self, fetched: _Fetched, sites: int, at: float) -> int:
-        fetched.dating.move_to(at)
-        return len(fetched.dating.freshness(sites, self._homes.topology).unavailable_sites)
+        fetched.current_ages.move_to(at)
+        return len(fetched.current_ages.freshness(sites, self._homes.topology).unavailable_sites)
 
     async def _applied_after(self, revision: int | None, query: ListQuery) -> list[Note]:
         if revision is None:

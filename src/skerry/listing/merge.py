@@ -116,7 +116,7 @@ def cut_page(
     return query.cut(servers, ends)
 
 
-class Dating:
+class CurrentAges:
     """An index's ages, with all the time added that has passed here since it was asked."""
 
     def __init__(self, ages: Ages, asked_at: float, now: float) -> None:

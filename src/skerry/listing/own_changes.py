@@ -5,7 +5,7 @@ from there on are the site's state now, so most pages need no search of the site
 """
 
 from skerry.listing.forwarded import Note
-from skerry.listing.merge import Dating
+from skerry.listing.merge import CurrentAges
 from skerry.mapper import Homes
 from skerry.models.servers import Server
 
@@ -43,12 +43,12 @@ class OwnChanges:
         """A failure costs the index a second request, which one that lags can least afford."""
         return self._clock.monotonic() > self._resting_until
 
-    def since(self, dating: Dating, project_id: str) -> list[Note] | None:
+    def since(self, current_ages: CurrentAges, project_id: str) -> list[Note] | None:
         """The project's changes that are applied here and not at that index. None if unknown."""
         now, applied = self._clock.monotonic(), self._homes.local.revision
-        revision, changes = dating.revisions.get(self._site, 0), None
+        revision, changes = current_ages.revisions.get(self._site, 0), None
         # A copy from before this process began may be of another history, with the same revisions.
-        is_this_history = dating.site_age_ms(self._site) < (now - self._started_at) * 1000
+        is_this_history = current_ages.site_age_ms(self._site) < (now - self._started_at) * 1000
         if is_this_history and applied - revision <= MAX_REVISIONS:
             changes = self._homes.changes(Server, min(revision, applied))
         if changes is None:
