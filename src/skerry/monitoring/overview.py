@@ -33,7 +33,7 @@ MAX_TROUBLES_A_GROUP = 8
 State = Literal["ok", "degraded", "down", "unreachable", "unknown"]
 
 
-class Glance(Struct, frozen=True):
+class Sighting(Struct, frozen=True):
     """What was last seen of a group, `age_ms` ago. `fault` says why it is not newer."""
 
     has_leader: bool = False
@@ -69,38 +69,42 @@ class Survey(Struct, frozen=True):
     region: str
 
 
-SURVEY = Method[Survey, dict[str, Glance]]("monitoring.survey", Survey, dict[str, Glance])
+SURVEY = Method[Survey, dict[str, Sighting]]("monitoring.survey", Survey, dict[str, Sighting])
 
 
-class _Glances:
+class _Sightings:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._polls = homes, Polls[GroupReport](homes.runtime, GROUP_WAIT_S)
 
-    async def at(self, groups: list[str], token: str) -> dict[str, Glance]:
+    async def at(self, groups: list[str], token: str) -> dict[str, Sighting]:
         ask = partial(ask_group, self._homes, ask=Ask(token), timeout_s=GROUP_TIMEOUT_S)
         latest = await self._polls.look(groups, ask)
-        return {group: _glance(group, latest[group]) for group in groups}
+        return {group: _sighting(group, latest[group]) for group in groups}
 
 
 class RegionSurveyor:
     def __init__(self, homes: Homes, onlookers: Onlookers) -> None:
-        self._topology, self._onlookers, self._glances = homes.topology, onlookers, _Glances(homes)
+        self._topology, self._onlookers, self._sightings = (
+            homes.topology,
+            onlookers,
+            _Sightings(homes),
+        )
         homes.rpc.serve(SURVEY, self._survey, any_node)
 
-    async def _survey(self, peer: Identity, survey: Survey) -> dict[str, Glance]:
+    async def _survey(self, peer: Identity, survey: Survey) -> dict[str, Sighting]:
         await self._onlookers.require_admin(peer, survey.token)
         groups = [g.name for g in self._topology.groups() if _is_in(g, survey.region)]
         if not groups:
             raise Invalid(f"There is no region {survey.region[:100]!r}.")
-        return await self._glances.at(groups, survey.token)
+        return await self._sightings.at(groups, survey.token)
 
 
 class Overviews:
     def __init__(self, homes: Homes, listing: SiteListing) -> None:
         self.logins = Logins(homes, SURVEY_WAIT_S)
         self._homes, self._topology, self._listing = homes, homes.topology, listing
-        self._glances = _Glances(homes)
-        self._surveys = Polls[dict[str, Glance]](homes.runtime, SURVEY_WAIT_S)
+        self._sightings = _Sightings(homes)
+        self._surveys = Polls[dict[str, Sighting]](homes.runtime, SURVEY_WAIT_S)
         self._summaries = Polls[dict[str, tuple[int | None, int]]](homes.runtime, SURVEY_WAIT_S)
 
     async def overview(self, caller: Caller) -> Overview:
@@ -110,7 +114,7 @@ class Overviews:
         # No index answers such a viewer, so its summaries are kept apart.
         source = here if is_local else "index"
         own, surveys, summaries, login = await asyncio.gather(
-            self._glances.at([here], caller.token),
+            self._sightings.at([here], caller.token),
             self._regions(caller),
             self._summaries.look([source], lambda _: self._summarise(caller)),
             self.logins.of(caller),
@@ -118,16 +122,18 @@ class Overviews:
         listed = summaries[source]
 
         def standing(group: Group) -> Standing:
-            glance = own.get(group.name) or _from_survey(group.name, surveys.get(group.region))
+            sighting = own.get(group.name) or _from_survey(group.name, surveys.get(group.region))
             if login.is_outlived and group.name != here:
-                return Standing(group.name, group.region, "unknown", [], glance.room, glance.age_ms)
+                return Standing(
+                    group.name, group.region, "unknown", [], sighting.room, sighting.age_ms
+                )
             if group.kind == "region" or listed.value is None:
-                return _standing(group, glance, None)
+                return _standing(group, sighting, None)
             age_ms, servers = listed.value.get(group.name, (None, 0))
             # An age is reported as it was measured, unless the index has fallen silent since.
             if age_ms is not None and listed.fault:
                 age_ms += listed.age_ms
-            return _standing(group, glance, (age_ms, servers))
+            return _standing(group, sighting, (age_ms, servers))
 
         sites = [standing(site) for site in topology.sites()]
         others = [site.state for site in sites if site.name != here]
@@ -135,14 +141,14 @@ class Overviews:
         in_regions = [standing(region) for region in topology.regions()]
         return Overview(self._homes.rpc.name, here, is_cut_off, BOUND_MS, in_regions, sites)
 
-    async def _regions(self, caller: Caller) -> dict[str, Latest[dict[str, Glance]]]:
+    async def _regions(self, caller: Caller) -> dict[str, Latest[dict[str, Sighting]]]:
         regions = [region.name for region in self._topology.regions()]
         if self.logins.is_local(caller):
             fault = f"This login is good only at {self._homes.site}."
             return {region: self._surveys.last_seen(region, fault) for region in regions}
         return await self._surveys.look(regions, lambda region: self._survey(caller, region))
 
-    async def _survey(self, caller: Caller, region: str) -> dict[str, Glance]:
+    async def _survey(self, caller: Caller, region: str) -> dict[str, Sighting]:
         """A region whose own nodes are all silent is surveyed by its neighbour."""
         survey, topology = Survey(caller.token, region), self._topology
         for surveyor in topology.nearest(region, topology.regions())[:2]:
@@ -172,32 +178,32 @@ def _is_in(group: Group, region: str) -> bool:
     return group.region == region and not group.retired
 
 
-def _glance(group: str, latest: Latest[GroupReport]) -> Glance:
+def _sighting(group: str, latest: Latest[GroupReport]) -> Sighting:
     report = latest.value
     if report is None:
-        return Glance(fault=latest.fault)
+        return Sighting(fault=latest.fault)
     troubles = tuple(group_troubles(group, report))[:MAX_TROUBLES_A_GROUP]
-    return Glance(report.has_leader, troubles, report.room, latest.age_ms, latest.fault)
+    return Sighting(report.has_leader, troubles, report.room, latest.age_ms, latest.fault)
 
 
-def _from_survey(group: str, survey: Latest[dict[str, Glance]] | None) -> Glance:
-    glance = survey.value.get(group) if survey and survey.value else None
-    if survey is None or glance is None:
-        return Glance(fault=(survey and survey.fault) or "Its region does not know it yet.")
-    age_ms = None if glance.age_ms is None else glance.age_ms + survey.age_ms
-    return replace(glance, age_ms=age_ms, fault=survey.fault or glance.fault)
+def _from_survey(group: str, survey: Latest[dict[str, Sighting]] | None) -> Sighting:
+    sighting = survey.value.get(group) if survey and survey.value else None
+    if survey is None or sighting is None:
+        return Sighting(fault=(survey and survey.fault) or "Its region does not know it yet.")
+    age_ms = None if sighting.age_ms is None else sighting.age_ms + survey.age_ms
+    return replace(sighting, age_ms=age_ms, fault=survey.fault or sighting.fault)
 
 
-def _standing(group: Group, glance: Glance, listed: tuple[int | None, int] | None) -> Standing:
-    name, room, troubles = group.name, glance.room, list(glance.troubles)
+def _standing(group: Group, sighting: Sighting, listed: tuple[int | None, int] | None) -> Standing:
+    name, room, troubles = group.name, sighting.room, list(sighting.troubles)
     age_ms, servers = listed or (None, None)
     state: State
-    if glance.fault and not is_stale(age_ms):
+    if sighting.fault and not is_stale(age_ms):
         # Its rows still arrive, so it is more likely slow than cut.
         state, troubles = "unknown", []
-    elif glance.fault:
-        state, troubles = "unreachable", [Trouble("critical", "unreachable", name, glance.fault)]
-    elif not glance.has_leader:
+    elif sighting.fault:
+        state, troubles = "unreachable", [Trouble("critical", "unreachable", name, sighting.fault)]
+    elif not sighting.has_leader:
         state = "down"
     else:
         troubles += host_troubles(name, room)
@@ -206,4 +212,4 @@ def _standing(group: Group, glance: Glance, listed: tuple[int | None, int] | Non
         state = "degraded" if troubles else "ok"
     if age_ms is None:
         servers = None
-    return Standing(name, group.region, state, troubles, room, glance.age_ms, age_ms, servers)
+    return Standing(name, group.region, state, troubles, room, sighting.age_ms, age_ms, servers)
