@@ -17,7 +17,7 @@ from skerry.runtime.errors import Conflict, NoCapacity
 SERVERS_PER_TRANSACTION = 16
 
 
-class Batch(msgspec.Struct, frozen=True):
+class EmptyingOrder(msgspec.Struct, frozen=True):
     host: str
     user_id: str
     project_id: str
@@ -25,7 +25,7 @@ class Batch(msgspec.Struct, frozen=True):
     skip: tuple[str, ...] = ()
 
 
-def drain(tx: Transaction, progress: Progress, batch: Batch) -> Emptied:
+def drain(tx: Transaction, progress: Progress, batch: EmptyingOrder) -> Emptied:
     host = hosts.existing(tx, batch.host)
     if host.fenced or not host.up:
         raise Conflict(f"{host.name} is down, so its guests cannot stop. Fence and evacuate it.")
@@ -41,7 +41,7 @@ def drain(tx: Transaction, progress: Progress, batch: Batch) -> Emptied:
     return _send_away(tx, progress, batch, "migrate", migrate)
 
 
-def evacuate(tx: Transaction, progress: Progress, batch: Batch) -> Emptied:
+def evacuate(tx: Transaction, progress: Progress, batch: EmptyingOrder) -> Emptied:
     host = hosts.existing(tx, batch.host)
     if not host.fenced:
         raise Conflict(
@@ -67,7 +67,11 @@ def evacuate(tx: Transaction, progress: Progress, batch: Batch) -> Emptied:
 
 
 def _send_away(
-    tx: Transaction, progress: Progress, batch: Batch, verb: str, start: Callable[[Server], Server]
+    tx: Transaction,
+    progress: Progress,
+    batch: EmptyingOrder,
+    verb: str,
+    start: Callable[[Server], Server],
 ) -> Emptied:
     action = PastAction(STEPS[verb].action, "", batch.user_id, batch.project_id, tx.now_ms)
     left = [server for server in hosts.servers_on(tx, batch.host) if server.id not in batch.skip]

@@ -12,7 +12,7 @@ from skerry.compute.admin_calls import (
     admin_procedure,
     known_site,
 )
-from skerry.compute.emptying import Batch
+from skerry.compute.emptying import EmptyingOrder
 from skerry.compute.orders import (
     Emptied,
     Finding,
@@ -41,8 +41,12 @@ FIND: Procedure[Signed[str], HostDetail] = admin_procedure("hosts.find", str, Ho
 CHANGE: Procedure[Signed[tuple[str, HostChange]], Host] = admin_procedure(
     "hosts.change", tuple[str, HostChange], Host
 )
-DRAIN: Procedure[Signed[Batch], Emptied] = admin_procedure("hosts.drain", Batch, Emptied)
-EVACUATE: Procedure[Signed[Batch], Emptied] = admin_procedure("hosts.evacuate", Batch, Emptied)
+DRAIN: Procedure[Signed[EmptyingOrder], Emptied] = admin_procedure(
+    "hosts.drain", EmptyingOrder, Emptied
+)
+EVACUATE: Procedure[Signed[EmptyingOrder], Emptied] = admin_procedure(
+    "hosts.evacuate", EmptyingOrder, Emptied
+)
 REMOVE: Procedure[Signed[str], None] = admin_procedure("hosts.remove", str, None)
 REMOVE_UNKNOWN: Procedure[Signed[tuple[str, str]], None] = admin_procedure(
     "hosts.remove_unknown_guest", tuple[str, str], None
@@ -188,9 +192,14 @@ class HostAdmin:
         return max(names, key=len, default=None)
 
     async def _empty(
-        self, caller: Caller | None, host: Host, procedure: Procedure[Signed[Batch], Emptied]
+        self,
+        caller: Caller | None,
+        host: Host,
+        procedure: Procedure[Signed[EmptyingOrder], Emptied],
     ) -> Emptied:
-        batch = Batch(host.name, *((caller.user_id, caller.project_id) if caller else ("", "")))
+        batch = EmptyingOrder(
+            host.name, *((caller.user_id, caller.project_id) if caller else ("", ""))
+        )
         total = Emptied((), {})
         while True:
             skip = (*total.moving, *total.staying)
