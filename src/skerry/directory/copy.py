@@ -8,7 +8,7 @@ import asyncio
 from typing import TypeVar
 
 from skerry.directory import log
-from skerry.directory.log import Batch, Cursor
+from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, CLAIMANT, READ_LOG, Address
 from skerry.mapper import Homes, Transaction
@@ -74,7 +74,7 @@ class Copy:
         local = self._homes.local
         return [Cursor.at(log.position(local, origin.number)) for origin in origins]
 
-    async def store(self, batches: list[Batch]) -> None:
+    async def store(self, batches: list[LogBatch]) -> None:
         await self._homes.write(self._group.name, APPLY, batches, STEP_TIMEOUT_S)
         self._homes.runtime.counts["directory_changes_copied"] += sum(
             len(batch.entries) for batch in batches
@@ -105,7 +105,7 @@ class Copy:
             await homes.sync(STEP_TIMEOUT_S)
         await homes.sync(STEP_TIMEOUT_S)
 
-    def _apply(self, tx: Transaction, batches: list[Batch]) -> None:
+    def _apply(self, tx: Transaction, batches: list[LogBatch]) -> None:
         is_region = self._group.kind == "region"
         may_append = is_region and not log.is_restoring(tx)
         for batch in batches:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from skerry.directory import log
 from skerry.directory.copy import Copy
-from skerry.directory.log import Batch, Cursor
+from skerry.directory.log import Cursor, LogBatch
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition
 from skerry.net.rpc import Method, any_node
@@ -26,7 +26,7 @@ PACE_S = 0.4
 RETRY_S = 0.5
 MAX_STAND_INS = 3
 
-POLL = Method[list[Cursor], list[Batch]]("directory.poll", list[Cursor], list[Batch])
+POLL = Method[list[Cursor], list[LogBatch]]("directory.poll", list[Cursor], list[LogBatch])
 
 
 class FeedSource:
@@ -41,7 +41,7 @@ class FeedSource:
         homes.rpc.serve(POLL, self._poll, any_node)
         homes.watch(LogPosition, lambda changes: self._wake())
 
-    async def _poll(self, peer: Identity, cursors: list[Cursor]) -> list[Batch]:
+    async def _poll(self, peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
         if batches := self._read(cursors):
             return batches
         news: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -52,7 +52,7 @@ class FeedSource:
             del self._waiting[news]
         return self._read(cursors)
 
-    def _read(self, cursors: list[Cursor]) -> list[Batch]:
+    def _read(self, cursors: list[Cursor]) -> list[LogBatch]:
         homes = self._homes
         batches = log.read(homes.local, cursors)
         if not (batches or homes.is_leader):

@@ -41,7 +41,7 @@ class DirectoryHome:
         homes.serve_write(CLAIM, self._claim, may_read)
         homes.serve_write(CHALLENGE, self._challenge, may_read)
 
-    def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.Batch]:
+    def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
             _require_restored(reader)
         return log.read(reader, cursors)

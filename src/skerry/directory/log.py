@@ -56,7 +56,7 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         )
 
 
-class Batch(msgspec.Struct, frozen=True, array_like=True):
+class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     """The entries of one log after a sequence, in order."""
 
     origin: int
@@ -116,9 +116,9 @@ def is_restoring(reader: Reader) -> bool:
     return progress is None or not progress.is_done
 
 
-def read(reader: Reader, cursors: list[Cursor]) -> list[Batch]:
+def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
     """At a region: what it has past these cursors, up to one batch's worth in all."""
-    batches: list[Batch] = []
+    batches: list[LogBatch] = []
     room_entries, room_bytes = MAX_BATCH_ENTRIES, MAX_BATCH_BYTES
     for cursor in cursors:
         held = position(reader, cursor.origin)
@@ -127,15 +127,15 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[Batch]:
         entries: list[LogEntry] = []
         for entry in reader.query(LogEntry).where(origin=held.origin, sequence__gt=cursor.sequence):
             if room_entries <= 0 or room_bytes <= 0:
-                return [*batches, Batch(held.origin, cursor.sequence, entries, None)]
+                return [*batches, LogBatch(held.origin, cursor.sequence, entries, None)]
             entries.append(entry)
             room_entries -= 1
             room_bytes -= len(entry.key) + len(entry.body or b"")
-        batches.append(Batch(held.origin, cursor.sequence, entries, held.settled))
+        batches.append(LogBatch(held.origin, cursor.sequence, entries, held.settled))
     return batches
 
 
-def apply(tx: Transaction, batch: Batch, keep_log: bool) -> list[LogEntry]:
+def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
     """Copy the part of a batch that is new here, and return that part."""
     held = position(tx, batch.origin)
     if batch.after > held.sequence:

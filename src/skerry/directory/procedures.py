@@ -2,7 +2,7 @@
 
 import msgspec
 
-from skerry.directory.log import Batch, Cursor, Key
+from skerry.directory.log import Cursor, Key, LogBatch
 from skerry.mapper import Procedure
 from skerry.net.topology import Identity
 
@@ -49,8 +49,10 @@ CHANGE = Procedure[Change, bytes | None]("directory.change", Change, bytes | Non
 CLAIM = Procedure[Claim, None]("directory.claim", Claim, None)
 CHALLENGE = Procedure[Claim, None]("directory.challenge", Claim, None)
 CLAIMANT = Procedure[Address, str | None]("directory.claimant", Address, str | None)
-READ_LOG = Procedure[list[Cursor], list[Batch]]("directory.read_log", list[Cursor], list[Batch])
-APPLY = Procedure[list[Batch], None]("directory.apply", list[Batch], None)
+READ_LOG = Procedure[list[Cursor], list[LogBatch]](
+    "directory.read_log", list[Cursor], list[LogBatch]
+)
+APPLY = Procedure[list[LogBatch], None]("directory.apply", list[LogBatch], None)
 
 
 def may_read(peer: Identity) -> bool:
