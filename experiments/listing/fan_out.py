@@ -20,7 +20,9 @@ async def page(rpc: Rpc, sites: list[str], caller: Caller, query: ListQuery) -> 
         *(rpc.call(f"{site}/node-1", SITE_PAGE, request, TIMEOUT_S) for site in sites)
     )
     codec = Codec()
-    batches = [merge.Batch(rows.split_bodies(codec.expand(r.servers)), r.is_all) for r in replies]
+    batches = [
+        merge.SortedServers(rows.split_bodies(codec.expand(r.servers)), r.is_all) for r in replies
+    ]
     everything = [server for batch in batches for server in batch.servers]
     servers, next_marker = merge.cut_page(everything, batches, query)
     return AgedPage(servers, Freshness(), next_marker)

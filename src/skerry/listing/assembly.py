@@ -14,7 +14,7 @@ from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, Indexes
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
 from skerry.listing.kept import KeptRows
-from skerry.listing.merge import Answered, Batch, CurrentAges
+from skerry.listing.merge import Answered, CurrentAges, SortedServers
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges, sync
 from skerry.listing.protocol import LOOK_UP, NO_AGES, Codec, LookUp, PageRequest
@@ -47,7 +47,7 @@ class Wanted(NamedTuple):
 class _Fetched(NamedTuple):
     """An index's rows, their ages, and those of the notes that it has not overtaken."""
 
-    indexed: Batch
+    indexed: SortedServers
     current_ages: CurrentAges
     notes: list[Note]
     answered_at: float
@@ -116,10 +116,12 @@ class Assembly:
         servers = fetched.servers(wanted, [])
         return self._page(wanted, fetched, servers, [fetched.indexed], sites, NO_SITE)
 
-    def own_rows(self, found: Found, wanted: Wanted) -> Batch:
+    def own_rows(self, found: Found, wanted: Wanted) -> SortedServers:
         if self.reuse.is_busy and wanted.showing.style:
-            return Batch(self.reuse.render(found.rows, wanted.showing, wanted.query), found.is_all)
-        return Batch(rows.split_bodies(rows.join_bodies(found.rows)), found.is_all)
+            return SortedServers(
+                self.reuse.render(found.rows, wanted.showing, wanted.query), found.is_all
+            )
+        return SortedServers(rows.split_bodies(rows.join_bodies(found.rows)), found.is_all)
 
     async def look_up(self, caller: Caller, server_id: str) -> Listed | None:
         query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
@@ -172,13 +174,15 @@ class Assembly:
         # Kept rows have no revision to rank a note by, so they are dated as the oldest note may be.
         current_ages = CurrentAges(ages, asked_at - merge.LONGEST_CALL_S, nothing.answered_at)
         return _Fetched(
-            Batch(found, True), current_ages, notes, nothing.answered_at, False, is_outdated
+            SortedServers(found, True), current_ages, notes, nothing.answered_at, False, is_outdated
         )
 
     def _read(self, asked: Answered | None, notes: list[Note]) -> _Fetched:
         now = self._clock.monotonic()
         if asked is None:
-            return _Fetched(Batch([], True), CurrentAges(NO_AGES, now, now), notes, now, False)
+            return _Fetched(
+                SortedServers([], True), CurrentAges(NO_AGES, now, now), notes, now, False
+            )
         current_ages, standing = CurrentAges(asked.answer.ages, asked.asked_at, now), []
         for note in notes:
             if current_ages.has_passed(note):
@@ -214,7 +218,7 @@ class Assembly:
         wanted: Wanted,
         fetched: _Fetched,
         servers: list[Server | Rendered],
-        sources: list[Batch],
+        sources: list[SortedServers],
         dated_sites: int,
         exact_site: int,
     ) -> MixedPage:

@@ -18,7 +18,7 @@ from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import NO_ANSWER
 from skerry.listing.assembly import MixedPage, Wanted
 from skerry.listing.filters import Filters
-from skerry.listing.merge import Batch
+from skerry.listing.merge import SortedServers
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import Codec, SitePage
 from skerry.listing.query import ListQuery
@@ -108,7 +108,9 @@ class Changes:
                 raise reply
             else:
                 listed = self._codec.unpack_servers(reply.servers)
-                batches.append(Batch(merge.of_site(listed, site.number, query), reply.is_all))
+                batches.append(
+                    SortedServers(merge.of_site(listed, site.number, query), reply.is_all)
+                )
         everything = [server for batch in batches for server in batch.servers]
         servers, next_marker = merge.cut_page(everything, batches, query)
         return AgedPage(servers, Freshness(unavailable_sites=tuple(silent)), next_marker)

@@ -26,7 +26,7 @@ LONGEST_CALL_S = 10.0
 NEVER_MS = 2**62
 
 
-class Batch(NamedTuple):
+class SortedServers(NamedTuple):
     """Servers in the query's order."""
 
     servers: Sequence[Server | Rendered]
@@ -38,7 +38,7 @@ class Answered(NamedTuple):
 
     answer: Answer
     asked_at: float
-    batch: Batch
+    batch: SortedServers
     size_bytes: int
 
 
@@ -47,10 +47,10 @@ def read_answer(asked: Asked | None, codec: Codec, held: Answered | None = None)
         return None
     answer = asked.answer
     if held and answer.digest and answer.digest == held.answer.digest:
-        batch = Batch(held.batch.servers, answer.is_all)
+        batch = SortedServers(held.batch.servers, answer.is_all)
         return Answered(answer, asked.asked_at, batch, held.size_bytes)
     unpack = codec.unpack_rendered if answer.is_rendered else codec.unpack_servers
-    batch = Batch(unpack(answer.servers), answer.is_all)
+    batch = SortedServers(unpack(answer.servers), answer.is_all)
     return Answered(answer, asked.asked_at, batch, frame_content_size(answer.servers))
 
 
@@ -96,7 +96,7 @@ def overlay(
     return list(servers.values())
 
 
-def before_end(found: Found, other: Batch, query: ListQuery) -> Found:
+def before_end(found: Found, other: SortedServers, query: ListQuery) -> Found:
     """The found rows that can still be on the page: those before the other source stops."""
     if other.is_all or not other.servers:
         return found
@@ -108,7 +108,7 @@ def before_end(found: Found, other: Batch, query: ListQuery) -> Found:
 
 
 def cut_page(
-    servers: list[Server | Rendered], sources: list[Batch], query: ListQuery
+    servers: list[Server | Rendered], sources: list[SortedServers], query: ListQuery
 ) -> tuple[list[Server | Rendered], str | None]:
     ends = [
         query.position(each.servers[-1]) for each in sources if each.servers and not each.is_all

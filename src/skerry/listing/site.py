@@ -15,7 +15,7 @@ from skerry.listing.changes import Changes
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import LAST_REVISION, Forwarded
-from skerry.listing.merge import Batch
+from skerry.listing.merge import SortedServers
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import SITE_PAGE, SUMMARIES, Codec, PageRequest, SitePage
 from skerry.listing.publisher import Publisher
@@ -204,7 +204,7 @@ class SiteListing:
             except NO_ANSWER:
                 return None
             listed = self._codec.unpack_servers(reply.servers)
-            own = Batch(merge.of_site(listed, site.number, query), reply.is_all)
+            own = SortedServers(merge.of_site(listed, site.number, query), reply.is_all)
         servers, next_marker = merge.cut_page(list(own.servers), [own], query)
         return AgedPage(servers, Freshness(), next_marker)
 
