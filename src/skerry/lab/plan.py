@@ -24,7 +24,8 @@ SMALLEST_FIVE_NODE_REGION = 7
 SITES_A_RELAY = 60
 # A link takes two descriptors, and a process may be limited to 20,000.
 LINKS_A_RELAY = 7500
-OTHER_LINKS_A_SITE = 60
+# Mostly those that nodes open to whoever they call often. Under faults, 48 sites had over 140 each.
+OTHER_LINKS_A_SITE = 250
 # Over several machines. Firewalls between them need to pass only these.
 MACHINE_PORTS = range(7000, 16384)
 

@@ -194,6 +194,8 @@ class Run(Struct, kw_only=True):
     # A machine with no idle core makes its processes late, which is a fault that nobody recorded.
     relays_late_p99_ms: float = 0.0
     load_late_p99_ms: float = 0.0
+    # So is a relay that has no descriptor left.
+    turned_away: int = 0
     # Of this machine's CPU, for each IDLE_SPAN_S under the load.
     idle_percents: list[float] = []
 

@@ -202,6 +202,7 @@ class _Recording:
         self._must_stop.value = self._habits.is_ending = True
         relayed = combine([relayed_here(self._lab.folder.path)], since=relayed_before)
         self._run.relays_late_p99_ms = percentile_ms(relayed.late, 99)
+        self._run.turned_away = relayed.turned_away
         await watching
         figures = Figures()
         for part in await load:

@@ -81,6 +81,8 @@ class Verdict:
                 f"At p99 the WAN relays were late by {run.relays_late_p99_ms:g} ms and the load by "
                 f"{run.load_late_p99_ms:g} ms; over 20 means too few cores."
             )
+        if run.turned_away:
+            yield f"{run.turned_away:,} connections found a relay full. Give the lab more --relays."
         if run.idle_percents:
             yield (
                 f"This machine's CPU was {statistics.fmean(run.idle_percents):.0f}% idle under the "
