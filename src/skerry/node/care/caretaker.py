@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import sys
 from pathlib import Path
@@ -223,10 +224,8 @@ class NodeCaretaker(Caretaker):
         self.https, gauges, clock = https, self._runtime.gauges, self._runtime.clock
         if https and self.api:
             self.api.tls = https.context
-        if https and https.ends < NO_END:
-            gauges["certificate_seconds_left"] = lambda: https.ends.timestamp() - clock.wall()
-        else:
-            gauges.pop("certificate_seconds_left", None)
+        ends_s = https.ends.timestamp() if https and https.ends < NO_END else math.inf
+        gauges["certificate_seconds_left"] = lambda: ends_s - clock.wall()
 
     def _use_token_key(self, public_key: bytes) -> None:
         key, member = self._token_key, self._rpc.topology.member(self._rpc.name)
