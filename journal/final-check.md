@@ -18,11 +18,28 @@ failure and not as a wrong answer, and its guests would have turned off the chec
 One wrong answer was fixed in the product. An endpoint that had seen a server gone hid it for 5 s more after a restore had brought it back (`fleet` seed 88001131).
 Its note now carries the home's revision, and yields to a later index.
 
-Two rules of the checker were wrong, and became gentler:
+Three rules of the checker were wrong, and became gentler:
 
 - Seed 610004 reported two searches at a cut site that got 503. Each sought a name that no VM had, which is the documented refusal. The rule
   had excused that only if the tenant had no VM at all at the site. It now asks for a VM of that name.
 - `kill_workers` ends by killing or freezing the leader, and both were timed as deaths. A freeze is now timed as a freeze, which has no limit of 1 s.
+- Seed 710003 reported 235 refused listings while all six index nodes were dead. In each, the tenant had no certain VM at the site that it asked, so an
+  empty page would have been a guess. That refusal was excused at a cut site, and now also while every index node is out.
+
+### The runs before the last
+
+Other work shared the 32-core machine throughout.
+
+| commit | run | calls; faults | result |
+|---|---|---|---|
+| `354d116`, `c988c27`, `9428edc` | Simulated `fleet` seeds: 150 from 61000000, 1,000 from 61001000, and 1,000 from 61003000 | | None failed. |
+| just before `2ff83de` | Campaign seeds 610003 and 610004 | 265,173; 30 | The two searches above. |
+| `2ff83de` | 16 sites with `tight`, seed 710001 | 778,884; 36 | No violation. |
+| `9428edc` | Campaign seeds 620010 to 620013 | 1,091,176; 103 | No violation. |
+| `1e358b0` | 48 sites with `tight`, seed 710002, 6% idle | 1,992,526; 28 | **3,241 violations**, all of service, time and mending. The lab's one relay also ran out of descriptors, so labs now get more. |
+| `0dbafb7` | The same, seed 710003, 27% idle | 2,006,255; 85 | The 235 listings above, and nothing else. |
+
+The lab used 20 cores in the last of those, so the size of `verification/one_machine` was fixed at 44 sites.
 
 ## The check of 0.3.0: faults under the full peak
 

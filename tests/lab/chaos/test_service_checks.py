@@ -36,6 +36,19 @@ def test_a_cut_site_may_refuse_a_search_only_for_a_name_that_it_lacks(story):
     assert story.broken == {"service"}
 
 
+def test_only_the_loss_of_every_index_excuses_refusing_an_empty_listing(story):
+    story.run.regions["region"] += ["region/node-3", "region/node-4"]
+    story.run.index_nodes = ["region/node-3", "region/node-4"]
+    story.launch(1, "a")
+    story.out("region/node-3", "kill", 2, 50)
+    story.listing(3, site=1, status=503)
+    assert story.broken == {"service"}
+    story.out("region/node-4", "kill", 2, 50)
+    assert not story.broken
+    story.listing(4, site=0, status=503)
+    assert story.broken == {"service"}
+
+
 def test_a_site_that_restarts_has_a_few_seconds_to_serve_again(story):
     story.launch(1, "a")
     story.out("site-0/node-1", "kill", 2, 10)

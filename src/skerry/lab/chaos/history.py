@@ -179,6 +179,7 @@ class Run(Struct, kw_only=True):
     began_wall_s: float
     sites: list[Site]
     regions: dict[str, list[str]]
+    index_nodes: list[str] = []
     parts: int
     # The parts that each sent a slice of the same tenant.
     sharing_parts: list[list[int]] = []

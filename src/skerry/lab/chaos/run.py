@@ -147,6 +147,8 @@ class _Recording:
         self._witness = Witness(self._fleet, access, self._recorder, self._habits)
         self._levers = Levers(self._lab, self._recorder.now)
         self._run.outages = self._levers.outages
+        if plan.faults:
+            self._run.index_nodes = self._levers.index_nodes()
         self._copies = [self._guests_copy(site) for site in self._fleet.sites]
 
     async def record(self, action: Callable[[], object] | None) -> None:

@@ -79,10 +79,13 @@ class Service:
         self._cut = [Spans(out[site.name]) for site in run.sites]
         split = self._site_out + self._cut + [without_majority(n) for n in run.regions.values()]
         self._split = Spans((a, b + HEAL_S) for spans in split for a, b in spans.spans)
+        indexes_out = (s for node in run.index_nodes for s in Spans(out[node]).spans)
+        no_index = Spans(indexes_out, len(run.index_nodes))
+        self._no_index = Spans((a, b + HEAL_S) for a, b in no_index.spans)
         self._any_fault = Spans((o.began, o.ended + HEAL_S) for o in run.outages if o.name in out)
 
     def take(self, call: Call, may_find_nothing: bool = False) -> None:
-        """A cut site may refuse a listing of the fleet in which it finds nothing."""
+        """A site that can reach no index may refuse a listing in which it finds nothing."""
         findings = self._findings
         findings.checked["answers"] += 1
         if call.status in _ANY_CALL:
@@ -120,7 +123,8 @@ class Service:
             is_local = not (call.wants_complete or may_find_nothing)
         if call.is_done and self._cut[call.site].cover(call):
             findings.counts[f"served at a cut site: {type(call).__name__.lower()}"] += 1
-        if is_local or not self._split.touch(call):
+        is_blind = may_find_nothing and self._no_index.touch(call)
+        if is_local or not (is_blind or self._split.touch(call)):
             findings.checked["service"] += 1
             wants_all = isinstance(call, Read) and call.wants_complete
             if call.status in (503, 504) and not (wants_all and self._any_fault.touch(call)):
