@@ -80,6 +80,7 @@ and the options that lost are in [experiments/](../experiments).
 - [What a site's store costs, and how it compares with etcd](store-wake-ups.md)
 - [Rendering a server](rendering.md)
 - [What every call costs](calls.md)
+- [What made the ordinary calls dearer](dearer-calls.md)
 
 ## Evidence
 
