@@ -38,8 +38,10 @@ Other work shared the 32-core machine throughout.
 | `9428edc` | Campaign seeds 620010 to 620013 | 1,091,176; 103 | No violation. |
 | `1e358b0` | 48 sites with `tight`, seed 710002, 6% idle | 1,992,526; 28 | **3,241 violations**, all of service, time and mending. The lab's one relay also ran out of descriptors, so labs now get more. |
 | `0dbafb7` | The same, seed 710003, 27% idle | 2,006,255; 85 | The 235 listings above, and nothing else. |
+| `00389eb` | 44 sites with `tight`, seed 710004, 23% idle | 2,301,264; 84 | No violation. |
 
-The lab used 20 cores in the last of those, so the size of `verification/one_machine` was fixed at 44 sites.
+The lab used 20 cores with seed 710003. The family's rate depends on the seed, and the next one made more calls on fewer sites.
+So the size of `verification/one_machine` was fixed at 40 sites, to leave a third of the machine idle.
 
 ## The check of 0.3.0: faults under the full peak
 
