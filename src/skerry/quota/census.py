@@ -26,6 +26,7 @@ PATIENCE_S, MOST_PATIENCE_S = 0.8, 3.0
 GAP_S = 0.08
 GAP_S_PER_SITE = 0.001
 MAX_OPEN = 3
+STRETCH = 4
 # After so many in a row that find room but not the rights, it asks every site, and then recounts.
 WIDE_AFTER, RECOUNT_AFTER = 2, 3
 LOG_EVERY_S = 60.0
@@ -123,9 +124,12 @@ class Census:
         wants = (want for asker in self._askers.values() for want in asker.wants)
         recall = sum(needs, NOTHING).at_least(sum(wants, NOTHING)) if has_room else NOTHING
         gap_s = max(GAP_S, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
+        # A centre that is behind would take every holder for silent, and ask them all again.
+        lag_s = STRETCH * picture.lag_s()
+        gap_s += lag_s
         self._number += 1
         self._rounds.append(
-            _Round(self._number, now, now + self._patience_s, self._uncounted, awaited)
+            _Round(self._number, now, now + self._patience_s + lag_s, self._uncounted, awaited)
         )
         self._uncounted, self._next_at = {}, now + gap_s
         picture.runtime.counts["quota_censuses"] += 1

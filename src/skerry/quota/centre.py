@@ -111,7 +111,7 @@ class Centre:
         self._census.wake(now, pool, send)
         if self._may_rebalance and now >= self._rebalance_at:
             picture, self._is_changed = self._picture, False
-            gap_s = STRAINED_REBALANCE_S if picture.runtime.strain.late_s else REBALANCE_S
+            gap_s = STRAINED_REBALANCE_S if picture.lag_s() else REBALANCE_S
             self._rebalance_at = now + max(gap_s, REBALANCE_S_PER_SITE * len(picture.entries))
             with only_advice(picture.runtime):
                 self._rebalance(now, send)

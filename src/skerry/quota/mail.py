@@ -12,6 +12,7 @@ from skerry.mapper import Homes
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity, group_of
 from skerry.quota.notes import Envelope
+from skerry.runtime.strain import LATE_S
 
 # An id, by which a second copy is dropped; whether it is urgent; and the envelopes.
 Post = tuple[int, bool, list[Envelope]]
@@ -26,23 +27,28 @@ MAX_ENVELOPES_A_POST = 64
 class Mail:
     def __init__(self, homes: Homes, on_arrival: Callable[[], None]) -> None:
         self._homes, self._runtime, self._on_arrival = homes, homes.runtime, on_arrival
-        self._urgent: deque[tuple[str, Envelope]] = deque(maxlen=MAX_UNREAD)
-        self._other: deque[tuple[str, Envelope]] = deque(maxlen=MAX_UNREAD)
+        self._urgent: deque[tuple[str, Envelope, float]] = deque(maxlen=MAX_UNREAD)
+        self._other: deque[tuple[str, Envelope, float]] = deque(maxlen=MAX_UNREAD)
         self._outboxes: dict[bool, dict[str, list[Envelope]]] = {True: {}, False: {}}
         self._seen: dict[int, None] = {}
         homes.rpc.receive(POST, self._receive, any_node)
         homes.rpc.receive(TO_LEADER, lambda _, passed: self._accept(*passed), homes.rpc.own_group)
 
     @property
-    def is_waiting(self) -> bool:
-        return bool(self._urgent or self._other)
+    def unread(self) -> int:
+        return len(self._urgent) + len(self._other)
+
+    def lag_s(self) -> float:
+        """How late this process runs or reads, and so how late every answer seems to it."""
+        waited_s = self._runtime.clock.monotonic() - self._urgent[0][2] if self._urgent else 0.0
+        return max(self._runtime.strain.late_s, waited_s if waited_s > LATE_S else 0.0)
 
     def take(self, most: int) -> Iterator[tuple[str, Envelope, bool]]:
-        """One place is kept for the other notes, since they prevent urgent ones."""
+        """Every fourth place is kept for the other notes, since they prevent urgent ones."""
         for turn in range(most):
-            queue = self._other if turn == most - 1 and self._other else self._urgent or self._other
+            queue = self._other if turn % 4 == 3 and self._other else self._urgent or self._other
             if queue:
-                yield *queue.popleft(), queue is self._urgent
+                yield *queue.popleft()[:2], queue is self._urgent
 
     def send(self, mail: list[tuple[str, Envelope, bool]]) -> None:
         loop = asyncio.get_running_loop()
@@ -77,5 +83,6 @@ class Mail:
             if len(self._seen) > POSTS_REMEMBERED:
                 self._seen = dict.fromkeys(list(self._seen)[POSTS_REMEMBERED // 2 :])
             queue = self._urgent if is_urgent else self._other
-            queue.extend((sender, envelope) for envelope in envelopes[:MAX_ENVELOPES_A_POST])
+            now = self._runtime.clock.monotonic()
+            queue.extend((sender, envelope, now) for envelope in envelopes[:MAX_ENVELOPES_A_POST])
             self._on_arrival()

@@ -53,6 +53,7 @@ class Picture:
         self.project_id, self.centre = project_id, site.name
         self.ledger = site.atlas.ledger_of(project_id)
         self.atlas, self.policy, self.runtime = site.atlas, site.policy, site.runtime
+        self.lag_s = site.lag_s
         self.entries: dict[str, Entry] = {}
         self.limit: Size | None = None
         self.reserves: dict[str, Size] = {}

@@ -22,7 +22,7 @@ from skerry.quota.step import Party, Step
 P = TypeVar("P", bound=Party)
 OVERLOAD_RETRY_S = 0.1
 # Few enough that heartbeats and launches get their turns in between.
-STEPS_A_TURN = 8
+STEPS_A_TURN, MOST_STEPS_A_TURN = 8, 128
 # A note that no launch waits for may wait this long to share another transaction's commit.
 SHARE_WITHIN_S = 0.04
 
@@ -34,6 +34,7 @@ class Runner(Generic[P]):
         self._timers: dict[str, tuple[float, asyncio.TimerHandle]] = {}
         self._due: dict[str, None] = {}
         self._mail = Mail(homes, self._next_turn)
+        self.lag_s = self._mail.lag_s
         self._is_turn_due = self._is_upgraded = False
         upgrade.serve_version(homes)
         homes.watch(Project, self._note_deletions)
@@ -115,16 +116,18 @@ class Runner(Generic[P]):
 
     def _take_turn(self) -> None:
         self._is_turn_due = False
-        for sender, envelope, is_urgent in self._mail.take(STEPS_A_TURN):
+        # A busy loop's turns are long, and a fixed number in each would never catch up.
+        steps = min(STEPS_A_TURN + (self._mail.unread + len(self._due)) // 2, MOST_STEPS_A_TURN)
+        for sender, envelope, is_urgent in self._mail.take(steps):
             work = partial(self._hear, sender, envelope)
             if is_urgent or all(isinstance(note, Report) for note in envelope.notes):
                 self._run(envelope.project_id, work)
             else:
                 self._start(work, SHARE_WITHIN_S)
-        for project_id in list(islice(self._due, STEPS_A_TURN)):
+        for project_id in list(islice(self._due, steps)):
             del self._due[project_id]
             self._wake(project_id)
-        if self._due or self._mail.is_waiting:
+        if self._due or self._mail.unread:
             self._next_turn()
 
     def _hear(self, sender: str, envelope: Envelope, step: Step) -> None:

@@ -31,7 +31,7 @@ class SiteQuota:
         self._homes = homes
         ledger_of = partial(project_region, homes.topology)
         self._atlas = Atlas(homes.topology, ledger_of, homes.rpc.is_out_of_reach)
-        site = Site(homes.group, self._atlas, Policy(), homes.runtime, knows_its_use)
+        site = Site(homes.group, self._atlas, Policy(), homes.runtime, knows_its_use, self._lag_s)
         self._runner: Runner[Holder] = Runner(homes, lambda: Holder(site, self._runner.wake_by))
         homes.serve_read(READ_SITE, partial(site_view, tokens, homes.group), nodes_and_operators)
         homes.while_leading(partial(self._runner.lead, self._take_up))
@@ -129,6 +129,9 @@ class SiteQuota:
                 sites=list(sites),
             )
         return limits
+
+    def _lag_s(self) -> float:
+        return self._runner.lag_s()
 
     async def _take_up(self) -> None:
         """Find the rights of deleted projects, a restore's inherited use, and unfilled reserves."""

@@ -27,6 +27,7 @@ class Site:
     runtime: Runtime
     knows_its_use: Callable[[], bool]
     """False after a restore, until every host has said which guests it runs."""
+    lag_s: Callable[[], float] = lambda: 0.0
 
 
 @dataclass(slots=True)

@@ -316,7 +316,7 @@ class Turn:
         if is_overdue or not line.promised:
             # On a fleet that is short of CPU, asking again soon would make it shorter.
             pause_s = ASK_AGAIN_S * 2 ** min(self._memory.timeouts, 2)
-            pause_s += 4 * self._site.runtime.strain.late_s
+            pause_s += 4 * self._site.lag_s()
             line.ask_again_at = now + (pause_s if line.waiters else SLOW_RETRY_S)
         ask.is_stuck = line.failures > 0 and not line.promised
         line.promised += need
