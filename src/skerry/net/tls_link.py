@@ -22,6 +22,8 @@ RECORD_BYTES = 16_384
 MAX_RECORDS_A_TURN = 64
 # A link that spoke this recently probably has more waiting, so it is worth a read that may fail.
 BUSY_WITHIN_S = 0.0005
+# In a process whose turns are long, no link seems busy. So after this many, a read looks for more.
+MAX_LONE_READS = 3
 MAX_LONE_FRAMES = 2
 DROP_UNSENT = struct.pack("ii", 1, 0)
 _NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -59,7 +61,7 @@ class TlsLink:
         self._backlog = bytearray()
         self._gathered: list[bytes] = []
         self._read_at = self._sent_at = 0.0
-        self._sent_lately = 0
+        self._sent_lately = self._lone_reads = 0
         self._on_close: Callable[[], None] | None = None
         self._closed = False
 
@@ -115,10 +117,11 @@ class TlsLink:
     def _read(self) -> None:
         """OpenSSL takes one record at a time from the socket, so any other keeps it readable."""
         now = monotonic()
-        records_left = MAX_RECORDS_A_TURN if now - self._read_at < BUSY_WITHIN_S else 1
-        self._read_at = now
-        while records_left and not self._closed:
-            records_left -= 1
+        is_busy = now - self._read_at < BUSY_WITHIN_S or self._lone_reads >= MAX_LONE_READS
+        self._read_at, self._lone_reads = now, 0 if is_busy else self._lone_reads + 1
+        for earlier in range(MAX_RECORDS_A_TURN if is_busy else 1):
+            if self._closed:
+                return
             try:
                 data = self._receive(RECORD_BYTES)
                 frames = self._reader.feed(data)
@@ -129,6 +132,8 @@ class TlsLink:
                 return self.close()
             if not data:
                 return self.close()
+            if earlier:
+                self._lone_reads = MAX_LONE_READS
             for frame in frames:
                 if not self._closed:
                     self._on_frame(frame)
