@@ -323,7 +323,8 @@ class Turn:
         if centre not in (name, self._ledger) and is_overdue:
             if line.doubts_centre or self._atlas.is_out_of_reach(centre):
                 self._send(self._ledger, Appoint(name), is_urgent=True)
-            line.doubts_centre = True
+            # A site that is behind hears every centre late, and must not take on their work.
+            line.doubts_centre = not self._site.lag_s()
         if line.failures or centre == name:
             return self._pass_to_centre(ask)
         with only_advice(self._site.runtime):
