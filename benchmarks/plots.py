@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md from the figures in benchmarks/results.
+"""Draws the plots of journal/figures-of-0.3.0.md from the figures in benchmarks/results.
 
 pip install matplotlib && python benchmarks/plots.py
 """
@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 from matplotlib.ticker import NullFormatter, ScalarFormatter
 
 HERE = Path(__file__).parent
-DOCS = HERE.parent / "docs"
+JOURNAL = HERE.parent / "journal"
 TARGET_MS = 50
 
 
@@ -46,11 +46,11 @@ def cost_by_size():
 
 if __name__ == "__main__":
     load, _ = latencies("latency-by-load", "load", "times the peak", "30 sites", "o")
-    load.savefig(DOCS / "latency-by-load.png")
+    load.savefig(JOURNAL / "latency-by-load.png")
     failures, timeline = latencies("failures", "second", "seconds", "300 sites at peak", "")
     timeline.axvline(65, color="black", linewidth=0.8)
     timeline.axvspan(120, 180, color="grey", alpha=0.15)
     for second, text in ((66, "a leader is killed"), (121, "15 sites are cut")):
         timeline.text(second, 0.03, text, transform=timeline.get_xaxis_transform())
-    failures.savefig(DOCS / "failures.png")
-    cost_by_size().savefig(DOCS / "cost-by-size.png")
+    failures.savefig(JOURNAL / "failures.png")
+    cost_by_size().savefig(JOURNAL / "cost-by-size.png")

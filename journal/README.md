@@ -81,6 +81,7 @@ and the options that lost are in [experiments/](../experiments).
 - [Rendering a server](rendering.md)
 - [What every call costs](calls.md)
 - [What made the ordinary calls dearer](dearer-calls.md)
+- [A busy process read one message a turn](one-record-a-turn.md)
 
 ## Evidence
 
@@ -91,6 +92,7 @@ and the options that lost are in [experiments/](../experiments).
 - [Power cuts and a first install, on separate machines](separate-machines.md)
 - [The final check: faults under the full peak](final-check.md)
 - [Figures from earlier commits](earlier-figures.md)
+- [The figures of 0.3.0](figures-of-0.3.0.md)
 
 ## Operating it
 

@@ -5,7 +5,7 @@ earlier candidates, `3208808` and `6c3ed8c`, ran the job but each had failing te
 
 Every figure here is one run on a shared 32-core AMD EPYC virtual machine whose load average was about 60, so the tails
 say more about the machine than the code. Later comparisons with this commit ran on a quiet machine and are in
-[docs/performance.md](../docs/performance.md).
+[the figures of 0.3.0](figures-of-0.3.0.md#against-the-baseline).
 
 | Check | Result |
 |---|---|
