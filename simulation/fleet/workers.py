@@ -63,7 +63,7 @@ class Door:
     def shed(self, connections: float) -> None:
         self.to_shed = connections
 
-    async def drain(self, within_s: float) -> None:
+    async def drain(self, is_hurried: bool) -> None:
         await asyncio.sleep(DRAIN_STEP_S)
         while self.answering:
             await asyncio.sleep(DRAIN_STEP_S)

@@ -157,6 +157,24 @@ def test_a_drain_answers_what_has_begun_closes_the_idle_and_refuses_the_new():
     uvloop.run(asyncio.wait_for(run(), 30))
 
 
+def test_a_drain_that_is_in_no_hurry_answers_a_connection_that_was_long_idle(monkeypatch):
+    monkeypatch.setattr(server, "DRAIN_SILENCE_S", 0)
+
+    async def run():
+        listener = await server.serve_http(echo, "127.0.0.1:0", "")
+        reader, writer = await asyncio.open_connection(*listener.sockets[0].getsockname())
+        writer.write(GET)
+        await reader.readuntil(b"\r\n\r\n")
+        draining = asyncio.create_task(listener.drain(is_hurried=False))
+        await asyncio.sleep(3 * server.DRAIN_STEP_S)
+        writer.write(GET)
+        assert b"Connection: close" in await reader.read()
+        await draining
+        writer.close()
+
+    uvloop.run(asyncio.wait_for(run(), 30))
+
+
 def test_a_storm_of_handshakes_is_spread_over_turns_and_spares_callers_that_have_left(tmp_path):
     key, public_key = new_web_key()
     certificate = WebAuthority(new_web_key()[0]).issue("a", "127.0.0.1", public_key)

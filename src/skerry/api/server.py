@@ -94,18 +94,20 @@ class HttpServer:
                     ssl_handshake_timeout=REQUEST_TIMEOUT_S if self.tls else None,
                 )
 
-    async def drain(self, within_s: float = DRAIN_TIMEOUT_S) -> None:
+    async def drain(self, is_hurried: bool = True) -> None:
         """Refuse new connections, and end the open ones without leaving a request unanswered.
 
         Closing an idle connection races with its client's next request. So busy clients are told
-        by their answers, and idle connections are closed only once every client has fallen silent.
+        by their answers. In a hurry, idle connections are closed once every client has fallen
+        silent. Otherwise they expire as they always do.
         """
         self.close()
         connections = self._connections
         connections.is_draining, connections.told_at = True, connections.loop.time()
+        within_s = DRAIN_TIMEOUT_S if is_hurried else IDLE_TIMEOUT_S + 4 * SWEEP_EVERY_S
         for _ in range(round(within_s / DRAIN_STEP_S)):
             await asyncio.sleep(DRAIN_STEP_S)
-            if connections.loop.time() - connections.told_at >= DRAIN_SILENCE_S:
+            if is_hurried and connections.loop.time() - connections.told_at >= DRAIN_SILENCE_S:
                 for connection in list(connections.open):
                     connection.close_if_idle()
             if not (connections.open or self._adopting):

@@ -144,7 +144,7 @@ class Shed(_Message):
 
 
 class Leave(_Message):
-    pass
+    is_hurried: bool
 
 
 ToNode = Noted | Follow | Write | Read | Call | CallGroup | Handle | Audited | Report

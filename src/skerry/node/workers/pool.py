@@ -101,7 +101,7 @@ class Pool:
         self.want(0)
         self._is_closed = True
         for seat in self.seats:
-            seat.dismiss()
+            seat.dismiss(is_hurried=True)
         ends_at = self._now() + LEAVE_TIMEOUT_S
         while self.seats and self._now() < ends_at:
             await asyncio.sleep(REVIEW_EVERY_S / 10)
@@ -160,7 +160,12 @@ class Pool:
     async def _staff(self) -> None:
         staying = [seat for seat in self.seats if not seat.is_leaving]
         for seat in staying[self.wanted :]:
-            seat.dismiss()
+            seat.dismiss(is_hurried=False)
+        # Each keeps its memory until its last idle connection ends.
+        for seat in [seat for seat in self.seats if seat.is_leaving][
+            self._spawner.most_workers() :
+        ]:
+            seat.dismiss(is_hurried=True)
         for _ in range(self.wanted - len(staying)):
             if self._now() < self._start_at or self._is_closed:
                 return

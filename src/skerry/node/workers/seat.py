@@ -70,10 +70,10 @@ class Seat:
     def takes_clients(self) -> bool:
         return self.is_ready and not self.is_leaving
 
-    def dismiss(self) -> None:
+    def dismiss(self, is_hurried: bool) -> None:
         self.is_leaving = True
         if self.is_ready:
-            self.line.send(messages.Leave())
+            self.line.send(messages.Leave(is_hurried))
         else:
             self.child.kill()
 

@@ -40,8 +40,6 @@ REPORT_EVERY_S = 0.25
 # By then every request has had its answer, and the clients are better off at another node.
 NODE_SILENT_S = TIMEOUT_S + 2 * GRACE_S
 LOAD_TIMEOUT_S = 60.0
-# Nobody waits for a worker that is merely not needed, so its clients have long to be told.
-DRAIN_TIMEOUT_S = 60.0
 
 _decode = msgspec.msgpack.Decoder(list[messages.ToWorker]).decode
 _encode_json = msgspec.json.Encoder().encode
@@ -54,7 +52,7 @@ class Door(Protocol):
 
     def shed(self, connections: float) -> None: ...
 
-    async def drain(self, within_s: float) -> None: ...
+    async def drain(self, is_hurried: bool) -> None: ...
 
 
 class Worker:
@@ -79,7 +77,7 @@ class Worker:
         self._have_noted: set[str] = set()
         self._passed_count = self._roll_call = 0
         self._reported_cpu_s, self._heard_at = 0.0, self._now()
-        self._is_leaving = False
+        self._leaves: set[bool] = set()
         pipe.start(self._receive, end)
         runtime.spawn(self._keep_in_touch(), "keep in touch with the node")
 
@@ -108,16 +106,16 @@ class Worker:
         else:
             self._pass_on(request, respond)
 
-    def leave(self) -> None:
+    def leave(self, is_hurried: bool = True) -> None:
         async def drain_and_end() -> None:
             if self._door:
                 self._report()
-                await self._door.drain(DRAIN_TIMEOUT_S)
+                await self._door.drain(is_hurried)
                 self._report()
             self._replica.after_level(lambda _: self._end(), GRACE_S)
 
-        if not self._is_leaving:
-            self._is_leaving = True
+        if is_hurried not in self._leaves:
+            self._leaves.add(is_hurried)
             self._runtime.spawn(drain_and_end(), "leave")
 
     def _begin(
@@ -193,7 +191,7 @@ class Worker:
             case messages.Shed(connections):
                 door.shed(connections)
             case messages.Leave():
-                self.leave()
+                self.leave(message.is_hurried)
 
     async def _keep_in_touch(self) -> None:
         while True:
@@ -215,7 +213,7 @@ class Worker:
             self._reported_cpu_s = cpu_s
             counted = self.services.monitoring.meter.take(cpu_s - before_s)
             active = door.count_active()
-            self._line.send(messages.Report(counted, active, self._is_leaving, self._roll_call))
+            self._line.send(messages.Report(counted, active, bool(self._leaves), self._roll_call))
 
 
 def _refusal(error: SkerryError, request: Request) -> Response:
