@@ -43,6 +43,19 @@ Other work shared the 32-core machine throughout.
 The lab used 20 cores with seed 710003. The family's rate depends on the seed, and the next one made more calls on fewer sites.
 So the size of `verification/one_machine` was fixed at 40 sites, to leave a third of the machine idle.
 
+## The last run for 0.4.0, which failed
+
+The size was fixed at 40 sites beforehand. At `610d608`, seed 637408902 lost nothing and gave no wrong answer, but 516 listings named healthy sites or were refused
+with no fault to excuse them. All came before the first fault, in the first 1.3 s of the load. The fill had launched 93,291 VMs in 7.3 s, which is 48 times that fleet's
+peak rate, and the checker then waits 6 s. The rows of eleven sites, all in one region, needed about 9 s to reach the other regions' indexes, and were up to 13.6 s old. Their ages were true.
+
+We think that the one TCP link from each collector to each far index is the limit, at 1% loss, but we did not measure it. Sending a region's backlog over several
+links is the mend to try. We left the checker's wait alone, and did not run the check again.
+
+The campaign at that commit was clean on seven seeds of eight. On 414617, four reads broke at a healthy node, 1.5 s after it had dismissed its workers. A leaving worker closed
+its idle connections as soon as its clients fell silent, and one of them was just about to speak. A worker that is merely not needed now leaves them to expire. The campaign
+was then clean on eight new seeds, from 837965, at `6bf9b52`.
+
 ## The check of 0.3.0: faults under the full peak
 
 Three runs of one schedule, each made once with seed 662041, by checkers that wrote none of Skerry. A fourth never started, so **no commit after `cfcbcf8` has been checked at the peak.**
