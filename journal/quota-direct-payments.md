@@ -48,6 +48,11 @@ site as answered, which could give a false 403. So a group trades only once all 
 - The earlier simulation let every site know the centre for free. A site that has never seen the project does not, and asking the ledger
   would have put the region's commit back on the path. Such a site asks its hub, and the centre greets every hub.
 
+## Left unsolved: the race is slower on real processes
+
+The simulator's second for that race did not hold. On 50 real sites with 1% loss it took 3.3, 2.7 and 1.8 s, against 0.3.0's 1.1, 1.0 and 1.4, with exactly 500 granted each time.
+An earlier set gave 1.3, 2.6 and 3.2. The simulator's runs had no loss and no cost of CPU, and the lab was 15 s old, so it was still opening its links. We have not found which of these matters.
+
 ## Left unsolved: a large tenant that stays at its limit
 
 On the load `full` at 300 sites, the event model's p99 of a 403 is 0.5 to 2.8 s by seed, against a target of 0.5. The slow ones are large
