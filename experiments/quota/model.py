@@ -31,7 +31,6 @@ from skerry.quota.rights import read_rights
 from skerry.quota.step import Site, Step
 from skerry.runtime.errors import OverQuota, Refused
 from skerry.runtime.strain import Strain
-from verification.escrow.stage import Rows
 
 SITE_COMMIT_S = 0.002
 LOSS = 0.01
@@ -61,6 +60,22 @@ class Fleet:
             self.groups.append(Group(region, "region", number, region, (), True, leader))
         self.positions = {group.name: group.position for group in self.groups}
         self.atlas_of = cache(lambda ledger: Atlas(Topology(self.groups), lambda _: ledger))
+
+
+class Rows(list):
+    """As much of a query as the protocol uses."""
+
+    def where(self, project_id, era__lt=None):
+        return self if era__lt is None else Rows(row for row in self if row.era < era__lt)
+
+    def keep(self, test):
+        return Rows(filter(test, self))
+
+    def first(self):
+        return self[0] if self else None
+
+    def all(self):
+        return self
 
 
 class Store:
