@@ -86,10 +86,10 @@ def cut_to(shape, value):
     return value
 
 
-def with_old_launch_time(view):
-    """Earlier versions showed this one time in whole seconds, with a final Z."""
-    if at := view.get("server", {}).get(LAUNCHED_AT):
-        view["server"][LAUNCHED_AT] = at.partition(".")[0] + "Z"
+def with_launch_time_like(stored, view):
+    """Versions before 0.4.0 showed this one time in whole seconds, with a final Z."""
+    if (stored.get("server", {}).get(LAUNCHED_AT) or "").endswith("Z"):
+        view["server"][LAUNCHED_AT] = view["server"][LAUNCHED_AT].partition(".")[0] + "Z"
     return view
 
 
@@ -148,7 +148,7 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
 
     admin = fleet.anonymous.login("admin", PASSWORD, "admin")
     for url, view in facts["views"].items():
-        assert cut_to(view, with_old_launch_time(admin.get(url).expect(200).json)) == view
+        assert cut_to(view, with_launch_time_like(view, admin.get(url).expect(200).json)) == view
     for site in fleet.sites:
         assert fleet.operator.run(HostAdmin(fleet.operator.program).cross_check(None, site)) == []
 
