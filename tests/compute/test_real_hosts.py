@@ -29,8 +29,6 @@ def test_nothing_takes_a_guest_away_from_its_disk(site):
     assert "lose the disk" in refusal(site.admin.act(server_id, "migrate"))
     small = {"flavorRef": new_flavor(site.fleet, "small")}
     assert "cannot shrink" in refusal(site.tenant.act(server_id, "resize", small))
-    site.change(host, fenced=True)
-    assert "lose the disk" in refusal(site.admin.act(server_id, "evacuate", {}))
     assert list(site.guests_of(server_id)) == [host]
 
 

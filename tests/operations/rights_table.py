@@ -62,6 +62,7 @@ RIGHTS = {
     "hosts.change": NODES | OPERATOR | ADMIN,
     "hosts.drain": NODES | OPERATOR | ADMIN,
     "hosts.evacuate": NODES | OPERATOR | ADMIN,
+    "hosts.outcome": NODES | OPERATOR | ADMIN,
     "hosts.remove": NODES | OPERATOR | ADMIN,
     "hosts.remove_unknown_guest": NODES | OPERATOR | ADMIN,
     "hosts.configure": NODES | OPERATOR | ADMIN,

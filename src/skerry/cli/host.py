@@ -173,17 +173,23 @@ def _empty(
     async def work(crew: Crew, admin: HostAdmin, found: Host) -> Emptied:
         begun = await begin(admin, found)
         crew.tell(f"{len(begun.moving)} servers are leaving {name}")
+        failed: dict[str, str] = {}
 
         async def obstacle() -> str | None:
-            here = {server_id for server_id, _ in (await admin.find(None, found.id)).servers}
-            left = here.intersection(begun.moving)
-            return f"{len(left)} of {len(begun.moving)} have not left." if left else None
+            outcome = await admin.outcome(None, found, begun.moving)
+            failed.update(outcome.failed)
+            if not outcome.waiting:
+                return None
+            server_id, step = min(outcome.waiting.items())
+            count = f"{len(outcome.waiting)} of {len(begun.moving)}"
+            return f"{count} are on their way, and {server_id} is at {step}."
 
         await crew.until("the servers to move", obstacle)
-        return begun
+        moved = tuple(server_id for server_id in begun.moving if server_id not in failed)
+        return Emptied(moved, begun.staying | failed)
 
     emptied = _on_host(fleet_dir, name, work, patience_s)
-    text = f"{len(emptied.moving)} servers left {name}, and {len(emptied.staying)} stay."
+    text = f"{len(emptied.moving)} servers left {name}, and {len(emptied.staying)} did not move."
     finish(as_json, text, emptied.staying, moved=emptied.moving)
 
 

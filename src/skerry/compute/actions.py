@@ -28,6 +28,7 @@ from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Image
+from skerry.models.hosts import Stranded
 from skerry.models.servers import GuestSetup, PastAction, Server, ServerFlavor, Shape
 from skerry.net.rpc import any_node
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
@@ -63,6 +64,8 @@ _VERBS = {
     ConfirmResize: "confirm",
     RevertResize: "revert",
 }
+# Each gives a stranded server a host again.
+_RESCUES = ("evacuate", "rebuild", "hard_reboot")
 
 
 def no_such_server(server_id: str, revision: int | None = None) -> NotFound:
@@ -124,15 +127,16 @@ class Actions:
 
     def _start(self, tx: Transaction, server: Server, verb: str, act: Act) -> Server:
         progress, action = self._progress, act.action
-        step = allowed_step(server, verb)
         # Of a resize's two copies, the one that is kept must be on a working host.
         host = server.move.source if server.move and verb == "revert" else server.host
-        _check_fence(tx, server, host, must_be_fenced=isinstance(action, Evacuate))
-        if isinstance(action, Resize | Migrate | Evacuate):
+        is_stranded = verb in _RESCUES and tx.get(Stranded, server.id) is not None
+        step = STEPS[verb] if is_stranded else allowed_step(server, verb)
+        if host is not None:
+            _check_fence(tx, server, host, must_be_fenced=isinstance(action, Evacuate))
+        if is_stranded or isinstance(action, Resize | Migrate | Evacuate):
             reconciled_settings(tx, server.site)
         if server.power == "absent" and server.group and server.group.policy == "affinity":
             require_confirmed(tx, server.site)
-        assert host is not None
         progress.require_quota(tx, server, host)
         if isinstance(action, Resize | Migrate):
             _check_host_is_up(tx, server)
@@ -142,7 +146,7 @@ class Actions:
                 _check_new_flavor(tx, server, act.flavor)
                 server = replace(server, disk_config=action.disk_config or server.disk_config)
                 return progress.move(tx, server, act.flavor)
-            case Migrate() | Evacuate() if action.host == server.host:
+            case Migrate() | Evacuate() if action.host and action.host == server.host:
                 raise Invalid(f"Instance {server.id} is already on {server.host}.")
             case Migrate():
                 return progress.move(tx, server, None, action.host)
@@ -159,6 +163,8 @@ class Actions:
                 password = action.admin_password
                 sealed = None if password is None else self._tokens.seal(password)
                 server = _rebuilt(tx, server, action, act.public_key, sealed)
+        if is_stranded:
+            return progress.evacuate(tx, server, None)
         return progress.begin(tx, server, step)
 
 
@@ -178,13 +184,17 @@ def _check_rights(caller: Caller, server: Server, action: Action) -> None:
         raise Conflict(f"Instance {server.id} is locked. Nothing was done. Unlock it first.")
 
 
-def _check_fence(reader: Reader, server: Server, host: str | None, must_be_fenced: bool) -> None:
-    assert host is not None
+def _check_fence(reader: Reader, server: Server, host: str, must_be_fenced: bool) -> None:
     is_fenced = claims.host_named(reader, host).fenced
     if must_be_fenced and not is_fenced:
         raise Invalid(
             f"Compute service of {host} is still in use. Nothing was done. Make sure that "
             "the host is off and fence it, so that the guest cannot run twice."
+        )
+    if is_fenced and host != server.host:
+        raise Conflict(
+            f"The former host of instance {server.id} is out of service, so its move cannot be "
+            "reverted. Nothing was done. It can be confirmed."
         )
     if is_fenced and not must_be_fenced:
         raise Conflict(

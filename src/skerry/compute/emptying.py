@@ -4,14 +4,15 @@ from collections.abc import Callable
 
 import msgspec
 
-from skerry.compute import history, hosts
+from skerry.compute import claims, history, hosts
 from skerry.compute.lifecycle import STEPS, allowed_step
-from skerry.compute.orders import Emptied
-from skerry.compute.progress import Progress
+from skerry.compute.orders import Emptied, Outcome
+from skerry.compute.progress import Progress, is_awaited
 from skerry.compute.settings import reconciled_settings
-from skerry.mapper import Transaction, replace
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.hosts import Stranded
 from skerry.models.servers import PastAction, Server
-from skerry.runtime.errors import Conflict, NoCapacity
+from skerry.runtime.errors import Conflict, NoCapacity, Unavailable
 
 # Each one reads every host, and the site commits nothing else meanwhile.
 SERVERS_PER_TRANSACTION = 16
@@ -38,7 +39,7 @@ def drain(tx: Transaction, progress: Progress, batch: EmptyingOrder) -> Emptied:
         allowed_step(server, "migrate")
         return progress.move(tx, server, None, confirms_itself=True)
 
-    return _send_away(tx, progress, batch, "migrate", migrate)
+    return _send_away(tx, progress, batch, "migrate", migrate, hosts.servers_on(tx, host.name))
 
 
 def evacuate(tx: Transaction, progress: Progress, batch: EmptyingOrder) -> Emptied:
@@ -51,19 +52,32 @@ def evacuate(tx: Transaction, progress: Progress, batch: EmptyingOrder) -> Empti
     reconciled_settings(tx, host.site)
 
     def rescue(server: Server) -> Server:
-        move = server.move
-        if move is not None and server.task is None:
-            # Of an unconfirmed resize, keep the copy that is not on this host, if there is one.
-            if move.source != host.name:
-                return progress.revert(tx, server)
-            server = progress.confirm(tx, server)
-            if move.target != host.name:
-                return server
-            server = progress.save(tx, server)
-        allowed_step(server, "evacuate")
+        if server.host is not None:
+            allowed_step(server, "evacuate")
+            if not claims.host_named(tx, server.host).fenced:
+                # Its move is unconfirmed, and the copy that is left is the newer one.
+                return progress.confirm(tx, server)
+        progress.require_quota(tx, server, server.host)
         return progress.evacuate(tx, server, None)
 
-    return _send_away(tx, progress, batch, "evacuate", rescue)
+    stranded = [server for _, server in tx.query(Stranded).join("server_id", Server)]
+    servers = hosts.servers_on(tx, host.name) + stranded
+    return _send_away(tx, progress, batch, "evacuate", rescue, servers)
+
+
+def outcome(reader: Reader, host: str, server_ids: tuple[str, ...]) -> Outcome:
+    """A server that has left `host` for one that has since gone down is not waited for."""
+    waiting, failed = {}, {}
+    for server in filter(None, (reader.get(Server, server_id) for server_id in server_ids)):
+        held = claims.claims_of(reader, server)
+        awaited = [claims.host_named(reader, c.host) for c in held if is_awaited(server, c)]
+        if server.task is None:
+            if server.fault is not None:
+                failed[server.id] = server.fault.message
+        elif awaited and (awaited[0].up or any(claim.host == host for claim in held)):
+            down = "" if awaited[0].up else ", which is down"
+            waiting[server.id] = f"{server.task} on {awaited[0].name}{down}"
+    return Outcome(waiting, failed)
 
 
 def _send_away(
@@ -72,16 +86,18 @@ def _send_away(
     batch: EmptyingOrder,
     verb: str,
     start: Callable[[Server], Server],
+    servers: list[Server],
 ) -> Emptied:
+    """`start` must refuse before it writes, as the batch commits whatever it refuses."""
     action = PastAction(STEPS[verb].action, "", batch.user_id, batch.project_id, tx.now_ms)
-    left = [server for server in hosts.servers_on(tx, batch.host) if server.id not in batch.skip]
+    left = [server for server in servers if server.id not in batch.skip]
     moving, staying = [], {}
     # The largest first, while the other hosts still have their biggest gaps.
     left.sort(key=lambda server: -server.flavor.vcpus)
     for server in tx.while_room(left[:SERVERS_PER_TRANSACTION]):
         try:
             leaving = start(server)
-        except (Conflict, NoCapacity) as refusal:
+        except (Conflict, NoCapacity, Unavailable) as refusal:
             staying[server.id] = refusal.message
         else:
             if leaving is not server:

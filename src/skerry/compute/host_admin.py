@@ -19,6 +19,7 @@ from skerry.compute.orders import (
     HostChange,
     HostDetail,
     HostSpec,
+    Outcome,
     SettingsChange,
 )
 from skerry.compute.progress import Progress
@@ -46,6 +47,9 @@ DRAIN: Procedure[Signed[EmptyingOrder], Emptied] = admin_procedure(
 )
 EVACUATE: Procedure[Signed[EmptyingOrder], Emptied] = admin_procedure(
     "hosts.evacuate", EmptyingOrder, Emptied
+)
+OUTCOME: Procedure[Signed[tuple[str, tuple[str, ...]]], Outcome] = admin_procedure(
+    "hosts.outcome", tuple[str, tuple[str, ...]], Outcome
 )
 REMOVE: Procedure[Signed[str], None] = admin_procedure("hosts.remove", str, None)
 REMOVE_UNKNOWN: Procedure[Signed[tuple[str, str]], None] = admin_procedure(
@@ -86,6 +90,7 @@ def serve_host_admin(
     gate.write(CHANGE, change)
     gate.write(DRAIN, lambda tx, body: emptying.drain(tx, progress, body))
     gate.write(EVACUATE, lambda tx, body: emptying.evacuate(tx, progress, body))
+    gate.read(OUTCOME, lambda view, body: emptying.outcome(view, *body))
     gate.write(REMOVE, hosts.remove)
     gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, progress, *body))
     gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site, change))
@@ -148,6 +153,9 @@ class HostAdmin:
 
     async def evacuate(self, caller: Caller | None, host: Host) -> Emptied:
         return await self._empty(caller, host, EVACUATE)
+
+    async def outcome(self, caller: Caller | None, host: Host, moving: tuple[str, ...]) -> Outcome:
+        return await self._calls.read(caller, host.site, OUTCOME, (host.name, moving))
 
     async def remove(self, caller: Caller | None, host: Host) -> None:
         await self._calls.write(caller, host.site, REMOVE, host.name)

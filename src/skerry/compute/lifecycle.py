@@ -1,7 +1,8 @@
 """The one table of what may be done to a server, and how it looks meanwhile.
 
-A step starts only from one of its statuses and while no task is under way; deletion alone
-interrupts. A step ends when the agent reports, in the status that goes with the guest's power.
+A step starts only from one of its statuses and while no task is under way. A deletion interrupts
+any task, and a hard reboot those that a guest can hang. A step ends when the agent reports, in the
+status that goes with the guest's power.
 """
 
 from typing import NamedTuple
@@ -36,7 +37,7 @@ STEPS = {
     "suspend":     Step(("ACTIVE",), None, "suspending", "suspended", "suspend"),
     "resume":      Step(("SUSPENDED",), None, "resuming", "running", "resume"),
     "rebuild":     Step((*_UP_OR_OFF, "ERROR"), "REBUILD", "rebuilding", None, "rebuild"),
-    "evacuate":    Step((*_UP_OR_OFF, "PAUSED", "SUSPENDED", "ERROR"),
+    "evacuate":    Step((*_UP_OR_OFF, "PAUSED", "SUSPENDED", "VERIFY_RESIZE", "ERROR"),
                         "REBUILD", "rebuild_spawning", None, "evacuate"),
     "resize":      Step(_UP_OR_OFF, "RESIZE", "resize_migrating", None, "resize"),
     "migrate":     Step(_UP_OR_OFF, "RESIZE", "resize_migrating", None, "migrate"),
@@ -50,6 +51,9 @@ STEPS = {
 # The second half of a move to another host, once the guest has stopped on the first.
 ARRIVING = "resize_finish"
 DELETING = STEPS["delete"].task
+_YIELD_TO_HARD_REBOOT = tuple(
+    STEPS[verb].task for verb in ("reboot", "hard_reboot", "pause", "unpause", "suspend", "resume")
+)
 
 STATUS_AT_REST: dict[Power, Status] = {
     "running": "ACTIVE",
@@ -62,6 +66,8 @@ STATUS_AT_REST: dict[Power, Status] = {
 
 def allowed_step(server: Server, verb: str) -> Step:
     step = STEPS[verb]
+    if verb == "hard_reboot" and server.task in _YIELD_TO_HARD_REBOOT:
+        return step
     if server.task is not None:
         state = f"in task_state {server.task}"
     elif server.status not in step.starts_from:

@@ -157,6 +157,13 @@ class Emptied(msgspec.Struct, frozen=True):
     staying: dict[str, str]
 
 
+class Outcome(msgspec.Struct, frozen=True):
+    """Of the servers that were sent away: what each one still waits for, or why it failed."""
+
+    waiting: dict[str, str]
+    failed: dict[str, str]
+
+
 class AggregateChange(msgspec.Struct, frozen=True, kw_only=True):
     name: str | None = None
     add_host: str | None = None

@@ -19,7 +19,7 @@ from skerry.compute.placement import Need, Scheduler, suits
 from skerry.compute.protocol import Report
 from skerry.listing import deletions
 from skerry.mapper import Transaction, replace
-from skerry.models.hosts import Claim, Guest, GuestOptions, Host
+from skerry.models.hosts import Claim, Guest, GuestOptions, Host, Stranded
 from skerry.models.servers import (
     Fault,
     GuestSetup,
@@ -122,13 +122,28 @@ class Progress:
             else:
                 claims.instruct(tx, claim, guest_of(server, "absent"))
                 is_waiting = True
-        return server if is_waiting else replace(server, status="DELETED", task=None)
+        if is_waiting:
+            return server
+        tx.delete(Stranded(server_id=server.id))
+        return replace(server, status="DELETED", task=None)
 
     def evacuate(self, tx: Transaction, server: Server, named_host: str | None) -> Server:
-        assert server.host is not None
-        _check_may_leave(claims.host_named(tx, server.host), server, "be evacuated")
+        """For a server that is stranded, or whose host is fenced. A refusal writes nothing."""
+        move = server.move
+        if move is not None and not claims.host_named(tx, move.source).fenced:
+            if named_host not in (None, move.source):
+                raise Conflict(
+                    f"Instance {server.id} still has its disk on {move.source}. Nothing was done. "
+                    "Name that host or none."
+                )
+            return self.revert(tx, server)
         host = self._scheduler.choose(tx, _need(server, server.flavor, named_host))
-        claims.release(tx, claims.claim_on(tx, server.host, server.id))
+        for claim in claims.claims_of(tx, server):
+            claims.release(tx, claim)
+        if move is not None:
+            tx.delete(UnconfirmedResize(server_id=server.id))
+            server = self._settle(tx, server, move.target, move.new_flavor)
+        tx.delete(Stranded(server_id=server.id))
         server = _entering(server, STEPS["evacuate"])
         return _boot_on(tx, replace(server, host_was_named=named_host is not None), host)
 
@@ -244,8 +259,10 @@ class Progress:
         tx.put(UnconfirmedResize(server_id=server.id))
         return replace(server, status="VERIFY_RESIZE", task=None)
 
-    def require_quota(self, tx: Transaction, server: Server, host: str) -> None:
+    def require_quota(self, tx: Transaction, server: Server, host: str | None) -> None:
         """For an action that may boot a guest which is gone, or make one larger."""
+        if host is None:
+            return self._quota.require_covered(tx, server.project_id)
         is_unheard = claims.is_unheard(tx, host)
         claim = tx.get(Claim, host, server.id)
         is_whole = claim and claim.guest and claim.guest.shape.covers(server.flavor.shape)
@@ -306,9 +323,13 @@ class Progress:
         server = replace(server, host=None, failed_hosts=(*server.failed_hosts, claim.host))
         if host := self._next_host(tx, server, server.flavor):
             return _boot_on(tx, server, host)
-        addresses.release(tx, server.address, server.id)
+        if server.task == STEPS["evacuate"].task:
+            tx.put(Stranded(server_id=server.id))
+        else:
+            addresses.release(tx, server.address, server.id)
+            server = replace(server, address=None)
         message = f"No valid host was found: tried {len(server.failed_hosts)}. Last error: {error}"
-        return in_error(tx, replace(server, address=None, power="absent"), message)
+        return in_error(tx, replace(server, power="absent"), message)
 
     def _move_elsewhere(
         self, tx: Transaction, server: Server, claim: Claim, power: Power, error: str
@@ -348,6 +369,9 @@ class Progress:
 
     def _end_move(self, tx: Transaction, server: Server, host: str, flavor: ServerFlavor) -> Server:
         claims.reserve(tx, claims.claim_on(tx, host, server.id), flavor.shape)
+        return self._settle(tx, server, host, flavor)
+
+    def _settle(self, tx: Transaction, server: Server, host: str, flavor: ServerFlavor) -> Server:
         settled = _at_rest(replace(server, move=None, host=host, flavor=flavor))
         if spare := server.charge - settled.charge:
             self._quota.release(tx, server.project_id, spare)

@@ -143,6 +143,13 @@ class Claim(Record, kw_only=True, frozen=True):
         return self.guest is not None and self.guest.power == "absent"
 
 
+@model("stranded", home="site", key=("server_id",), relations={"server_id": Server})
+class Stranded(Record, kw_only=True, frozen=True):
+    """A server whose evacuation failed. It is on no host, and keeps its address for another try."""
+
+    server_id: str
+
+
 @model("address", home="site", key=("address",))
 class Address(Record, kw_only=True, frozen=True):
     address: str
