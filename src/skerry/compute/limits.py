@@ -11,6 +11,7 @@ MAX_METADATA_ITEMS = 128
 MAX_TAGS = 50
 MAX_USER_DATA_LENGTH = 65_535
 MAX_KEY_LENGTH = 255
+MAX_NAME_LENGTH = 255
 MAX_COUNT = 500
 # An order's data is stored for each of its servers, and all in one log entry.
 MAX_BATCH_BYTES = 4 << 20
@@ -49,6 +50,11 @@ def check_order(order: LaunchOrder) -> None:
         return
     if order.fixed_address is not None:
         raise Invalid("Several servers cannot share one fixed address.")
+    if len(order.name) > (room := MAX_NAME_LENGTH - len(f"-{order.max_count}")):
+        raise Invalid(
+            f"Each server's number is added to its name, so this name can have at most {room} "
+            "characters. Nothing was done."
+        )
     most = min(MAX_COUNT, MAX_BATCH_BYTES // len(msgspec.msgpack.encode(order)))
     if order.max_count > most:
         raise Invalid(f"One request may create at most {most} such servers. Send several.")

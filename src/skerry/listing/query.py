@@ -18,7 +18,10 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
 
     kind: ClassVar = Server
     indexed_by: ClassVar = "project_id"
-    sort_keys: ClassVar = ("created_at", "updated_at", "name", "id", "site", "host", "status")
+    sort_keys: ClassVar = (
+        *("created_at", "updated_at", "name", "id", "site", "host", "vm_state"),
+        "status",  # What an endpoint of 0.4.0 sends for vm_state.
+    )
 
     # None lists every project, which only an admin may.
     project_id: str | None

@@ -7,7 +7,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from skerry.directory import Caller, Tokens
-from skerry.listing import merge, rows
+from skerry.listing import merge
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import NO_ANSWER, Indexes
 from skerry.listing.assembly import Assembly, MixedPage, Wanted
@@ -15,6 +15,7 @@ from skerry.listing.changes import Changes
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import LAST_REVISION, Forwarded
+from skerry.listing.markers import Markers
 from skerry.listing.merge import SortedServers
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import SITE_PAGE, SUMMARIES, Codec, PageRequest, SitePage
@@ -28,7 +29,7 @@ from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import Elsewhere, Invalid, Unavailable
+from skerry.runtime.errors import Elsewhere, Unavailable
 
 SITE_TIMEOUT_S = 3.0
 
@@ -45,6 +46,7 @@ class SiteListing:
         self.forwarded = Forwarded(self._clock)
         self._changes = Changes(homes, tokens, self._mirror, self._codec)
         self._assembly = Assembly(homes, self._mirror, self._indexes, self.forwarded, self._codec)
+        self._markers = Markers(homes, tokens, self.last_known)
         # Bit n is set for each live site n.
         self._sites = sum(1 << site.number for site in homes.topology.sites())
         homes.topology.watch(self._note_site)
@@ -134,7 +136,7 @@ class SiteListing:
     async def _page(
         self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
     ) -> MixedPage:
-        after = await self._position(caller, query)
+        after = await self._markers.position(caller, query)
         if query.project_id is None or query.name__matches or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         wanted = Wanted(caller, query, filters, after, showing)
@@ -169,26 +171,6 @@ class SiteListing:
         if query.site or query.is_by_change:
             return f"at {query.site or 'every site'}, 1 hop"
         return f"at the nearest index node, 1 hop, merged with {self._rpc.site}'s own rows"
-
-    async def _position(self, caller: Caller, query: ListQuery) -> bytes | None:
-        if query.marker is None:
-            return None
-        is_id = site_number_of(query.marker) is not None
-        if query.is_by_id and not is_id:
-            raise Invalid(f"The marker {query.marker[:100]!r} is not a server's id.")
-        if query.is_by_id or not is_id:
-            return query.position_at(query.marker)
-        is_here = site_number_of(query.marker) == self._number and await self._mirror.refresh()
-        if is_here and (row := self._mirror.index.get(rows.id_bytes(query.marker))):
-            server = rows.unpack(row)
-            if caller.has("reader", server.project_id):
-                return query.position(server)
-        if known := await self.last_known(caller, query.marker):
-            return query.position(known.server)
-        raise Invalid(
-            f"The marker {query.marker} is not a server that this endpoint can find. In a listing "
-            f"sorted by {query.sort}, use the link to the next page, which survives a deletion."
-        )
 
     async def _from_site(self, wanted: Wanted, site: Group) -> MixedPage | None:
         caller, query, filters, after, _ = wanted

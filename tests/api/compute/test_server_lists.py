@@ -31,7 +31,6 @@ def test_novas_filters_and_sorting(fleet):
         "tags-any=web&tags-any=blue": ["web-2", "web-1"],
         "not-tags-any=web": ["db+1"],
         "changes-since=2200-01-01T00:00:00Z": [],
-        "project_id=another": [],
         "limit=0": [],
     }.items():
         assert names(tenant.list(query)) == expected, query

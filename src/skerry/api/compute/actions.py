@@ -23,7 +23,14 @@ from skerry.api.compute.fields import (
     unsupported,
 )
 from skerry.api.compute.launches import refuse_files_and_signatures
-from skerry.api.compute.servers import ServerChanges, act, fetch, user_data_of, view_for
+from skerry.api.compute.servers import (
+    ServerChanges,
+    act,
+    after_change,
+    fetch,
+    user_data_of,
+    view_for,
+)
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute import orders
@@ -227,8 +234,7 @@ async def _refusal(call: Call, name: str) -> Exception:
 
 
 async def _rebuilding(call: Call, server: Server) -> Response:
-    view = view_for(call)
-    row = view.after_change(server)
+    view, row = view_for(call), await after_change(call, server)
     if call.version >= 54:
         row.key_name = server.key_name
     if call.version >= 57:

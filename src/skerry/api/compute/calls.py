@@ -46,13 +46,21 @@ class Call(msgspec.Struct):
 
     def needs(self, version: int, what: str) -> None:
         if self.version < version:
-            raise Invalid(f"{what} needs microversion 2.{version}, and this is 2.{self.version}.")
+            raise _too_old(self.version, version, what)
 
     def check_fields(self, sent: msgspec.Struct, **since: int) -> None:
-        """Refuse each named field that was sent to a microversion older than the field."""
-        for name, version in since.items():
-            if self.version < version and getattr(sent, name) is not msgspec.UNSET:
-                self.needs(version, f"The field {name}")
+        check_fields(self.version, sent, since)
+
+
+def check_fields(version: int, sent: msgspec.Struct, since: dict[str, int]) -> None:
+    """Refuse each named field that was sent to a microversion older than the field."""
+    for name, needed in since.items():
+        if version < needed and getattr(sent, name) is not msgspec.UNSET:
+            raise _too_old(version, needed, f"The field {name}")
+
+
+def _too_old(version: int, needed: int, what: str) -> Invalid:
+    return Invalid(f"{what} needs microversion 2.{needed}, and this is 2.{version}.")
 
 
 CallHandler = Callable[[Call], Awaitable[Response]]

@@ -1,11 +1,12 @@
 """GET /servers and /servers/detail: Nova's filters, sorting and paging as a mapper query."""
 
+from functools import lru_cache
 from typing import Any, NamedTuple, get_args
 
 from msgspec import UNSET, UnsetType, field
 
-from skerry.api.compute import server_rows
-from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute import host_statuses, server_rows
+from skerry.api.compute.calls import Call, ComputeRoutes, check_fields
 from skerry.api.compute.fields import (
     Count,
     Fields,
@@ -17,7 +18,7 @@ from skerry.api.compute.fields import (
     time_window_ms,
 )
 from skerry.api.compute.server_view import age_headers
-from skerry.api.messages import Response, json_response
+from skerry.api.messages import Request, Response, json_response
 from skerry.api.network.selection import next_link, values_of
 from skerry.api.routing import Access
 from skerry.listing.query import Showing
@@ -37,8 +38,9 @@ _SORT_KEYS = {
     "availability_zone": "site",
     "host": "host",
     "node": "host",
-    "vm_state": "status",
+    "vm_state": "vm_state",
 }
+_SINCE = dict(tags=26, tags_any=26, not_tags=26, not_tags_any=26, changes_before=66, locked=73)
 # Nova's other statuses are valid filters too, although no server here is ever in them.
 _STATUSES = {
     *get_args(Status),
@@ -47,6 +49,7 @@ _STATUSES = {
 
 
 class _Asked(NamedTuple):
+    # Of the caller's own project, unless they have a `project_id`.
     conditions: dict[str, Any]
     order: list[str]
     with_deleted: bool
@@ -55,9 +58,6 @@ class _Asked(NamedTuple):
     wants_plan: bool
     limit: int
     marker: str | None
-
-
-_understood: dict[tuple[str, int], _Asked] = {}
 
 
 class _Filters(Fields):
@@ -106,48 +106,44 @@ async def list_detail(call: Call) -> Response:
 
 
 async def _list(call: Call, is_detailed: bool) -> Response:
-    request, (asked, project_id) = call.request, _understand(call)
-    style = server_rows.style_name(is_detailed, call.version, request.caller.is_admin)
-    showing = Showing(style, asked.wants_ages, server_rows.STYLES)
-    servers = call.services.listing.fleet(request.caller, asked.complete, showing).query(Server)
-    servers = servers.where(project_id=project_id, **asked.conditions).order_by(*asked.order)
+    request, caller, asked = call.request, call.request.caller, _understand(call)
+    style = server_rows.style_name(is_detailed, call.version, caller.is_admin)
+    with_hosts = is_detailed and host_statuses.is_shown(call)
+    showing = Showing("" if with_hosts else style, asked.wants_ages, server_rows.STYLES)
+    servers = call.services.listing.fleet(caller, asked.complete, showing).query(Server)
+    own = {"project_id": caller.project_id}
+    servers = servers.where(**own | asked.conditions).order_by(*asked.order)
     servers = servers.with_deleted() if asked.with_deleted else servers
     if asked.wants_plan:
         return json_response({"plan": servers.explain()})
-    page = await servers.page(asked.limit, asked.marker)
+    page, statuses = await servers.page(asked.limit, asked.marker), None
+    if with_hosts:
+        statuses, page = await host_statuses.of_page(call, page)
     members: dict[str, object] = {}
     if page.cursor:
         members["servers_links"] = next_link(request, page.cursor)
     if asked.wants_ages:
         members["freshness"] = page.freshness
-    rows = server_rows.rows_of(page, style, asked.wants_ages)
+    rows = server_rows.rows_of(page, style, asked.wants_ages, statuses)
     body = server_rows.body_of(rows, members, request.base_url)
     return Response(200, body, age_headers(page.freshness))
 
 
-def _understand(call: Call) -> tuple[_Asked, str | None]:
-    """What is asked, and of which project. Most tenants send the same few query strings."""
-    request, caller = call.request, call.request.caller
-    if known := _understood.get((request.query, call.version)):
-        return known, caller.project_id
+def _understand(call: Call) -> _Asked:
+    """Most tenants send the same few query strings."""
+    query_string = call.request.query
+    parse = _parse_usual if len(query_string) <= MAX_UNDERSTOOD_CHARS else _parse
+    return parse(query_string, call.version, call.request.caller.is_admin)
+
+
+def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
+    """It sees no caller, so what it returns is good for whoever passes the same arguments."""
+    request = Request("GET", "", query_string)
     sent = query(request, _Filters)
-    project_id, named = _project(call, sent), sent.project_id or sent.tenant_id
-    asked = _ask(call, sent, 0 if named and named != project_id else min(sent.limit, MAX_PAGE_ROWS))
-    # Anybody may ask what a plain tenant may, and gets the same for its own project.
-    if not (caller.is_admin or named) and len(request.query) <= MAX_UNDERSTOOD_CHARS:
-        if len(_understood) >= MAX_UNDERSTOOD:
-            _understood.clear()
-        _understood[request.query, call.version] = asked
-    return asked, project_id
-
-
-def _ask(call: Call, sent: _Filters, limit: int) -> _Asked:
-    call.check_fields(
-        sent, tags=26, tags_any=26, not_tags=26, not_tags_any=26, changes_before=66, locked=73
-    )
+    check_fields(version, sent, _SINCE)
     if switch(sent.deleted, "deleted"):
         raise Invalid("Deleted servers are listed only by changes-since or changes-before.")
-    host, order, is_admin = sent.host or sent.node, _order(call), call.request.caller.is_admin
+    host, order = sent.host or sent.node, _order(request)
     if (host or "host" in order or "-host" in order) and not is_admin:
         raise Forbidden("Only an admin may filter or sort servers by host.")
     since_ms, before_ms = time_window_ms(sent.changes_since, sent.changes_before, shown_to_ms=1000)
@@ -155,7 +151,7 @@ def _ask(call: Call, sent: _Filters, limit: int) -> _Asked:
         "site": sent.availability_zone or None,
         "name__matches": sent.name or None,
         "address__matches": sent.ip or None,
-        "status__in": _statuses(call) if sent.status else None,
+        "status__in": _statuses(request, version),
         "flavor__id": reference(sent.flavor) if sent.flavor else None,
         "image_id": reference(sent.image) if sent.image else None,
         "host": host,
@@ -163,39 +159,40 @@ def _ask(call: Call, sent: _Filters, limit: int) -> _Asked:
         "reservation_id": sent.reservation_id,
         "key_name": sent.key_name,
         "locked": None if sent.locked is UNSET else flag(sent.locked, "locked"),
-        "tags__has_all": _tags(call, "tags") if sent.tags else None,
-        "tags__has_any": _tags(call, "tags-any") if sent.tags_any else None,
-        "tags__lacks_any": _tags(call, "not-tags") if sent.not_tags else None,
-        "tags__lacks_all": _tags(call, "not-tags-any") if sent.not_tags_any else None,
+        "tags__has_all": _tags(request, "tags"),
+        "tags__has_any": _tags(request, "tags-any"),
+        "tags__lacks_any": _tags(request, "not-tags"),
+        "tags__lacks_all": _tags(request, "not-tags-any"),
         "updated_at__gte": since_ms,
         "updated_at__lte": before_ms,
     }
+    conditions = {name: value for name, value in conditions.items() if value not in (None, ())}
+    # As in Nova, a project that is named without `all_tenants` is ignored.
+    if switch(sent.all_tenants, "all_tenants"):
+        if not is_admin:
+            raise Forbidden("Only an admin may list every project's servers (all_tenants).")
+        conditions["project_id"] = sent.tenant_id or sent.project_id or None
     return _Asked(
-        {name: value for name, value in conditions.items() if value is not None},
+        conditions,
         order,
         # As in Nova, which ignores a tenant's `deleted`. The stock client always sends it.
         (since_ms, before_ms) != (None, None) and not (is_admin and sent.deleted is not None),
         switch(sent.complete, "complete"),
         switch(sent.freshness, "freshness"),
         switch(sent.explain, "explain"),
-        limit,
+        # A host is its own only node.
+        min(sent.limit, MAX_PAGE_ROWS) if host == (sent.node or host) else 0,
         sent.marker,
     )
 
 
-def _project(call: Call, sent: _Filters) -> str | None:
-    """As in Nova, only `all_tenants` widens a listing; another project's name alone finds none."""
-    caller = call.request.caller
-    if not switch(sent.all_tenants, "all_tenants"):
-        return caller.project_id
-    caller.require("admin")
-    return sent.project_id or sent.tenant_id or None
+_parse_usual = lru_cache(MAX_UNDERSTOOD)(_parse)
 
 
-def _order(call: Call) -> list[str]:
+def _order(request: Request) -> list[str]:
     """As in Nova, a key without a direction of its own takes the first."""
-    keys = values_of(call.request, "sort_key") or ["created_at"]
-    ways = values_of(call.request, "sort_dir") or ["desc"]
+    keys = values_of(request, "sort_key") or ["created_at"]
+    ways = values_of(request, "sort_dir") or ["desc"]
     if not _SORT_KEYS.keys() >= set(keys):
         raise Invalid(f"Servers sort by any of {', '.join(_SORT_KEYS)}.")
     if len(ways) > len(keys) or not {"asc", "desc"}.issuperset(ways):
@@ -204,17 +201,17 @@ def _order(call: Call) -> list[str]:
     return ["-" * (way == "desc") + _SORT_KEYS[key] for key, way in zip(keys, ways, strict=True)]
 
 
-def _statuses(call: Call) -> tuple[str, ...]:
-    statuses = tuple(status.upper() for status in values_of(call.request, "status"))
+def _statuses(request: Request, version: int) -> tuple[str, ...]:
+    statuses = tuple(status.upper() for status in values_of(request, "status") if status)
     if "UNKNOWN" in statuses or "DELETED" in statuses:
         raise Invalid(
             "Filters see the last known status of servers that exist, "
             "so UNKNOWN and DELETED cannot be asked for."
         )
-    if call.version >= 38 and not _STATUSES.issuperset(statuses):
+    if version >= 38 and not _STATUSES.issuperset(statuses):
         raise Invalid(f"A status is one of {', '.join(sorted(_STATUSES))}.")
     return statuses
 
 
-def _tags(call: Call, name: str) -> tuple[str, ...]:
-    return tuple(tag for value in values_of(call.request, name) for tag in value.split(","))
+def _tags(request: Request, name: str) -> tuple[str, ...]:
+    return tuple(tag for value in values_of(request, name) for tag in value.split(",") if tag)

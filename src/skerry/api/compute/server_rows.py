@@ -10,7 +10,7 @@ from skerry.mapper.ages import AgedPage
 from skerry.models.servers import Server
 
 # Raise it with any change to a row's JSON, so that nodes of two versions do not mix their rows.
-LAYOUT = 2
+LAYOUT = 3
 
 _AFTER_ID = len('{"id":"00000000-0000-0000-0000-000000000000",')
 _STATUS = b'"status":'
@@ -36,9 +36,16 @@ STYLES: Styles = {
 }
 
 
-def rows_of(page: AgedPage[Server | Rendered], style: str, wants_ages: bool) -> list[bytes]:
+def rows_of(
+    page: AgedPage[Server | Rendered],
+    style: str,
+    wants_ages: bool,
+    host_statuses: list[str] | None = None,
+) -> list[bytes]:
     render = STYLES[style]
     rows = [row.text if isinstance(row, Rendered) else render(row) for row in page.rows]
+    for at, status in enumerate(host_statuses or ()):
+        rows[at] = b'%b,"host_status":"%b"}' % (rows[at][:-1], status.encode())
     if wants_ages or page.freshness.unavailable_sites:
         for at, server in enumerate(page.rows):
             age_ms, is_unavailable = page.age_of(server.id)

@@ -85,7 +85,7 @@ class Detail(Struct, gc=False):
     task_state: str | UnsetType | None = field(default=UNSET, name="OS-EXT-STS:task_state")
     power_state: int | UnsetType = field(default=UNSET, name="OS-EXT-STS:power_state")
     launched_at: str | UnsetType | None = field(default=UNSET, name="OS-SRV-USG:launched_at")
-    terminated_at: UnsetType | None = field(default=UNSET, name="OS-SRV-USG:terminated_at")
+    terminated_at: str | UnsetType | None = field(default=UNSET, name="OS-SRV-USG:terminated_at")
     volumes: Raw | UnsetType = field(default=UNSET, name="os-extended-volumes:volumes_attached")
     key_name: str | UnsetType | None = UNSET
     config_drive: str | UnsetType = UNSET
@@ -102,6 +102,10 @@ class Detail(Struct, gc=False):
     hostname: str | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:hostname")
     reservation_id: str | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:reservation_id")
     launch_index: int | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:launch_index")
+    kernel_id: str | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:kernel_id")
+    ramdisk_id: str | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:ramdisk_id")
+    root_device: str | UnsetType = field(default=UNSET, name="OS-EXT-SRV-ATTR:root_device_name")
+    host_status: str | UnsetType = UNSET
     admin_user_data: str | UnsetType | None = field(default=UNSET, name="OS-EXT-SRV-ATTR:user_data")
     user_data: str | UnsetType | None = UNSET
     age_ms: int | UnsetType = field(default=UNSET, name="skerry:age_ms")
@@ -130,7 +134,8 @@ class ServerView:
         row.power_state = server.power_state
         launched = server.launched_at
         row.launched_at = None if launched is None else show_exact_time(launched)
-        row.terminated_at = None
+        is_gone = server.status == "DELETED"
+        row.terminated_at = show_exact_time(server.updated_at) if is_gone else None
         row.volumes = _NO_ITEMS
         row.key_name = server.key_name
         row.config_drive = "True" if server.config_drive else ""
@@ -206,6 +211,11 @@ class ServerView:
             )
             row.reservation_id = server.reservation_id
             row.launch_index = server.launch_index
+            # A guest boots from its disk, with no separate kernel.
+            row.kernel_id = row.ramdisk_id = ""
+            row.root_device = "/dev/vda"
+            # User data is too bulky for a listing's row, so only a reply of one server adds it.
+            row.admin_user_data = UNSET if server.has_user_data else None
 
 
 shared_view = lru_cache(MAX_SHARED_PARTS)(ServerView)

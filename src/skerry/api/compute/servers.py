@@ -4,7 +4,8 @@ from collections.abc import Callable
 
 from msgspec import UNSET, UnsetType, field
 
-from skerry.api.compute.calls import Call, ComputeRoutes
+from skerry.api.compute import host_statuses
+from skerry.api.compute.calls import Call, ComputeRoutes, after
 from skerry.api.compute.fields import DiskConfig, Fields, Name, Text, ip_address, switch
 from skerry.api.compute.server_view import Address, Detail, ServerView, age_headers, shared_view
 from skerry.api.messages import Response, json_response
@@ -97,11 +98,26 @@ async def show(call: Call) -> Response:
     except Unavailable as error:
         return await _show_last_known(call, error)
     row = view_for(call).single(server)
-    if caller.is_admin and call.version >= 3:
-        row.admin_user_data = await user_data_of(call, server)
+    await _add_for_admin(call, row, server)
     if request.query:
         return _with_age(call, row, 0, Freshness())
     return json_response({"server": row}, 200, _CURRENT.copy())
+
+
+async def _add_for_admin(call: Call, row: Detail, server: Server) -> None:
+    """What the server's record does not hold."""
+    if call.request.caller.is_admin and call.version >= 3:
+        row.admin_user_data = await user_data_of(call, server)
+    await host_statuses.add_to(call, row, server)
+
+
+async def after_change(call: Call, server: Server) -> Detail:
+    """The reply to an update or a rebuild."""
+    row = view_for(call).after_change(server)
+    if call.version >= 75:
+        with after("The server was changed"):
+            await _add_for_admin(call, row, server)
+    return row
 
 
 async def _show_last_known(call: Call, why: Unavailable) -> Response:
@@ -117,6 +133,8 @@ async def _show_last_known(call: Call, why: Unavailable) -> Response:
         raise why
     row = view_for(call).single(known.server)
     row.status = "UNKNOWN"
+    if host_statuses.is_shown(call):
+        row.host_status = "UNKNOWN"
     freshness = Freshness(known.age_ms, unavailable_sites=(known.server.site,))
     return _with_age(call, row, known.age_ms, freshness)
 
@@ -130,7 +148,7 @@ def _with_age(call: Call, row: Detail, age_ms: int, freshness: Freshness) -> Res
 
 async def update(call: Call) -> Response:
     server = await act(call, call.request.json(_Update).server.edit(call))
-    return json_response({"server": view_for(call).after_change(server)})
+    return json_response({"server": await after_change(call, server)})
 
 
 async def delete(call: Call) -> Response:

@@ -1,0 +1,77 @@
+"""From a marker to a position in a listing's order.
+
+Stock clients send the id of the last row, and outside the default order only that server's fields
+say where it stands. They are read where the row was, as another copy may hold another version.
+"""
+
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from skerry.directory import Caller, Tokens
+from skerry.listing import deletions
+from skerry.listing.query import Listed, ListQuery
+from skerry.mapper import Homes
+from skerry.models.servers import Server, site_number_of
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Invalid, SkerryError, Unavailable
+
+SITE_TIMEOUT_S = 3.0
+HEDGE_AFTER_S = 1.0
+
+# It takes a token and an id, and also finds a server that was lately deleted.
+FIND = Method[tuple[str, str], Server | None](
+    "listing.find", tuple[str, str], Server | None, may_shed=True
+)
+
+
+class Markers:
+    def __init__(
+        self,
+        homes: Homes,
+        tokens: Tokens,
+        ask_index: Callable[[Caller, str], Awaitable[Listed | None]],
+    ) -> None:
+        self._homes, self._tokens, self._ask_index = homes, tokens, ask_index
+        homes.rpc.serve(FIND, self._serve_find, any_node)
+
+    async def position(self, caller: Caller, query: ListQuery) -> bytes | None:
+        if (marker := query.marker) is None:
+            return None
+        number = site_number_of(marker)
+        if query.is_by_id and number is None:
+            raise Invalid(f"The marker {marker[:100]!r} is not a server's id.")
+        if query.is_by_id or number is None:
+            return query.position_at(marker)
+        home = self._homes.topology.site_by_number(number)
+        if home and not home.retired:
+            is_listed_by_home = query.is_by_change or home.name in (query.site, self._homes.site)
+            if server := await self._find(caller, home.name, marker, is_listed_by_home):
+                return query.position(server)
+        raise Invalid(
+            f"The marker {marker} is not a server that exists or was lately deleted. In a listing "
+            f"sorted by {query.sort}, use the link to the next page, which needs no server."
+        )
+
+    async def _find(
+        self, caller: Caller, home: str, server_id: str, is_listed_by_home: bool
+    ) -> Server | None:
+        if not is_listed_by_home and (known := await self._ask_index(caller, server_id)):
+            return known.server
+        with suppress(SkerryError):
+            asked = caller.token, server_id
+            return await self._homes.rpc.call_group(
+                home, FIND, asked, SITE_TIMEOUT_S, HEDGE_AFTER_S
+            )
+        if is_listed_by_home and (known := await self._ask_index(caller, server_id)):
+            return known.server
+        raise Unavailable(
+            f"The marker is a server of {home}, which does not answer. Try again, or use the link "
+            "to the next page."
+        )
+
+    async def _serve_find(self, _peer: Identity, asked: tuple[str, str]) -> Server | None:
+        caller, server_id = await self._tokens.authenticate(asked[0]), asked[1]
+        reader = await self._homes.sync()
+        server = reader.get(Server, server_id) or await deletions.find(reader, server_id)
+        return server if server and caller.has("reader", server.project_id) else None
