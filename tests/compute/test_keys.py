@@ -1,17 +1,25 @@
-"""An idempotency key gives its first answer, binds one body, and outlasts any cut."""
+"""An idempotency key gives its first answer, binds one body at one site, and outlasts any cut."""
 
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.compute import key_life
 from skerry.compute.key_life import KEY_LIFE_S
-from skerry.models.servers import KeyReminder, LaunchKey
+from skerry.models.servers import LaunchKey, LaunchRoute
 from tests.compute.sites import listed
-from tests.compute.test_siting import fill
+from tests.compute.test_siting import fill, site_of
+
+# A key is dropped by the first sweep that finds it to have been idle for its life.
+LONGEST_LIFE_S = 1.4 * KEY_LIFE_S
 
 
-def stored(fleet, kind):
-    return sum(fleet.leader(g).program.homes.local.query(kind).count() for g in fleet.groups)
+def stored(fleet, kind, *groups):
+    leaders = map(fleet.leader, groups or fleet.groups)
+    return sum(leader.program.homes.local.query(kind).count() for leader in leaders)
+
+
+def remove(client, server_id):
+    client.destroy(server_id).expect(204)
+    client.wait_for(server_id, "DELETED")
 
 
 def new_group(tenant, policy):
@@ -63,26 +71,63 @@ def test_a_refused_launch_with_no_site_leaves_its_key_free(fleet, site, entry):
     fleet.tenant.launch(16, key="k", min_count=2).expect(409)
 
 
-@pytest.mark.parametrize("first", ["site-001", "site-002", None])
-@pytest.mark.parametrize("second", ["site-003", None])
-def test_a_key_that_is_reused_through_a_third_site_is_refused(make_fleet, first, second):
-    tenant = make_fleet(sites=6, regions=2).tenant
-    server_id = tenant.launch(1, first, "k").expect(202).id
-    tenant.at("site-003").launch(2, second, "k").expect(409)
-    assert tenant.launch(1, first, "k").expect(202).id == server_id
-
-
-def test_a_key_that_was_used_at_a_cut_site_binds_everywhere_after_the_heal(fleet):
+@pytest.mark.parametrize("site", ["site-002", None])
+def test_a_keyed_launch_with_rights_in_hand_calls_no_other_site(fleet, site):
     inside = fleet.tenant.at("site-002")
     earlier = inside.boot(1, "site-002")
     fleet.cut("site-002")
-    inside.destroy(earlier)
-    inside.wait_for(earlier, "DELETED")
-    inside.launch(1, "site-002", "k").expect(202)
+    remove(inside, earlier)
+    began = fleet.world.now
+    inside.launch(1, site, "k").expect(202)
+    assert fleet.world.now - began < 0.02
     fleet.heal()
     fleet.world.run_for(10)
-    fleet.tenant.at("site-003").launch(1, "site-003", "k").expect(409)
-    assert stored(fleet, KeyReminder) == 0
+    assert stored(fleet, LaunchKey) == stored(fleet, LaunchKey, "site-002") == 1
+
+
+@pytest.mark.parametrize("entry", ["site-001", "site-002", "site-003"])
+def test_a_key_binds_one_body_at_its_site_and_is_another_request_elsewhere(fleet, entry):
+    first, tenant = fleet.tenant.launch(1, "site-002", "k").expect(202).id, fleet.tenant.at(entry)
+    tenant.launch(2, "site-002", "k").expect(409)
+    second = tenant.launch(2, "site-003", "k").expect(202).id
+    assert tenant.launch(1, "site-002", "k").expect(202).id == first
+    assert tenant.launch(2, "site-003", "k").expect(202).id == second != first
+
+
+def test_a_key_whose_launch_got_503_in_a_cut_is_free_at_every_site(fleet):
+    fleet.cut("site-002")
+    fleet.tenant.launch(1, "site-002").expect(504)  # This one finds the cut.
+    fleet.tenant.launch(1, "site-002", "k").expect(503)
+    fleet.tenant.launch(2, "site-003", "k").expect(202)
+    fleet.heal()
+    fleet.world.run_for(15)
+    fleet.tenant.launch(4, "site-002", "k").expect(202)
+
+
+@pytest.mark.parametrize("grouped", [False, True])
+def test_a_route_holds_when_its_key_is_used_again_at_the_entry_site(fleet, grouped):
+    tenant, blockers = fleet.tenant, fill(fleet, "site-001")
+    group = new_group(tenant, "affinity") if grouped else None
+    first = tenant.launch(1, None, "k", group=group).expect(202).id
+    remove(fleet.admin, blockers[0])
+    tenant.launch(2, None, "k").expect(409)
+    assert tenant.launch(2, "site-001", "k").expect(202).id != first
+    assert tenant.launch(1, None, "k", group=group).expect(202).id == first
+
+
+@pytest.mark.parametrize("site", ["site-002", None])
+def test_a_key_lasts_as_long_as_one_of_its_servers_and_ten_minutes_more(fleet, site):
+    tenant, blockers = fleet.tenant, fill(fleet, "site-001")
+    first = tenant.launch(1, site, "k", min_count=2).expect(202).id
+    (second,) = {row["id"] for row in listed(tenant)} - {first}
+    remove(tenant, first), remove(fleet.admin, blockers[0])
+    fleet.world.run_for(2 * LONGEST_LIFE_S)
+    remove(tenant, second)
+    fleet.world.run_for(599)
+    assert tenant.launch(1, site, "k", min_count=2).expect(202).id == first
+    assert listed(tenant) == []
+    fleet.world.run_for(LONGEST_LIFE_S + KEY_LIFE_S / 2)
+    assert stored(fleet, LaunchKey) == stored(fleet, LaunchRoute) == 0
 
 
 @pytest.mark.parametrize(
@@ -102,28 +147,14 @@ def test_a_client_that_repeats_through_a_long_cut_gets_its_one_server(fleet, sit
     assert [server["id"] for server in listed(fleet.tenant)] == [server_id]
 
 
-def test_a_repeat_that_a_short_cut_stopped_still_prolongs_its_key(fleet):
-    server_id = fleet.tenant.launch(1, "site-002", "k").expect(202).id
-    for _ in range(2):
-        fleet.world.run_for(500)
-        fleet.cut("site-001")
-        fleet.tenant.launch(1, "site-002", "k").expect(503, 504)
-        fleet.world.run_for(20)
-        fleet.heal()
-    fleet.world.run_for(500)
-    assert fleet.tenant.launch(1, "site-002", "k").expect(202).id == server_id
-
-
-def test_a_site_that_never_returns_does_not_make_the_others_keep_every_key(make_fleet, monkeypatch):
-    monkeypatch.setattr(key_life, "KEY_LIFE_S", 20.0)
-    monkeypatch.setattr(key_life, "MAX_KEYS", 3)
-    fleet = make_fleet()
-    keys_here = fleet.leader("site-001").program.homes.local.query(LaunchKey).count
+def test_a_site_that_never_returns_holds_up_only_the_routes_that_lead_to_it(fleet):
+    admin, blockers = fleet.admin, fill(fleet, "site-001")
+    away = [admin.launch(16, key=f"away-{n}").expect(202).id for n in range(3)]
+    sites = [site_of(admin, server_id) for server_id in away]
+    for server_id in (*away, blockers[0]):
+        remove(admin, server_id)
+    remove(admin, admin.launch(key="here").expect(202).id)
     fleet.cut("site-003")
-    for n in range(3):
-        fleet.admin.launch(key=f"k{n}").expect(202)
-    fleet.world.run_for(120)
-    assert keys_here() == 3
-    fleet.admin.launch(key="one more").expect(202)
-    fleet.world.run_for(40)
-    assert keys_here() <= 1
+    fleet.world.run_for(LONGEST_LIFE_S + KEY_LIFE_S / 2)
+    assert stored(fleet, LaunchKey, "site-001", "site-002") == 0
+    assert stored(fleet, LaunchRoute) == sites.count("site-003") > 0

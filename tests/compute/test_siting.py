@@ -126,6 +126,7 @@ def test_a_key_that_found_no_room_works_once_there_is_some(fleet):
 def test_keys_last_ten_minutes_from_each_repeat_whatever_the_wall_clock_does_and_then_go(site):
     site.world.run_for(20)
     server_id = site.tenant.launch(key="k").id
+    site.tenant.destroy(server_id).expect(204)
     for node in site.fleet.nodes(site.name):
         node.wall_skew_s = 1800
     for _ in range(3):
@@ -134,15 +135,6 @@ def test_keys_last_ten_minutes_from_each_repeat_whatever_the_wall_clock_does_and
 
     site.world.run_for(2 * KEY_LIFE_S + 20)
     assert site.store.query(LaunchKey).count() == site.store.query(LaunchRoute).count() == 0
-
-
-@pytest.mark.parametrize("first", ["site-001", "site-002", None])
-@pytest.mark.parametrize("second", ["site-001", "site-003", None])
-def test_a_key_that_is_reused_for_another_site_is_refused_at_its_entry_site(fleet, first, second):
-    one, other = (fleet.tenant.at(node) for node in fleet.nodes("site-001")[:2])
-    one.launch(1, first, key="k").expect(202)
-    other.launch(1, second, key="k").expect(202 if first == second else 409)
-    assert len(listed(one)) == 1
 
 
 def test_a_refusal_at_another_site_does_not_use_the_key_up(fleet):
@@ -157,7 +149,11 @@ def test_a_refused_repeat_does_not_free_its_key(fleet):
         node.kill()
     fleet.world.run_for(10)
     fleet.tenant.launch(1, "site-002", key="k").expect(503)
-    fleet.tenant.launch(1, "site-003", key="k").expect(409)
+    for node in fleet.nodes("site-002"):
+        node.start()
+    fleet.wait_until_serving()
+    fleet.world.run_for(10)
+    fleet.tenant.launch(2, "site-002", key="k").expect(409)
 
 
 def test_an_entry_site_with_no_majority_still_forwards_a_keyed_launch(fleet):

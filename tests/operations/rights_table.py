@@ -33,9 +33,6 @@ RIGHTS = {
     "quota.is_current": PEER,
     "directory.apply": PEER,
     "compute.advance_route": PEER,
-    "compute.note_key": PEER,
-    "compute.unnote_key": PEER,
-    "compute.remind_of_key": PEER,
     "monitoring.node": PEER,
     "monitoring.audit_node": PEER,
     # A site and its hosts.
@@ -116,11 +113,7 @@ RIGHTS = {
     "compute.recheck": NODES | OPERATOR,
     "hosts.settings": NODES | OPERATOR,
     # Idempotency keys. These can hold or prolong a key, but never give or forget a launch's answer.
-    "compute.hold_key": NODES,
-    "compute.free_key": NODES,
-    "compute.renew_key": NODES,
-    "compute.roll_call": NODES,
-    "compute.owed_reminders": NODES,
+    "compute.keys_held": NODES,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "quota.post": NODES,
     "listing.push": NODES,

@@ -1,160 +1,126 @@
-"""When a site or a region may forget an idempotency key.
+"""When a site forgets an idempotency key.
 
-A key lasts ten minutes from its latest repeat, and a repeat may be stuck behind a cut. Its entry
-site then keeps a reminder, and delivers it once it can. So a group forgets keys only after a roll
-call in which every site of the fleet has answered, and has said that it owes the group no reminder.
+A key lasts while one of its servers exists, and ten minutes past its last deletion or repeat. An
+entry site keeps a key's route for as long as the one site that it leads to keeps the key. So only
+that site is ever asked, and a cut site holds up no key but its own.
 
 Age is measured on the leader's monotonic clock, so a step of the wall clock or a change of leader
 can make forgetting late, but never early.
 """
 
 import asyncio
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 
-from skerry.compute import keys
-from skerry.compute.canvass import sites_of
-from skerry.mapper import Homes, Procedure, Reader, Transaction
-from skerry.models.servers import KeyReminder, LaunchKey, LaunchRoute
-from skerry.net.channel import Method
+from skerry.mapper import Homes, Procedure, Reader, Record, Transaction
+from skerry.mapper.large_tables import resumable
+from skerry.models.servers import KeyReminder, LaunchKey, LaunchRoute, Server
 from skerry.net.rpc import any_node
-from skerry.net.topology import Identity
-from skerry.runtime.errors import Conflict, SkerryError
+from skerry.runtime.errors import SkerryError
 
-# Ten minutes are promised; the rest covers a roll call's age, and clocks that run fast.
-KEY_LIFE_S = 660.0
-ROLL_CALL_LIFE_S = 30.0
-ROLL_CALL_TIMEOUT_S = 8.0
-DELIVER_EVERY_S = 1.0
+# Ten minutes are promised; the rest covers a repeat's way back, and clocks that run fast.
+KEY_LIFE_S = 630.0
+# Sweeps cost a launch less than an index by age would. More of them would free memory sooner.
+SWEEPS_A_LIFE = 3
 ROWS_AT_ONCE = 200
-# A site that never returns must not fill the others' memory. Past this, age alone decides.
-MAX_KEYS = 250_000
+# A sweep holds no more rows than this in memory.
+ROWS_A_ROUND = 5000
 
-# The groups that are owed reminders, by a site and by a region's sites. None if a site is silent.
-OWED: Procedure[None, list[str]] = Procedure("compute.owed_reminders", None, list[str])
-ROLL_CALL: Method[None, list[str] | None] = Method("compute.roll_call", None, list[str] | None)
+Row = LaunchKey | LaunchRoute
+Named = tuple[str, str]
+
+# For each project and key, whether this site remembers a launch with it.
+KEYS_HELD: Procedure[list[Named], list[bool]] = Procedure(
+    "compute.keys_held", list[Named], list[bool]
+)
 
 
 class KeyLife:
+    """For site nodes."""
+
     def __init__(self, homes: Homes) -> None:
         self._homes, self._clock = homes, homes.runtime.clock
-        self._roll_call: tuple[float, asyncio.Task[list[str] | None]] | None = None
-        self._delivering: set[str] = set()
-        keys.serve_notes(homes)
-        homes.while_leading(self._forget_for_ever)
-        if homes.rpc.identity.role == "region":
-            homes.rpc.serve(ROLL_CALL, self._serve_roll_call, any_node)
-        else:
-            homes.serve_read(OWED, lambda reader, _: _groups_owed(reader), any_node)
-            homes.while_leading(self._deliver_for_ever)
+        homes.serve_read(KEYS_HELD, _keys_held, any_node)
+        homes.while_leading(partial(self._sweep_for_ever, LaunchKey))
+        homes.while_leading(partial(self._sweep_for_ever, LaunchRoute))
+        clear_away(homes, KeyReminder)
 
-    async def _deliver_for_ever(self) -> None:
+    async def _sweep_for_ever(self, kind: type[Row]) -> None:
+        idle_since: dict[int, float] = {}
         while True:
-            await asyncio.sleep(DELIVER_EVERY_S)
-            for group in _groups_owed(self._homes.local):
-                if group not in self._delivering:
-                    self._delivering.add(group)
-                    self._homes.runtime.spawn(self._deliver_to(group), "key reminders")
+            await asyncio.sleep(KEY_LIFE_S / SWEEPS_A_LIFE)
+            idle_since = await self._sweep(kind, idle_since)
 
-    async def _deliver_to(self, group: str) -> None:
-        """One at first, so that a silent group costs one call at a time."""
-        homes, size = self._homes, 1
-        try:
-            while due := homes.local.query(KeyReminder).where(group=group).limit(size).all():
-                if not all(await asyncio.gather(*map(self._deliver, due))):
-                    return
-                with suppress(SkerryError):
-                    await homes.write_now(partial(_drop_unchanged, due))
-                if not homes.is_leader:
-                    return
-                size = ROWS_AT_ONCE
-        finally:
-            self._delivering.discard(group)
+    async def _sweep(self, kind: type[Row], idle_before: dict[int, float]) -> dict[int, float]:
+        """Returns when each row was first seen with no server here, by its revision.
 
-    async def _deliver(self, reminder: KeyReminder) -> bool:
-        group = self._homes.topology.find(reminder.group)
+        A transaction writes one key at most, and a repeat gives it a new revision.
+        """
+        homes, idle_since, silent = self._homes, dict[int, float](), set[str]()
+
+        def if_expired(row: Row) -> Row | None:
+            now, since = self._clock.monotonic(), idle_before.get(row.revision)
+            if since is None and _has_servers(homes.local, row):
+                return None
+            since = idle_since[row.revision] = now if since is None else since
+            return row if now - since >= KEY_LIFE_S else None
+
+        rows: Iterator[Row] = resumable(homes.local.query(kind))
+        while some := await homes.runtime.long_work.collect("keys", islice(rows, ROWS_A_ROUND)):
+            by_home: defaultdict[str, list[Row]] = defaultdict(list)
+            for row in await homes.runtime.long_work.collect("keys", map(if_expired, some)):
+                by_home[row.sent_to].append(row)
+            due = [home for home in by_home if home not in silent]
+            heard = await asyncio.gather(*(self._forget(home, by_home[home]) for home in due))
+            silent.update(home for home, was_heard in zip(due, heard, strict=True) if not was_heard)
+        return idle_since
+
+    async def _forget(self, home: str, rows: list[Row]) -> bool:
+        """Those that `home`, to which they were sent, no longer holds. False if it is silent."""
+        homes = self._homes
+        site = homes.topology.find(home)
         try:
-            if group is not None and not group.retired:
-                await keys.deliver(self._homes, reminder)
-        except SkerryError as error:
-            return isinstance(error, Conflict)
+            for start in range(0, len(rows), ROWS_AT_ONCE):
+                some = rows[start : start + ROWS_AT_ONCE]
+                if home and not (site and site.retired):
+                    held = await homes.read(home, KEYS_HELD, [(r.project_id, r.key) for r in some])
+                    some = [row for row, is_held in zip(some, held, strict=True) if not is_held]
+                if some:
+                    await homes.write_now(partial(_drop_unchanged, some))
+        except SkerryError:
+            return False
         return True
 
-    async def _forget_for_ever(self) -> None:
-        """One pass in each key's lifetime costs less than an index entry for each launch."""
-        was_whole, up_to = False, 0
-        while True:
-            is_whole = await self._nothing_is_owed()
+
+def clear_away(homes: Homes, kind: type[Record]) -> None:
+    """Delete the rows that 0.4.0 kept in this group, and that nothing reads any more."""
+
+    def drop_some(tx: Transaction) -> None:
+        for row in tx.query(kind).limit(ROWS_AT_ONCE).all():
+            tx.delete(row)
+
+    async def clear() -> None:
+        while homes.local.query(kind).first():
             with suppress(SkerryError):
-                # Twice, so that a client that sat a cut out has a key's life in which to repeat.
-                if (was_whole and is_whole) or self._is_overfull(LaunchKey):
-                    await self._forget(LaunchKey, up_to)
-                    await self._forget(LaunchRoute, up_to)
-                if self._is_overfull(KeyReminder):
-                    await self._forget(KeyReminder, up_to)
-            was_whole, up_to = is_whole, self._homes.local.revision
-            await asyncio.sleep(KEY_LIFE_S)
+                await homes.write_now(drop_some)
+            await asyncio.sleep(0.05)
 
-    def _is_overfull(self, kind: type[LaunchKey | KeyReminder]) -> bool:
-        return self._homes.local.query(kind).limit(MAX_KEYS + 1).count() > MAX_KEYS
-
-    async def _nothing_is_owed(self) -> bool:
-        homes = self._homes
-
-        async def is_clear(region: str) -> bool:
-            with suppress(SkerryError):
-                owed = await homes.rpc.call_group(
-                    region, ROLL_CALL, None, 2 * ROLL_CALL_TIMEOUT_S, ROLL_CALL_TIMEOUT_S / 2
-                )
-                return owed is not None and homes.group not in owed
-            return False
-
-        if homes.local.query(LaunchKey).first() is None:
-            return True
-        regions = dict.fromkeys(site.region for site in homes.topology.sites())
-        return all(await asyncio.gather(*map(is_clear, regions)))
-
-    async def _serve_roll_call(self, _peer: Identity, _: None) -> list[str] | None:
-        now = self._clock.monotonic()
-        if self._roll_call is None or now - self._roll_call[0] > ROLL_CALL_LIFE_S:
-            self._roll_call = now, self._homes.runtime.spawn(self._call_the_roll(), "roll call")
-        return await asyncio.shield(self._roll_call[1])
-
-    async def _call_the_roll(self) -> list[str] | None:
-        homes = self._homes
-        asked = (
-            homes.read(s, OWED, None, ROLL_CALL_TIMEOUT_S) for s in sites_of(homes, homes.group)
-        )
-        try:
-            return sorted({group for owed in await asyncio.gather(*asked) for group in owed})
-        except SkerryError:
-            return None
-
-    async def _forget(self, kind: type[LaunchKey | LaunchRoute | KeyReminder], up_to: int) -> None:
-        def forget_page(after: str | None, tx: Transaction) -> str | None:
-            page = tx.query(kind).page(ROWS_AT_ONCE, after)
-            for row in page.rows:
-                # A route is not written by a repeat, so it lasts as long as its key.
-                is_needed = kind is LaunchRoute and tx.get(LaunchKey, row.project_id, row.key)
-                if row.revision <= up_to and not is_needed:
-                    tx.delete(row)
-            return page.cursor
-
-        cursor = None
-        while self._homes.local.query(kind).first() and (
-            cursor := await self._homes.write_now(partial(forget_page, cursor))
-        ):
-            pass
+    homes.while_leading(clear)
 
 
-def _groups_owed(reader: Reader) -> list[str]:
-    groups = [""]
-    while found := reader.query(KeyReminder).where(group__gt=groups[-1]).first():
-        groups.append(found.group)
-    return groups[1:]
+def _has_servers(reader: Reader, row: Row) -> bool:
+    return isinstance(row, LaunchKey) and any(reader.row(Server, i) for i in row.server_ids)
 
 
-def _drop_unchanged(reminders: list[KeyReminder], tx: Transaction) -> None:
-    for sent in reminders:
-        if tx.get(KeyReminder, sent.group, sent.project_id, sent.key, sent.verb) == sent:
-            tx.delete(sent)
+def _keys_held(reader: Reader, named: list[Named]) -> list[bool]:
+    found = (reader.get(LaunchKey, project_id, key) for project_id, key in named)
+    return [bool(seen and seen.server_ids) for seen in found]
+
+
+def _drop_unchanged(rows: Sequence[Row], tx: Transaction) -> None:
+    for row in rows:
+        if tx.get(type(row), row.project_id, row.key) == row:
+            tx.delete(row)

@@ -19,6 +19,7 @@ from skerry.models.servers import (
     GroupRule,
     GuestSetup,
     LaunchKey,
+    LaunchRoute,
     Server,
     ServerFlavor,
     Shape,
@@ -78,19 +79,17 @@ class Launches:
     def _recall(self, tx: Transaction, recall: Recall) -> Launched | None:
         caller = self._tokens.check(recall.token)
         caller.require("member")
-        return self._first_answer(tx, caller, recall.order, recall.fingerprint)
+        seen = tx.get(LaunchKey, caller.project_id, recall.order.idempotency_key or "")
+        if seen is None or not seen.server_ids:
+            return None
+        return self._first_answer(tx, seen, recall.order, recall.fingerprint)
 
     def _first_answer(
-        self, tx: Transaction, caller: Caller, order: LaunchOrder, fingerprint: bytes
-    ) -> Launched | None:
-        seen = tx.get(LaunchKey, caller.project_id, order.idempotency_key or "")
-        if seen is None or not seen.is_used:
-            return None
+        self, tx: Transaction, seen: LaunchKey, order: LaunchOrder, fingerprint: bytes
+    ) -> Launched:
         password = self._tokens.unseal(seen.sealed_password) if seen.sealed_password else None
         if seen.fingerprint != fingerprint or password not in (None, order.admin_password):
             raise keys.reused()
-        if not seen.server_ids:
-            return None
         tx.put(seen)  # A key's life runs from its latest repeat.
         found = filter(None, (tx.get(Server, server_id) for server_id in seen.server_ids))
         servers = until_full(found, lambda server: len(encode_record(server)))
@@ -104,23 +103,31 @@ class Launches:
         sealed = None if password is None else self._tokens.seal(password)
         if key is None:
             return self._launch(tx, caller, launch, sealed)
-        if first := self._first_answer(tx, caller, launch.order, launch.fingerprint):
-            return first
-        seen = tx.get(LaunchKey, caller.project_id, key) or LaunchKey(
-            project_id=caller.project_id, key=key, fingerprint=launch.fingerprint
-        )
-        entry = tx.peer.site
-        if launch.attempt is not None and launch.attempt <= seen.declined.get(entry, -1):
+        project_id, attempt, entry = caller.project_id, launch.attempt, tx.peer.site
+        if attempt == 0 and tx.row(LaunchRoute, project_id, key):
+            return DECLINED_BEFORE
+        seen = tx.get(LaunchKey, project_id, key)
+        if seen and seen.server_ids:
+            return self._first_answer(tx, seen, launch.order, launch.fingerprint)
+        seen = seen or LaunchKey(project_id=project_id, key=key, fingerprint=b"")
+        if attempt is not None and attempt <= seen.declined.get(entry, -1):
             return DECLINED_BEFORE
         try:
             made = self._launch(tx, caller, launch, sealed)
         except NoCapacity as refusal:
-            if launch.attempt is None:
+            if attempt is None:
                 raise
-            tx.put(replace(seen, declined=seen.declined | {entry: launch.attempt}))
+            tx.put(replace(seen, declined=seen.declined | {entry: attempt}))
             return refusal.message
-        seen = replace(seen, fingerprint=launch.fingerprint, sealed_password=sealed)
-        tx.put(replace(seen, server_ids=made.server_ids, reservation_id=made.reservation_id))
+        tx.put(
+            replace(
+                seen,
+                fingerprint=launch.fingerprint,
+                server_ids=made.server_ids,
+                reservation_id=made.reservation_id,
+                sealed_password=sealed,
+            )
+        )
         return made
 
     def _launch(

@@ -1,8 +1,6 @@
 """The compute service of one node. Any site takes any call, and sends it to the server's home."""
 
 from collections.abc import Awaitable
-from contextlib import suppress
-from functools import partial
 from typing import TypeVar
 
 from skerry.compute import actions, demands, keys
@@ -30,7 +28,6 @@ from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
 from skerry.models.servers import (
     GroupRule,
-    LaunchKey,
     PastAction,
     Server,
     ServerFlavor,
@@ -44,7 +41,6 @@ from skerry.runtime.errors import (
     Invalid,
     NotFound,
     OutcomeUnknown,
-    Overloaded,
     Unavailable,
 )
 
@@ -65,7 +61,7 @@ class Compute:
     ) -> None:
         self._homes, self._directory, self._listing = homes, directory, listing
         self._copy = tokens.copy
-        self._siting, self._keys = Siting(homes), keys.EntryKeys(homes)
+        self._siting = Siting(homes)
         self._affinity = Affinity(homes, tokens)
         self._site_number = homes.topology.group(homes.site).number
         self.hosts = HostAdmin(homes, tokens.copy)
@@ -89,19 +85,9 @@ class Compute:
         check_order(order)
         if order.idempotency_key is None:
             launch = await self._resolve(caller, order, request_id)
-            launched = await self._send(caller, launch, None)
+            launched = await self._send(caller, launch)
         else:
-            note = LaunchKey(
-                project_id=caller.project_id,
-                key=order.idempotency_key,
-                fingerprint=keys.fingerprint(order),
-                holders=(request_id,),
-            )
-            try:
-                launched = await self._launch_keyed(caller, order, note)
-            except (Unavailable, Overloaded, OutcomeUnknown):
-                self._keys.keep_alive(note, order.site)
-                raise
+            launched = await self._launch_keyed(caller, order, request_id)
         for server in launched.servers:
             if server.site != self._homes.site:
                 self._listing.note_write(server)
@@ -167,36 +153,29 @@ class Compute:
             self._listing.note_write(server)
         return server
 
-    async def _launch_keyed(self, caller: Caller, order: LaunchOrder, note: LaunchKey) -> Launched:
+    async def _launch_keyed(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:
         """A repeat gets its first answer, even if the order could not be accepted today."""
-        recall = partial(self._recall, caller, order, note)
+        may_miss_key = True
         try:
-            async with self._keys.noted(note):
-                # A group may be gone, or may have moved since.
-                if order.group_id and not order.site and (first := await recall()):
-                    return first
-                try:
-                    launch = await self._resolve(caller, order, note.holders[0])
-                    return await self._send(caller, launch, note)
-                except (Invalid, Forbidden, Conflict):
-                    if first := await recall():
-                        return first
-                    raise
-        except keys.HeldForAnother:
-            # A note that was written during a cut may be the reuse, and this the original.
-            with suppress(Unavailable):
-                if first := await recall():
-                    return first
+            launch = await self._resolve(caller, order, request_id)
+            # An affinity group may have moved since, and would take the launch along.
+            may_miss_key = launch.group is not None and launch.group.policy == "affinity"
+            if may_miss_key and not order.site and (first := await self._recall(caller, order)):
+                return first
+            return await self._send(caller, launch)
+        except (Invalid, Forbidden, Conflict):
+            if may_miss_key and (first := await self._recall(caller, order)):
+                return first
             raise
 
-    async def _recall(self, caller: Caller, order: LaunchOrder, note: LaunchKey) -> Launched | None:
+    async def _recall(self, caller: Caller, order: LaunchOrder) -> Launched | None:
         homes, time_left = self._homes, self._siting.time_for_attempt
         if order.site is None:
-            tried = keys.homes_tried(await homes.sync(time_left()), note.project_id, note.key)
-            sites = list(dict.fromkeys((homes.site, *tried)))
+            here, key = await homes.sync(time_left()), order.idempotency_key or ""
+            sites = keys.homes_tried(here, caller.project_id, key) or [homes.site]
         else:
             sites = [order.site]
-        ask = Recall(caller.token, order, note.fingerprint)
+        ask = Recall(caller.token, order, keys.fingerprint(order))
         for name in sites:
             if (site := homes.topology.find(name)) and site.kind == "site" and not site.retired:
                 try:
@@ -208,12 +187,12 @@ class Compute:
                     ) from None
         return None
 
-    async def _send(self, caller: Caller, launch: Launch, note: LaunchKey | None) -> Launched:
-        wanted, rule = launch.order.site, launch.group
+    async def _send(self, caller: Caller, launch: Launch) -> Launched:
+        wanted, rule, key = launch.order.site, launch.group, launch.order.idempotency_key
 
         async def launch_at(site: str, turn: int) -> Launched:
-            if note is not None and wanted is None:
-                await self._keys.send_to(site, note)
+            if key is not None and wanted is None:
+                await self._siting.route_to(site, caller.project_id, key)
             return await self._siting.launch_at(site, replace(launch, turn=turn))
 
         if rule is not None and rule.policy == "affinity":

@@ -3,7 +3,8 @@
 It moves on only after a definite refusal, never after an unknown outcome. With an idempotency
 key, repeats of the request must also agree with each other. So attempts are numbered, the entry
 site commits where attempt n goes before it is sent, and attempt n + 1 exists only once attempt n's
-site has committed that it will never land. Attempt 0 is always local.
+site has committed that it will never land. Attempt 0 is always local, and cannot land once the
+key has a route.
 """
 
 import msgspec
@@ -37,12 +38,12 @@ def _advance(tx: Transaction, ask: Advance) -> LaunchRoute | None:
     """The attempt that follows a declined one. A repeat that got here first has chosen it."""
     route = tx.get(LaunchRoute, ask.project_id, ask.key)
     if route is not None and route.attempt > ask.declined_attempt:
-        return route
+        return tx.put(route)  # Its life starts again, so it outlasts the attempt that it sends.
     if ask.next_site is None:
         return None
     attempt = ask.declined_attempt + 1
     return tx.put(
-        LaunchRoute(project_id=ask.project_id, key=ask.key, site=ask.next_site, attempt=attempt)
+        LaunchRoute(project_id=ask.project_id, key=ask.key, sent_to=ask.next_site, attempt=attempt)
     )
 
 
@@ -74,6 +75,12 @@ class Siting:
         assert isinstance(outcome, Launched)
         return outcome
 
+    async def route_to(self, site: str, project_id: str, key: str) -> None:
+        """Record where a keyed launch follows its affinity group, for its repeats to find."""
+        route = LaunchRoute(project_id=project_id, key=key, sent_to="", attempt=0)
+        while route.sent_to != site:
+            route = await self._after(route, site) or route
+
     def search(self, launch: Launch, project_id: str) -> Search:
         return Search(self._homes, self._sites, self._regions, _question(launch, project_id))
 
@@ -86,15 +93,17 @@ class Siting:
     async def _launch_keyed(self, launch: Launch, project_id: str, key: str) -> Launched:
         """A refusal that is not committed ends it, since a repeat of the attempt may yet land."""
         here, search = self._homes.site, None
-        route = LaunchRoute(project_id=project_id, key=key, site=here, attempt=0)
+        route = LaunchRoute(project_id=project_id, key=key, sent_to=here, attempt=0)
         while True:
             numbered = replace(launch, attempt=route.attempt)
-            outcome = await self._homes.write(route.site, LAUNCH, numbered, self.time_for_attempt())
+            outcome = await self._homes.write(
+                route.sent_to, LAUNCH, numbered, self.time_for_attempt()
+            )
             if isinstance(outcome, Launched):
                 return outcome
             search = search or self.search(launch, project_id)
             if outcome != DECLINED_BEFORE:
-                search.rule_out(route.site, NoCapacity(outcome))
+                search.rule_out(route.sent_to, NoCapacity(outcome))
             elif later := await self._after(route, None):
                 route = later
                 continue
@@ -102,7 +111,7 @@ class Siting:
             # With no site to go to, the route comes home, so that no far site can hold the key up.
             later = await self._after(route, chosen or here)
             assert later is not None
-            if chosen is None and later.site == here:
+            if chosen is None and later.sent_to == here:
                 raise search.refusal()
             route = later
 

@@ -253,9 +253,9 @@ class UnconfirmedResize(Record, kw_only=True, frozen=True):
     server_id: str
 
 
-@model("launch_key", home="any", key=("project_id", "key"))
+@model("launch_key", home="site", key=("project_id", "key"))
 class LaunchKey(Record, kw_only=True, frozen=True):
-    """What became of an idempotency key, as far as this site or region knows."""
+    """What became of an idempotency key at this site. Only its servers bind it to a body."""
 
     project_id: str
     key: str
@@ -265,26 +265,19 @@ class LaunchKey(Record, kw_only=True, frozen=True):
     # For each entry site, its last attempt that found no room here. Those can never land.
     declined: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
     sealed_password: dict[bytes, bytes] | None = None
-    # The first few requests that came with it and have not been refused.
+    # Only 0.4.0 wrote these two. The second is the route of an affinity group's member.
     holders: tuple[str, ...] = ()
-    # At the entry site of a launch that an affinity group took elsewhere: its home.
     sent_to: str = ""
-
-    @property
-    def is_used(self) -> bool:
-        """False if all that happened is that attempts were declined, which binds it to no body."""
-        return bool(self.server_ids or self.holders or not self.declined)
 
 
 @model("key_reminder", home="site", key=("group", "project_id", "key", "verb"))
 class KeyReminder(Record, kw_only=True, frozen=True):
-    """What a site or region has yet to hear from this entry site: "hold", "free" or "renew"."""
+    """Only 0.4.0 wrote these. They are deleted when they are found."""
 
     group: str
     project_id: str
     key: str
     verb: str
-    note: LaunchKey
 
 
 @model("launch_route", home="site", key=("project_id", "key"))
@@ -293,7 +286,7 @@ class LaunchRoute(Record, kw_only=True, frozen=True):
 
     project_id: str
     key: str
-    site: str
+    sent_to: str
     attempt: int
 
 

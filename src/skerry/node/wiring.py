@@ -13,12 +13,13 @@ from skerry.api.routing import Routes
 from skerry.api.services import Services
 from skerry.compute.affinity import serve_pins
 from skerry.compute.canvass import serve_region_room
-from skerry.compute.key_life import KeyLife
+from skerry.compute.key_life import clear_away
 from skerry.compute.service import Compute
 from skerry.compute.settings import unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.listing import RegionListing, SiteListing
 from skerry.mapper import Homes
+from skerry.models.servers import LaunchKey
 from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network
 from skerry.net.rpc import Rpc
@@ -86,7 +87,7 @@ async def start_node(
         index = RegionListing(homes, tokens, disk, STYLES) if member.keeps_index else None
         serve_pins(homes, tokens)
         serve_region_room(homes)
-        KeyLife(homes)
+        clear_away(homes, LaunchKey)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:
         site = _site_services(homes, tokens, directory, monitoring)
