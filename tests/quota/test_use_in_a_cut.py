@@ -85,8 +85,32 @@ def test_a_cut_site_gives_the_last_known_limit_and_use(fleet, cores):
     tenant.at(FAR).get(f"{COMPUTE}/limits?complete=true").expect(503)
 
 
-def test_a_site_that_was_just_cut_knows_the_limit_of_a_project_that_never_launched(fleet):
+def assert_use_is_refused(tenant):
+    for path in ("/limits", f"/os-quota-sets/{tenant.project_id}/detail"):
+        assert b"use cannot be counted" in tenant.get(COMPUTE + path).expect(503).body
+    assert tenant.get(f"/fleet/v1/quotas/{tenant.project_id}").expect(200).json["used"] is None
+
+
+def test_a_cut_site_that_a_project_never_used_gives_its_limit_and_no_guess_at_its_use(fleet):
     tenant = fleet.new_tenant("web", cores=60)
     fleet.world.run_for(6)
     fleet.cut(FAR)
-    assert [answer[:2] for answer in each_answer(tenant.at(FAR))] == [(60, 0)] * 3
+    tenant.at(NEAR).boot(8, NEAR)
+    reply = tenant.at(FAR).get(f"{COMPUTE}/os-quota-sets/{tenant.project_id}").expect(200)
+    assert reply.json["quota_set"]["cores"] == 60
+    assert_use_is_refused(tenant.at(FAR))
+
+
+def test_a_cut_site_that_restarts_does_not_give_its_own_use_as_the_projects(fleet):
+    tenant = fleet.new_tenant("web", cores=60)
+    settle_at(tenant, FAR, 1)
+    tenant.at(NEAR).boot(16, NEAR)
+    fleet.world.run_for(30)
+    fleet.cut(FAR)
+    assert {answer[:2] for answer in each_answer(tenant.at(FAR))} == {(60, 17)}
+    for node in fleet.nodes(FAR):
+        node.kill()
+        node.start()
+    fleet.world.run_for(CUT_FOR_S)
+    tenant.at(FAR).get(f"{COMPUTE}/os-quota-sets/{tenant.project_id}").expect(200)
+    assert_use_is_refused(tenant.at(FAR))

@@ -47,7 +47,14 @@ class Reserves:
         return await asyncio.gather(*(self._at(site, size) for site, size in live))
 
     async def get(self, site: str) -> Reserve:
-        return await self._at(site, await self._size_at(site))
+        """Without the ledger, a site that has a reserve speaks for it."""
+        try:
+            return await self._at(site, await self._size_at(site))
+        except Unavailable:
+            with suppress(SkerryError):
+                if (holding := (await self._inquirer.site(site)).holding).reserve:
+                    return Reserve.at(holding, holding.reserve)
+            raise
 
     async def delete(self, site: str) -> None:
         await self._size_at(site)

@@ -1,7 +1,8 @@
 """A project's use of its quota, also while sites or its ledger are out of reach.
 
 A holder that answers gives its exact use. For any other, the listing's last known rows stand in,
-with their age, and the answer names the site. Without the ledger, the directory gives the limit.
+with their age, and the answer names the site. With no such rows the use is unknown.
+Without the ledger, the directory gives the limit.
 """
 
 from typing import Any, NamedTuple
@@ -11,7 +12,7 @@ from msgspec.structs import astuple, replace
 from skerry.api.compute.ages import aged_response, wants_every_site
 from skerry.api.messages import Request, Response
 from skerry.api.services import Services
-from skerry.mapper.ages import Freshness, at_most_ms
+from skerry.mapper.ages import Freshness, at_most_ms, some_of
 from skerry.mapper.fleet import FleetReader
 from skerry.mapper.selection import MAX_PAGE_ROWS
 from skerry.models.directory import Project
@@ -22,14 +23,14 @@ from skerry.monitoring.quota_survey import Usage, survey
 from skerry.quota.usage import Holding, Limits, shown
 from skerry.runtime.errors import Unavailable
 
-MAX_SITES_NAMED = 10
-
 
 class KnownUse(NamedTuple):
     usage: Usage
     freshness: Freshness = Freshness()
     # Why the ledger could not be read, if it could not.
     fault: str | None = None
+    # Why the use is unknown, if it is. The holdings are then only those of the sites that answered.
+    doubt: str | None = None
 
 
 async def known_use(
@@ -42,24 +43,30 @@ async def known_use(
         if not usage.unavailable:
             return KnownUse(_fitted(usage))
     except Unavailable as error:
-        project = services.homes.local.get(Project, project_id)
-        if wants_every_site(request) or project is None or project.limit is None:
+        if wants_every_site(request) or not (limits := last_known_limits(services, project_id)):
             raise
-        here, limit = (await inquirer.site(services.homes.site)).holding, shown(project.limit)
-        usage, fault = Usage(Limits(limit, limit), NOTHING, [here]), error.message
+        here = (await inquirer.site(services.homes.site)).holding
+        usage, fault = Usage(limits, NOTHING, [here]), error.message
     if usage.unavailable and wants_every_site(request):
         raise Unavailable(
-            f"The project's use cannot be counted without "
-            f"{', '.join(usage.unavailable[:MAX_SITES_NAMED])}. Leave out complete=true to get "
-            "the last known use."
+            f"The project's use cannot be counted without {some_of(usage.unavailable)}. Leave out "
+            "complete=true to get the last known use."
         )
     fleet = services.listing.fleet(request.caller, False)
     try:
         listed, freshness = await fleet.answer(lambda reader: _listed_use(reader, project_id))
-    except Unavailable:
-        everywhere = tuple(site.name for site in services.homes.topology.sites())
-        listed, freshness = {}, Freshness(unavailable_sites=everywhere)
+    except Unavailable as error:
+        cause = fault or f"{some_of(usage.unavailable)} did not answer."
+        silent = usage.unavailable or {*inquirer.atlas.sites()} - {services.homes.site}
+        doubt = f"The project's use cannot be counted. {cause} {error}"
+        return KnownUse(usage, Freshness(unavailable_sites=tuple(sorted(silent))), fault, doubt)
     return _filled_in(usage, listed, freshness, fault is None)._replace(fault=fault)
+
+
+def last_known_limits(services: Services, project_id: str) -> Limits | None:
+    project = services.homes.local.get(Project, project_id)
+    limit = None if project is None or project.limit is None else shown(project.limit)
+    return None if limit is None else Limits(limit, limit)
 
 
 def use_response(request: Request, body: dict[str, Any], found: KnownUse) -> Response:
@@ -75,6 +82,8 @@ async def _listed_use(fleet: FleetReader, project_id: str) -> dict[str, Holding]
     true_at: dict[str, float] = {}
     while True:
         page = await query.page(MAX_PAGE_ROWS, cursor)
+        if page.is_blind:
+            raise Unavailable("This site does not know what it was when contact ended, either.")
         now = fleet.now()
         for server in page.rows:
             used[server.site] = used.get(server.site, NOTHING) + server.charge

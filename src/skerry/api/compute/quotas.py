@@ -5,7 +5,7 @@ from typing import Any
 from skerry.api.compute.ages import AGE_PARAMETERS
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query
-from skerry.api.compute.quota_use import KnownUse, known_use, use_response
+from skerry.api.compute.quota_use import KnownUse, known_use, last_known_limits, use_response
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.limits import MAX_METADATA_ITEMS
@@ -47,7 +47,12 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 async def show(call: Call) -> Response:
     project_id = call.request.params["project"]
-    limits = await call.services.quota.limits(call.request.caller, project_id)
+    try:
+        limits = await call.services.quota.limits(call.request.caller, project_id)
+    except Unavailable:
+        if (known := last_known_limits(call.services, project_id)) is None:
+            raise
+        limits = known
     return _reply(_quota_set(call, limits.enforced) | {"id": project_id}, limits)
 
 
@@ -158,6 +163,8 @@ async def _set(call: Call, changes: dict[str, int]) -> Limits:
 
 async def _usage(call: Call, project_id: str) -> tuple[KnownUse, dict[str, int]]:
     found = await known_use(call.services, call.request, project_id, is_thorough=False)
+    if found.doubt:
+        raise Unavailable(found.doubt)
     groups = call.services.directory.server_groups.of_project(call.request.caller, project_id)
     own_groups = sum(group.project_id == project_id for group in groups)
     return found, _amounts(found.usage.used) | {"server_groups": own_groups}

@@ -48,7 +48,7 @@ class QuotaRoutes:
         usage = found.usage
         body: dict[str, Any] = {
             "limit": asdict(usage.limits.requested),
-            "used": asdict(usage.used),
+            "used": None if found.doubt else asdict(usage.used),
             "holdings": [
                 spelt_out(h) for h in usage.holdings if h.held or h.reserve or h.age_ms != 0
             ],

@@ -46,11 +46,11 @@ function draw(quota) {
   ];
 }
 
-function shares({ limit, used, unassigned, unaccounted, holdings }, unit) {
+function shares({ limit, unassigned, unaccounted, holdings }, unit) {
   const isUnlimited = limit[unit] === UNLIMITED;
   const isSilent = holdings.some((holding) => holding.is_unavailable);
   const parts = [
-    ["used", "in use", used[unit]],
+    ["used", "in use", holdings.reduce((sum, { used }) => sum + used[unit], 0)],
     ["idle", "idle at sites", holdings.reduce((sum, { idle }) => sum + idle[unit], 0)],
     ["stranded", isSilent ? "at silent sites, perhaps in use" : "on its way", unaccounted[unit]],
     ...(isUnlimited ? [] : [["free", "with the ledger", unassigned[unit]]]),
