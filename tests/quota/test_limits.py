@@ -3,7 +3,7 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
-from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, remove, settle_at, usage
+from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, idle_cores, remove, settle_at, usage
 
 
 def test_new_project_has_the_default_limit(fleet):
@@ -92,3 +92,32 @@ def test_usage_accounts_for_every_right(fleet):
     assert {h.holder: h.used.cores for h in found.holdings if h.used} == {NEAR: 3, FAR: 2}
     idle = sum((holding.idle for holding in found.holdings), Size())
     assert found.used + idle + found.unassigned == Size(50, 150, 200_000)
+
+
+@pytest.mark.parametrize("site", [NEAR, FAR])
+def test_a_project_with_too_many_instances_can_resize_within_its_cores(fleet, site):
+    tenant = fleet.new_tenant("crowded", instances=10, cores=8)
+    servers = {name: settle_at(tenant, name) for name in (NEAR, FAR)}
+    fleet.admin.set_limits(tenant.project_id, instances=2).expect(200)
+    assert b"instances: requested 1" in tenant.at(site).launch(1, site).expect(403).body
+    first, second = servers[site]
+    tenant.at(site).resize(first, 4).expect(202)
+    refusal = tenant.at(site).resize(second, 4).expect(403).body
+    assert b"cores: requested 3" in refusal and b"instances" not in refusal
+
+
+def test_lowering_a_second_unit_waits_for_the_sites_that_were_spared_it(fleet):
+    tenant = fleet.new_tenant("crowded", instances=10, cores=40)
+    first, second = settle_at(tenant, NEAR)
+    fleet.admin.set_limits(tenant.project_id, instances=1).expect(200)
+    tenant.at(NEAR).resize(first, 8).expect(202)
+    tenant.wait_for(first, "VERIFY_RESIZE")
+    tenant.act(first, "revertResize").expect(202)
+    tenant.wait_for(first, "ACTIVE")
+    assert idle_cores(tenant, NEAR) > 0
+    fleet.cut(NEAR)
+    fleet.admin.set_limits(tenant.project_id, cores=2).expect(504)
+    fleet.heal()
+    fleet.world.run_for(SETTLE_S + 3)
+    assert not usage(tenant).limits.is_pending
+    tenant.at(NEAR).resize(second, 2).expect(403)

@@ -86,6 +86,26 @@ def test_a_reserve_is_no_ceiling(fleet):
     assert len(fill(tenant, FAR)) == 20
 
 
+def test_the_largest_reserves_leave_an_unlimited_project_room_elsewhere(fleet):
+    tenant = fleet.new_tenant("web", instances=-1, cores=-1, ram=-1)
+    body = {"reserve": dict.fromkeys(("instances", "cores", "ram"), 2**31 - 1)}
+    for site in (FAR, HUB):
+        fleet.admin.put(url(tenant, site), body).expect(200)
+    for _ in range(4):
+        tenant.at(NEAR).launch(8, NEAR).expect(202)
+
+
+def test_a_cut_site_shows_its_own_reserve_and_does_not_guess_at_others(fleet):
+    tenant = fleet.new_tenant("web", cores=20)
+    reserve(tenant, FAR, 12).expect(200)
+    fleet.cut(FAR)
+    tenant.at(FAR).boot(2, FAR)
+    shown = tenant.at(FAR).get(url(tenant, FAR)).expect(200).json["reserve"]
+    assert (shown["cores"], shown["used"]["cores"], shown["is_held"]) == (12, 2, True)
+    tenant.at(FAR).get(url(tenant, NEAR)).expect(503)
+    tenant.at(FAR).get(url(tenant)).expect(503)
+
+
 def test_a_reserve_can_be_set_the_moment_that_its_project_is_made(fleet):
     admin = fleet.admin.at(NEAR)
     made = admin.post("/identity/v3/projects", {"project": {"name": "new"}}).expect(201)

@@ -18,6 +18,7 @@ def keep_topology_current(homes: Homes) -> None:
         for membership in changed:
             if membership is not None:
                 homes.topology.put(membership.group)
+                homes.topology.note_opening(membership.name, membership.has_opened)
 
     homes.serve_read(
         _GROUPS, lambda reader, _: [m.group for m in reader.query(Membership)], may_read

@@ -13,7 +13,7 @@ from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes, Transaction, replace
-from skerry.models.directory import LogEntry, NameClaim, Republication
+from skerry.models.directory import DirectoryRecord, LogEntry, Membership, NameClaim, Republication
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError
 
@@ -73,7 +73,7 @@ class Restorer:
         for entry in tx.while_room(entries):
             if kind := log.KINDS.get(entry.kind):
                 key = log.entry_key(entry)
-                log.append(tx, origin, kind, key, tx.get(kind, *key))
+                log.append(tx, origin, kind, key, self._assuming_opened(tx.get(kind, *key)))
             else:
                 tx.delete(entry)
         if entries:
@@ -84,6 +84,14 @@ class Restorer:
         if not names:
             log.append_purge(tx, origin, progress.floor)
             tx.put(replace(progress, is_done=True))
+
+    def _assuming_opened(self, record: DirectoryRecord | None) -> DirectoryRecord | None:
+        """With no other founding region, nobody can say which sites opened after the backup."""
+        topology = self._homes.topology
+        if not isinstance(record, Membership) or sum(r.founding for r in topology.regions()) > 1:
+            return record
+        site = topology.group(record.name)
+        return replace(record, has_opened=True) if site.must_open and site.is_enrolled else record
 
     def _unclaimed_names(self, tx: Transaction) -> list[NameClaim]:
         owners = {}

@@ -79,6 +79,7 @@ def vet(
             return replace(after, tokens_from=context.sequence if is_voiding else _since(before))
         case Membership():
             _check_group(context.topology, after, before)
+            return replace(after, has_opened=isinstance(before, Membership) and before.has_opened)
         case None if isinstance(before, Membership):
             raise Invalid("A site or region is retired, never deleted.")
     return after

@@ -7,6 +7,7 @@ from skerry.directory.editor import Editor
 from skerry.directory.feed import FeedReader, FeedSource
 from skerry.directory.home import DirectoryHome
 from skerry.directory.membership import Memberships, keep_topology_current
+from skerry.directory.opening import Opener, serve_openings
 from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.restore import Restorer
 from skerry.directory.sign_in import SignIn
@@ -34,3 +35,6 @@ class Directory:
             DirectoryHome(homes, tokens)
             FeedSource(homes)
             Restorer(homes, copy)
+            serve_openings(homes)
+        else:
+            Opener(homes)

@@ -7,6 +7,8 @@ import shutil
 from collections.abc import Callable
 from typing import Any
 
+from msgspec.structs import replace
+
 from skerry.agent.fake import Faults
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.lab import real_guests
@@ -87,6 +89,10 @@ def enrol(
     make_private_directory(folder.machines)
     with register.transaction():
         asyncio.run(enrol_each())
+        # No map of a new lab has shown these sites as unbuilt, so they have nobody to tell.
+        for site in () if folder.fleet_map.exists() else register.groups():
+            if site.must_open:
+                register.put_group(replace(site, must_open=False))
     # One map for all: a copy each would grow with the square of the fleet.
     save_fleet_map(folder.fleet_map, register.groups())
     plan.save(folder)

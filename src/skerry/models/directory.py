@@ -194,10 +194,19 @@ class Membership(DirectoryRecord, kw_only=True, frozen=True):
 
     name: Name
     group: Group
+    has_opened: bool = False
+    """The site's own word that it is about to serve. It is never taken back."""
 
     @property
     def unique_name(self) -> str:
         return f"{self.group.kind} number {self.group.number}"
+
+
+@model("opening", home="site", key=("site",))
+class Opening(Record, kw_only=True, frozen=True):
+    """Every founding region knows that this site serves."""
+
+    site: str
 
 
 @model("directory_entry", home="region", key=("kind", "key"), indexes=[("origin", "sequence")])

@@ -51,6 +51,9 @@ class Rights(Record, kw_only=True, frozen=True):
     reserve: Size = NOTHING
     """It pays nothing that would leave it less than this, its use included."""
     era: Era = Era()
+    spared: Size = NOTHING
+    spared_in: int = 0
+    """What it need not burn in that era: any amount of the units that are within their limits."""
     traded_before: Size = NOTHING
     """`traded`, as it entered this era."""
     declared: Size | None = None

@@ -55,6 +55,14 @@ class Group(msgspec.Struct, frozen=True):
     # Its members' and agents' certificates count from this generation, or from their own below.
     valid_from: int = 0
     revoked: tuple[tuple[str, int], ...] = ()
+    # A site that was in others' maps before it enrolled. It serves only once it has told them.
+    must_open: bool = False
+
+    @property
+    def is_enrolled(self) -> bool:
+        """Whether enough of its members have ever had keys for it to have had a leader."""
+        enrolled = sum(bool(member.token_keys) for member in self.members)
+        return bool(self.revoked or self.valid_from) or 2 * enrolled >= len(self.members)
 
     def changing(self, name: str, change: Callable[[Member], Member]) -> "Group":
         members = (change(member) if member.name == name else member for member in self.members)
@@ -80,6 +88,7 @@ class Topology:
     def __init__(self, groups: Iterable[Group]) -> None:
         self._groups = {group.name: group for group in groups}
         self._listeners: list[Callable[[Group], None]] = []
+        self._has_opened: dict[str, bool] = {}
         self._reindex()
 
     def put(self, group: Group) -> None:
@@ -87,9 +96,20 @@ class Topology:
         known = self._groups.get(group.name)
         if known is None or (known != group and known.version <= group.version):
             self._groups[group.name] = group
-            self._reindex()
-            for listener in self._listeners:
-                listener(group)
+            self._announce(group)
+
+    def note_opening(self, name: str, has_opened: bool) -> None:
+        """As the directory has it. Without that word, any enrolled site may have served."""
+        site = self._groups[name]
+        had_served = self.may_have_served(site)
+        self._has_opened[name] = has_opened or self._has_opened.get(name, False)
+        if self.may_have_served(site) != had_served:
+            self._announce(site)
+
+    def may_have_served(self, site: Group) -> bool:
+        """A site that never has holds no server and no quota right, so nobody waits for it."""
+        has_opened = self._has_opened.get(site.name)
+        return has_opened or (site.is_enrolled and not (site.must_open and has_opened is False))
 
     def watch(self, listener: Callable[[Group], None]) -> None:
         self._listeners.append(listener)
@@ -114,6 +134,9 @@ class Topology:
 
     def sites(self) -> list[Group]:
         return self._sites
+
+    def served_sites(self) -> list[Group]:
+        return self._served_sites
 
     def regions(self) -> list[Group]:
         return self._regions
@@ -157,9 +180,15 @@ class Topology:
         group = self._groups[group_of(peer.name)]
         return group.kind == peer.role and not group.has_revoked(peer)
 
+    def _announce(self, group: Group) -> None:
+        self._reindex()
+        for listener in self._listeners:
+            listener(group)
+
     def _reindex(self) -> None:
         groups = sorted(self._groups.values(), key=lambda group: group.number)
         self._by_number = {(group.kind, group.number): group for group in groups}
         self._sites = [g for g in groups if g.kind == "site" and not g.retired]
+        self._served_sites = list(filter(self.may_have_served, self._sites))
         self._regions = [g for g in groups if g.kind == "region" and not g.retired]
         self._founders = [g for g in groups if g.kind == "region" and g.founding] or self._regions

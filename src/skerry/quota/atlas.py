@@ -28,10 +28,10 @@ class Atlas:
 
     @property
     def regions(self) -> dict[str, list[str]]:
-        """The live sites of each region that has any. The most central come first."""
+        """The serving sites of each region that has any. The most central come first."""
         if self._regions is None:
             self._regions = {}
-            for site in self._topology.sites():
+            for site in self._topology.served_sites():
                 self._regions.setdefault(site.region, []).append(site.name)
             for sites in self._regions.values():
                 some = sites[:: 1 + len(sites) // 8]
@@ -39,7 +39,16 @@ class Atlas:
         return self._regions
 
     def sites(self) -> list[str]:
-        return [site.name for site in self._topology.sites()]
+        """Those that may have served, and so may hold rights."""
+        return [site.name for site in self._topology.served_sites()]
+
+    def enrolled_sites(self) -> list[str]:
+        """For a restored region, which may have forgotten that a site opened."""
+        topology = self._topology
+        return [s.name for s in topology.sites() if s.is_enrolled or topology.may_have_served(s)]
+
+    def serves(self, name: str) -> bool:
+        return self.is_site(name) and self._topology.may_have_served(self._topology.group(name))
 
     def retired(self) -> tuple[str, ...]:
         return tuple(group.name for group in self._topology.groups() if group.retired)
@@ -64,7 +73,7 @@ class Atlas:
     def regions_near(self, region: str) -> dict[str, float]:
         """The round trip to every region, nearest first."""
         if region not in self._near:
-            middle = self.regions[region][0]
+            middle = self.regions.get(region, [region])[0]
             trips = ((self.round_trip_ms(middle, s[0]), r) for r, s in self.regions.items())
             self._near[region] = {name: trip_ms for trip_ms, name in sorted(trips)}
         return self._near[region]

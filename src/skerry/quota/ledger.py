@@ -6,6 +6,8 @@ with an account, and whomever they say that they paid. If one has been restored 
 knows whom it paid, so every site is asked. It keeps nothing in memory.
 """
 
+from msgspec.structs import astuple
+
 from skerry.mapper import Reader, replace
 from skerry.models.directory import Project
 from skerry.models.quota import (
@@ -36,7 +38,8 @@ from skerry.quota.notes import (
 )
 from skerry.quota.step import Step
 
-# What an unlimited project can have out: more than any fleet, and little enough that totals last.
+# What an unlimited project can have out besides its reserves: more than any fleet, and little
+# enough that totals last.
 MOST_OUT = Size(instances=2**31, cores=2**31, ram_mb=2**38)
 UNKNOWN_LIMIT = Size(UNLIMITED, UNLIMITED, UNLIMITED)
 REMIND_S = 1.0
@@ -59,6 +62,14 @@ def read_ledger(reader: Reader, project_id: str) -> Ledger:
 def uncounted_sites(reader: Reader, ledger: Ledger) -> list[str]:
     accounts = reader.query(Account).where(project_id=ledger.project_id)
     return [a.site for a in accounts if ledger.is_counting and a.counted_era < ledger.era.number]
+
+
+def _spared(ledger: Ledger) -> Size:
+    """A project that is over its limit in one unit may still grow in the others, by a resize."""
+    if ledger.era.keeps is not Keeps.NOTHING or ledger.is_counting:
+        return NOTHING
+    units = zip(astuple(ledger.out), astuple(ledger.limit), strict=True)
+    return Size(*(UNLIMITED if limit and out <= limit else 0 for out, limit in units))
 
 
 class Ledgers:
@@ -106,9 +117,9 @@ class Books:
     @property
     def _free(self) -> Size:
         ledger = self.ledger
-        if self._has_forgotten or ledger.era.keeps is not Keeps.ALL:
+        if self._has_forgotten or not (ledger.era.keeps is Keeps.ALL or _spared(ledger)):
             return NOTHING
-        return ledger.limit.at_most(MOST_OUT).beyond(ledger.out)
+        return ledger.limit.at_most(sum(ledger.reserves.values(), MOST_OUT)).beyond(ledger.out)
 
     def hear(self, sender: str, envelope: Envelope, note: Note) -> None:
         if envelope.centre.stamp > self.ledger.centre.stamp:
@@ -134,7 +145,9 @@ class Books:
                     self._appoint(note.site)
 
     def set_limit(self, limit: Size) -> None:
-        self.ledger = replace(self.ledger, limit=limit)
+        spared, self.ledger = _spared(self.ledger), replace(self.ledger, limit=limit)
+        if not _spared(self.ledger).covers(spared):
+            self._begin_era()
 
     def set_reserve(self, site: str, reserve: Size) -> None:
         others = {name: size for name, size in self.ledger.reserves.items() if name != site}
@@ -249,7 +262,12 @@ class Books:
             self._begin_era()
         elif not is_present and era.number >= ledger.era.number:
             self._begin_era(after=era.number)
-        elif not is_present or statement.minted != account.minted or may_own_its_use:
+        elif (
+            not is_present
+            or statement.minted != account.minted
+            or may_own_its_use
+            or _spared(ledger)
+        ):
             self._notify(site)
 
     def _begin_era(
@@ -264,7 +282,10 @@ class Books:
         for site in sites:
             self._notify(site)
         if asks_everybody:
-            self._open_accounts(self._atlas.sites())
+            self._open_accounts(self._everybody())
+
+    def _everybody(self) -> list[str]:
+        return self._atlas.enrolled_sites() if self._has_forgotten else self._atlas.sites()
 
     def _open_accounts(self, sites: list[str]) -> bool:
         """So that a recount waits for them. True if any had none."""
@@ -281,7 +302,7 @@ class Books:
             if self._is_awaited_in_vain(first.site):
                 self._begin_era()
             return
-        if ledger.asks_everybody and self._open_accounts(self._atlas.sites()):
+        if ledger.asks_everybody and self._open_accounts(self._everybody()):
             return
         out = NOTHING
         for account in self._accounts():
@@ -355,6 +376,7 @@ class Books:
             has_counted_site=is_in_count and ledger.counted_era == ledger.era.number > 0,
             order=order,
             booked=booked,
+            spared=_spared(ledger),
         )
 
     def _account(self, site: str) -> Account:

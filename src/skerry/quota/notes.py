@@ -124,6 +124,8 @@ class Notice(_Note):
     """Whether the present era's recount has ended, with this site's count in it."""
     order: int = 0
     booked: Size = NOTHING
+    spared: Size = NOTHING
+    """What a site need not burn, for the rest of this era."""
 
 
 class Statement(_Note):

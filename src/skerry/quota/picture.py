@@ -112,7 +112,7 @@ class Picture:
     def known(self) -> list[Entry]:
         """The sites that rights can be moved to or from."""
         atlas = self.atlas
-        return [e for e in self.entries.values() if e.is_known and atlas.is_site(e.name)]
+        return [e for e in self.entries.values() if e.is_known and atlas.serves(e.name)]
 
     def is_provided_for(self, entry: Entry) -> bool:
         """It has a reserve to launch from, so spare rights there would only be lost in a cut."""

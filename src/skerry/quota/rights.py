@@ -118,6 +118,8 @@ class Purse:
         if notice.stamp > rights.heard:
             rights = replace(rights, heard=notice.stamp, reserve=notice.reserve)
             self._drop_pairs(before_era=notice.counted_era)
+        if notice.spared:
+            rights = replace(rights, spared=notice.spared, spared_in=era.number)
         if amount:
             rights = replace(rights, minted=rights.minted + amount)
         if notice.has_counted_site and (declared := rights.declared):
@@ -157,8 +159,9 @@ class Purse:
 
     def _drain(self) -> None:
         """In this very transaction, or the next launch could spend past a lowered limit."""
-        if self.rights.era.keeps is not Keeps.ALL:
-            self.burn(self.rights.idle)
+        if (rights := self.rights).era.keeps is not Keeps.ALL:
+            spared = rights.spared if rights.spared_in == rights.era.number else NOTHING
+            self.burn(rights.idle.beyond(spared))
 
     def _pair(self, peer: str, incarnation: int) -> Pair | None:
         """None if the peer has been restored since that incarnation."""

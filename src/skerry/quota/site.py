@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from skerry.directory import Caller, Tokens, project_region
+from skerry.directory.opening import is_open
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.models.directory import Project
 from skerry.models.quota import DEFAULT_LIMIT, NOTHING, Keeps, Rights
@@ -31,7 +32,15 @@ class SiteQuota:
         self._homes = homes
         ledger_of = partial(project_region, homes.topology)
         self._atlas = Atlas(homes.topology, ledger_of, homes.rpc.is_out_of_reach)
-        site = Site(homes.group, self._atlas, Policy(), homes.runtime, knows_its_use, self._lag_s)
+        site = Site(
+            homes.group,
+            self._atlas,
+            Policy(),
+            homes.runtime,
+            knows_its_use,
+            self._lag_s,
+            partial(is_open, homes),
+        )
         self._runner: Runner[Holder] = Runner(homes, lambda: Holder(site, self._runner.wake_by))
         homes.serve_read(READ_SITE, partial(site_view, tokens, homes.group), nodes_and_operators)
         homes.while_leading(partial(self._runner.lead, self._take_up))

@@ -28,6 +28,8 @@ class Site:
     knows_its_use: Callable[[], bool]
     """False after a restore, until every host has said which guests it runs."""
     lag_s: Callable[[], float] = lambda: 0.0
+    is_open: Callable[[], bool] = lambda: True
+    """False at a new site, until every ledger knows to wait for it."""
 
 
 @dataclass(slots=True)

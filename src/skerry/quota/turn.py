@@ -78,6 +78,8 @@ class Turn:
         return name if self._atlas.is_site(name) else self._ledger
 
     def receive(self, sender: str, envelope: Envelope) -> None:
+        if not self._site.is_open():
+            return
         self._purse.follow(envelope.era, envelope.centre)
         if self._memory.line and sender == self._centre_name:
             self._memory.line.doubts_centre = False
@@ -294,6 +296,8 @@ class Turn:
             memory.habits.hoped.clear()
             return False
         line = memory.line = line or Line.begin(self._site.runtime.random)
+        if not self._site.is_open():
+            return line.await_opening(self._site.name, now)
         deciders = list(dict.fromkeys((self._centre_name, self._ledger)))
         is_due = now >= line.ask_again_at
         is_cut_off = is_due and all(map(self._atlas.is_out_of_reach, deciders))

@@ -15,6 +15,7 @@ from skerry.runtime.errors import OverQuota, Refused, Unavailable
 _UNITS = ("instances", "cores", "ram")
 # A launch gives up this long before the store would end it, whose refusal could name no cause.
 LAST_WORD_S = 0.1
+OPENING_CHECK_S = 0.1
 MAX_SITES_NAMED = 10
 
 
@@ -79,6 +80,17 @@ class Line:
                 short.append(waiter)
         return short, idle
 
+    def await_opening(self, site: str, now: float) -> bool:
+        """True if a launch has run out of time."""
+        self.ask_again_at = now + OPENING_CHECK_S
+        for waiter in self.waiters:
+            if now >= waiter.gives_up_at:
+                waiter.refusal = Unavailable(
+                    f"{site} is new, and takes no server until every founding region has heard "
+                    "that it serves. Nothing was done. `skerry doctor` says which is out of reach."
+                )
+        return any(waiter.refusal for waiter in self.waiters)
+
     def judge(self, verdict: Verdict, used: Size, project_id: str) -> None:
         if not self.first_ticket <= verdict.ticket <= self.last_ticket:
             return
@@ -86,8 +98,8 @@ class Line:
         for waiter in self.waiters:
             if waiter.ticket > verdict.ticket:
                 break
-            if limit is not None and not limit.covers(taken + waiter.unit * waiter.least):
-                asked = waiter.unit * waiter.least
+            asked = waiter.unit * waiter.least
+            if limit is not None and not limit.beyond(taken).covers(asked):
                 waiter.refusal = _over_quota(asked, taken, limit, verdict.reserves)
             elif verdict.is_hopeless:
                 waiter.refusal = unreachable(project_id, verdict.silent)
@@ -102,7 +114,7 @@ def _over_quota(asked: Size, taken: Size, limit: Size, reserves: list[str]) -> R
         for unit, wanted, gone, most in zip(
             _UNITS, *map(astuple, (asked, taken, limit)), strict=True
         )
-        if wanted + gone > most and most < UNLIMITED
+        if wanted > max(0, most - gone) and most < UNLIMITED
     ]
     reserved = f" Part of it is kept by the reserve at {_named(reserves)}." if reserves else ""
     return OverQuota(

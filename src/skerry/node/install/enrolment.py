@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.net.topology import Identity
 from skerry.node.install.inventory import Machine
@@ -91,6 +92,8 @@ def _grant(register: Register, machine: Machine, keys: Application, *, founds: b
     if machine.group:
         Ed25519PublicKey.from_public_bytes(keys.token_key)
         group = register.group(machine.group)
+        if machine.role == "site" and not group.is_enrolled:
+            group = replace(group, must_open=True)
         register.put_group(group.changing(machine.name, lambda m: signing_with(m, keys.token_key)))
         founders = [member.name for member in group.members] if founds else []
     authorities = register.tls.authorities.read_bytes()
