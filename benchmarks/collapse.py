@@ -35,7 +35,7 @@ class CountingDriver(Driver):
 
     def __init__(self, fleet, *others):
         super().__init__(fleet, *others)
-        calls, send = self.calls, fleet.call
+        calls, send, missing_sites = self.calls, fleet.call, others[-1]
 
         async def call(*request):
             began = time.monotonic()
@@ -50,7 +50,7 @@ class CountingDriver(Driver):
                 else:
                     kind = "failed"
                 calls.figures.counts[f"second {step}: {kind}"] += 1
-                if answer.headers.get(b"skerry-unavailable-sites", b"0") != b"0":
+                if int(answer.headers.get(b"skerry-unavailable-sites", 0)) > missing_sites:
                     calls.figures.counts[f"second {step}: partial"] += 1
                 calls.figures.add(f"period {step}", (now - began) * 1000)
             return answer

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from skerry.lab.bench.calls import PERIOD_S
 from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.fleet import Fleet
 from skerry.lab.bench.workload import plan_workload
 from skerry.lab.control import Lab
 from skerry.lab.status import lab_status
@@ -47,7 +48,7 @@ def run(directory, result, seed):
 
 def inject(directory, seed, began):
     lab = Lab(directory)
-    hottest, cut = victims(len(lab.cluster["sites"]), seed)
+    hottest, cut = victims(len(Fleet(lab.folder.path).sites), seed)
 
     def wait_until(second):
         time.sleep(max(0, began + second - time.time()))

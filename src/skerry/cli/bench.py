@@ -4,7 +4,7 @@ import json
 import random
 import sys
 from pathlib import Path
-from typing import Any, BinaryIO, TextIO
+from typing import Any, BinaryIO, TextIO, get_args
 
 import click
 from click import IntRange
@@ -14,7 +14,7 @@ from skerry.cli.numbers import Between
 from skerry.lab.bench.family import FULL, KINDS
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.run import Plan, run_bench
-from skerry.lab.bench.workload import FULLNESS, STATED
+from skerry.lab.bench.workload import FULLNESS, STATED, Keys
 from skerry.node.process import allow_many_files
 
 
@@ -34,6 +34,15 @@ from skerry.node.process import allow_many_files
 @click.option("--fullness", type=Between(0.05, 0.95), default=FULLNESS, help="Of the cores.")
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
+@click.option(
+    "--keys",
+    type=click.Choice(get_args(Keys)),
+    default="half",
+    show_default=True,
+    help="Which tenants send an idempotency key with every launch.",
+)
+@click.option("--whole", is_flag=True, help="Add no site that is cut, and none that is not built.")
+@click.option("--cut", metavar="SITE", help="Add no cut site, as you have cut this one yourself.")
 @click.option("--follow", type=Between(0, 1), default=1, help="Share of VMs polled to the end.")
 @click.option("--spare-leaders", is_flag=True, help="Call only nodes that do not lead their site.")
 @click.option("--processes", type=IntRange(1, 256), help="Processes that send the load.")
@@ -56,6 +65,7 @@ def bench(
 ) -> None:
     """Run the peak load, scaled to a lab, and check every answer.
 
+    The lab gains a site that is cut while the load runs, and one that is never built.
     The last line is the headline figure. The exit status is 1 if any answer was wrong.
 
     \b
@@ -70,6 +80,8 @@ def bench(
     plan = Plan(random.randrange(1_000_000) if seed is None else seed, **options)
     if len(set(plan.kinds)) < len(plan.kinds) or (STATED in plan.kinds and len(plan.kinds) > 1):
         raise click.UsageError("Give each --kind once. The stated load runs alone.")
+    if plan.whole and plan.cut:
+        raise click.UsageError("A --whole fleet has no site that is --cut.")
     if combine != bool(files):
         raise click.UsageError("--combine and files go together.")
     if plan.part >= plan.parts or (plan.parts > 1 and None in (seed, plan.start_at)):

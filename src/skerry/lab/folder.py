@@ -16,6 +16,8 @@ class Folder:
         self.fleet = self.path / "fleet"
         self.fleet_map = self.path / "fleet-map.json"
         self.seeded = self.path / "seeded"
+        # Names the site that loads leave out, and cut while they run.
+        self.spare_site = self.path / "spare-site"
         self.machines = self.path / "machines"
         self.images = self.path / "images"
         self.logs = self.path / "logs"

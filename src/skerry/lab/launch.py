@@ -56,6 +56,8 @@ def up(
     lab = Lab(directory)
     folder = lab.folder
     plan = Plan.load(folder) if folder.plan.exists() else None
+    if plan and folder.spare_site.exists() and options.get("sites") == len(plan.sites) - 1:
+        del options["sites"]  # The command that made the lab still restarts it.
     settings = _changed(plan, options) if plan else _new(folder, options)
     machine = _machine(settings, machine)
     if settings.driver == "libvirt" and settings.boot_ms:

@@ -82,9 +82,9 @@ def wait_until_serving(
     if clients := wait.until("the accounts", log_in):
         admin, demo = clients
         expected = wait.until("the catalog", lambda: _copied(admin, demo))
+        listed = {site.name for site in plan.sites} if only is None and not barred else set()
         wait.until(
-            "the directory and listings",
-            lambda: _check_apis(admin, demo, apis, expected, complete=only is None and not barred),
+            "the directory and listings", lambda: _check_apis(admin, demo, apis, expected, listed)
         )
     lab.folder.seeded.touch()
 
@@ -148,15 +148,17 @@ def _copied(admin: Client, demo: Client) -> dict[str, int]:
 
 
 def _check_apis(
-    admin: Client, demo: Client, waiting: list[str], expected: dict[str, int], *, complete: bool
+    admin: Client, demo: Client, waiting: list[str], expected: dict[str, int], listed: set[str]
 ) -> None:
-    """Takes those that serve out of `waiting`."""
+    """Takes those that serve, and list those sites, out of `waiting`."""
 
     def fault(api: str) -> str | None:
         try:
             if any(count < expected[key] for key, count in _copied(admin.at(api), demo).items()):
                 return f"{api} has not copied the directory yet."
-            demo.at(api).get(f"{SERVERS}?limit=1&complete={str(complete).lower()}").expect(200)
+            page = demo.at(api).get(f"{SERVERS}?limit=1&freshness=true").expect(200).json
+            if behind := listed.intersection(page["freshness"]["unavailable_sites"]):
+                return f"{api} does not list {min(behind)} yet."
         except SkerryError as error:
             return error.message
         return None

@@ -43,6 +43,24 @@ def test_a_listing_older_than_its_age_is_noticed(books, limit):
     assert books.fault_in_listing([shown()], limit, 6.5, True)
 
 
+def test_a_poll_that_loses_a_launch_is_noticed(books):
+    assert books.fault_in_poll([shown("b")], since=3, true_at=7, every_site_fresh=True) is None
+    assert books.fault_in_poll([], since=3, true_at=5.5, every_site_fresh=True) is None
+    assert books.fault_in_poll([], since=3, true_at=7, every_site_fresh=True)
+
+
+@pytest.mark.parametrize("rows", [[], [shown()], [shown(status="DELETED")] * 2])
+def test_a_poll_that_loses_or_repeats_a_deletion_is_noticed(books, rows):
+    books.live["a"].delete_sent_at = 10
+    books.note_gone(books.live["a"], now=11)
+    assert books.fault_in_poll([shown(status="DELETED")], 8, 12, True) is None
+    assert books.fault_in_poll(rows, 8, 12, True)
+
+
+def test_a_poll_that_invents_a_deletion_is_noticed(books):
+    assert books.fault_in_poll([shown(status="DELETED")], 8, 12, True)
+
+
 def test_a_grant_past_the_quota_and_a_refusal_with_room_are_noticed(books):
     assert books.had_room(books.ask(Amount(1, 4, 1024)))
     assert books.charge(Amount(1, 4, 1024)) is None

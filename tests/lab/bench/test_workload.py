@@ -1,11 +1,13 @@
-from collections import Counter
-from itertools import takewhile
+from collections import Counter, defaultdict
+from itertools import islice, takewhile
 from random import Random
+from statistics import fmean
 
 from pytest import approx
 
 from skerry.lab.bench.full_hosts import choose_hosts
 from skerry.lab.bench.shares import divide, spread
+from skerry.lab.bench.traces import LONE
 from skerry.lab.bench.workload import FULLNESS, plan_workload
 
 
@@ -23,6 +25,17 @@ def test_the_full_size_load_has_the_stated_shape():
     assert sum(launch.tenant == 0 for launch in launches) / len(launches) > 0.1
     assert sum(tenant.is_tight for tenant in workload.tenants) == 250
     assert max(base.values()) < 1500
+
+
+def test_a_burst_enters_at_one_site_and_as_often_elsewhere_as_a_lone_launch():
+    workload, random = plan_workload([40 * 144] * 30, seed=5), Random(2)
+    entries, elsewhere = defaultdict(set), defaultdict(list)
+    for launch in islice(workload.launches(workload.tenants, Random(1)), 100_000):
+        entries[launch.burst].add(entry := workload.entry_of(launch, random))
+        elsewhere[launch.burst == LONE].append(entry != launch.site)
+    del entries[LONE]
+    assert {len(sites) for sites in entries.values()} == {1}
+    assert [fmean(elsewhere[True]), fmean(elsewhere[False])] == approx([0.15, 0.15], abs=0.04)
 
 
 def test_a_large_tenant_is_sliced_and_loses_none_of_its_load():

@@ -9,6 +9,7 @@ import operator
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import takewhile
 
 import msgspec
 
@@ -54,8 +55,13 @@ class Shown(msgspec.Struct, gc=False):
 
 
 class Books:
-    def __init__(self, tenant: Tenant, project_id: str, token: str) -> None:
+    def __init__(
+        self, tenant: Tenant, project_id: str, token: str, sends_keys: bool = False
+    ) -> None:
         self.tenant, self.project_id, self.token = tenant, project_id, token
+        self.sends_keys = sends_keys
+        # When the last poll that was answered in full was sent.
+        self.polled_at = -NEVER
         # In the order of their acknowledgements.
         self.live: dict[str, Vm] = {}
         self.base: list[Vm] = []
@@ -123,16 +129,8 @@ class Books:
         ids = {row.id for row in rows}
         if len(ids) != len(rows) or len(rows) > limit:
             return f"a page of {limit} has {len(rows)} rows, {len(ids)} of them distinct"
-        for row in rows:
-            vm = self.live.get(row.id) or self._gone.get(row.id)
-            if row.tenant_id != self.project_id:
-                return f"a listing of {self.project_id} shows {row}"
-            if vm is None or row.status == "UNKNOWN":
-                continue
-            if vm.gone_at < true_at or (row.status == "BUILD" and vm.active_at < true_at):
-                return f"{vm.id} is listed as {row.status}, which is older than the stated age"
-        if not every_site_fresh:
-            return None
+        if (fault := self._fault_in_rows(rows, true_at, is_poll=False)) or not every_site_fresh:
+            return fault
         newer_than = -NEVER
         if len(rows) == limit:
             known = (self.live.get(row.id) or self._gone.get(row.id) for row in reversed(rows))
@@ -144,6 +142,38 @@ class Books:
             is_due = vm.sent_at > newer_than and vm.acked_at < true_at
             if is_due and vm.id not in ids and vm.delete_sent_at == NEVER:
                 return f"{vm.id} is missing, {true_at - vm.acked_at:.3f} s past the stated age"
+        return None
+
+    def fault_in_poll(
+        self, rows: list[Shown], since: float, true_at: float, every_site_fresh: bool
+    ) -> str | None:
+        """The rows are those of all its pages, and `true_at` is the earliest of theirs."""
+        ids = {row.id for row in rows}
+        if len(ids) != len(rows):
+            return f"a poll has {len(rows)} rows, {len(ids)} of them distinct"
+        if (fault := self._fault_in_rows(rows, true_at, is_poll=True)) or not every_site_fresh:
+            return fault
+        since += CLOCK_SKEW_S
+        for vm in takewhile(lambda vm: vm.acked_at > since, reversed(self.live.values())):
+            if since < vm.sent_at and vm.acked_at < true_at and vm.id not in ids:
+                return f"a poll lost the launch of {vm.id}"
+        for vm in takewhile(lambda vm: vm.gone_at > since, reversed(self._gone_order)):
+            if since < vm.delete_sent_at and vm.gone_at < true_at and vm.id not in ids:
+                return f"a poll lost the deletion of {vm.id}"
+        return None
+
+    def _fault_in_rows(self, rows: list[Shown], true_at: float, is_poll: bool) -> str | None:
+        for row in rows:
+            vm = self.live.get(row.id) or self._gone.get(row.id)
+            if row.tenant_id != self.project_id:
+                return f"a listing of {self.project_id} shows {row}"
+            if vm is None or row.status == "UNKNOWN":
+                continue
+            if row.status == "DELETED":
+                if not is_poll or vm.delete_sent_at == NEVER:
+                    return f"{vm.id} is listed as DELETED"
+            elif vm.gone_at < true_at or (row.status == "BUILD" and vm.active_at < true_at):
+                return f"{vm.id} is listed as {row.status}, which is older than the stated age"
         return None
 
     def _fits(self, used: Iterable[int]) -> bool:

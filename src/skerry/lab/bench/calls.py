@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from datetime import UTC, datetime
 from random import Random
 
 import msgspec
@@ -10,9 +11,9 @@ from skerry.lab.bench.accounts import IMAGE_ID, flavor_id
 from skerry.lab.bench.books import NEVER, Books, Shown, Vm
 from skerry.lab.bench.client import BROKEN, NOT_SENT, Answer
 from skerry.lab.bench.figures import Figures
-from skerry.lab.bench.fleet import SERVERS, Fleet
-from skerry.lab.bench.traces import Amount
-from skerry.lab.bench.workload import Workload, draw_cores
+from skerry.lab.bench.fleet import SERVERS, Fleet, path_of
+from skerry.lab.bench.traces import LONE, Amount, Burst
+from skerry.lab.bench.workload import BURST_SIZE, Workload, draw_cores
 
 OWN_SITE_LAUNCH = "launch at its own site"
 WAITED_FOR_RIGHTS = "  after a wait for rights"
@@ -22,6 +23,22 @@ ONE_SITE = "  of a tenant with one site"
 ONE_SITE_WAITED = "  of a tenant with one site, after a wait"
 OVER_QUOTA = "  refused at its limit"
 TIMED_OUT = "  refused with room, or not answered"
+KEYED, UNKEYED = "  with a key", "  without a key"
+ALONE, IN_BURST = "  lone", "  in a burst"
+ALONE_IN_HAND = f"{ALONE}, with rights in hand"
+FULL_BURST_IN_HAND = f"{IN_BURST} of about {BURST_SIZE}, with rights in hand"
+FAR_LAUNCH = "launch through another site, less its round trip"
+FAR_LAUNCH_LESS_WAIT = f"{FAR_LAUNCH} and wait"
+OWN_SITE_STATUS, FAR_STATUS = "status at its own site", "status through another site"
+FAR_STATUS_LESS_TRIP = f"{FAR_STATUS}, less its round trip"
+SEEN_ACTIVE = "acknowledged to seen ACTIVE"
+PAGE, LARGE_PAGE = 100, 1000
+FIRST_PAGE, FULL_LARGE_PAGE = f"listing of {PAGE}", f"listing of {LARGE_PAGE}, full"
+LARGEST_TENANTS_PAGE, AGE = "listing of the largest tenant", "listing age"
+POLL, WHOLE_POLL, REFUSED_POLL = "poll, its first page", "poll, all its pages", "poll, refused"
+PARTIAL = "partial listings"
+# As the manual advises, a poll asks for the time this long before the last one was sent.
+POLL_OVERLAP_S = 5.0
 TIMEOUT_MS = 10_000.0
 RETRY_AFTER_S = 0.1
 # Each site's launches are also timed apart, in periods this long.
@@ -36,8 +53,13 @@ class _One(msgspec.Struct, gc=False):
     server: Shown
 
 
+class _Link(msgspec.Struct, gc=False):
+    href: str
+
+
 class _Many(msgspec.Struct, gc=False):
     servers: list[Shown]
+    servers_links: list[_Link] = []
 
 
 _decode_one = msgspec.json.Decoder(_One).decode
@@ -46,7 +68,11 @@ now = time.monotonic
 
 
 class Calls:
-    def __init__(self, fleet: Fleet, workload: Workload, random: Random) -> None:
+    def __init__(
+        self, fleet: Fleet, workload: Workload, random: Random, missing_sites: int
+    ) -> None:
+        """Every listing names that many `missing_sites`, which the load does not use."""
+        self._missing_sites = missing_sites
         self.figures = Figures()
         self.last_failure: Answer | None = None
         # Only calls that are due in this span are timed. Every answer is checked.
@@ -54,10 +80,11 @@ class Calls:
         self._fleet, self._workload, self._random = fleet, workload, random
 
     async def launch(
-        self, books: Books, site: int, size: Amount, entry: int, due: float
+        self, books: Books, site: int, size: Amount, entry: int, due: float, burst: Burst = LONE
     ) -> Vm | None:
+        name = f"{books.tenant.prefix}{self._random.getrandbits(48):012x}"
         server = {
-            "name": f"{books.tenant.prefix}{self._random.getrandbits(48):012x}",
+            "name": name,
             "flavorRef": flavor_id(size.cores, size.ram_mb),
             "imageRef": IMAGE_ID,
             "availability_zone": self._fleet.sites[site]["name"],
@@ -66,9 +93,13 @@ class Calls:
         freed_before, sent_at, vm = books.ask(size), now(), None
         is_only_site = books.sites_used == {site}
         books.sites_used.add(site)
+        key = f"Idempotency-Key: {name}\r\n" if books.sends_keys else ""
+        request = "POST", SERVERS, books.token, {"server": server}, key
+        worth_repeating, may_be_done = _NOTHING_DONE + (_UNKNOWN if key else ()), False
         while True:
-            answer = await self._fleet.call(entry, "POST", SERVERS, books.token, {"server": server})
-            if answer.status not in _NOTHING_DONE or now() > due + TIMEOUT_MS / 1000:
+            answer = await self._fleet.call(entry, *request)
+            may_be_done |= answer.status in _UNKNOWN
+            if answer.status not in worth_repeating or now() > due + TIMEOUT_MS / 1000:
                 break
             self._failed("launch attempt", answer, due)
             await asyncio.sleep(float(answer.headers.get(b"retry-after", RETRY_AFTER_S)))
@@ -81,12 +112,12 @@ class Calls:
             self._count("launched", due)
             has_waited = b"skerry-waited-for-rights" in answer.headers
             outcome = WAITED_FOR_RIGHTS if has_waited else RIGHTS_IN_HAND
-        elif answer.status == 403 and not books.had_room(freed_before):
+        elif answer.status == 403 and not may_be_done and not books.had_room(freed_before):
             books.free(size)
             self._count("refused over quota", due)
             outcome = OVER_QUOTA
         else:
-            if answer.status in _UNKNOWN:
+            if may_be_done:
                 books.unknown_launches += 1
             else:
                 books.free(size)
@@ -95,24 +126,29 @@ class Calls:
             took_ms, outcome = max(took_ms, TIMEOUT_MS), TIMED_OUT
         if entry == site:
             self._time_launch(books, site, due, took_ms, outcome, is_only_site)
-        else:
+            self._time_by_company(burst, due, took_ms, outcome)
+        elif outcome != OVER_QUOTA:
             beyond_ms = took_ms - self._fleet.round_trip_ms(entry, site)
-            self._time("launch through another site, less its round trip", due, beyond_ms)
+            self._time(FAR_LAUNCH, due, beyond_ms)
+            beyond_ms -= _wait_for_rights_ms(answer)
+            self._time(FAR_LAUNCH_LESS_WAIT, due, beyond_ms)
+            company = ALONE if burst == LONE else IN_BURST
+            self._time(f"{FAR_LAUNCH_LESS_WAIT}, {company.strip()}", due, beyond_ms)
         return vm
 
     async def see_active(self, books: Books, vm: Vm, due: float) -> None:
         if await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):
-            self._time("acknowledged to seen ACTIVE", due, (now() - vm.acked_at) * 1000)
+            self._time(SEEN_ACTIVE, due, (now() - vm.acked_at) * 1000)
 
     async def status(self, books: Books, vm: Vm, entry: int, due: float) -> str:
         """The VM's status, "GONE" for a 404, or "" if the call failed."""
         sent_at = now()
         answer = await self._fleet.call(entry, "GET", f"{SERVERS}/{vm.id}", books.token)
-        series = "status at its own site" if entry == vm.site else "status through another site"
+        series = OWN_SITE_STATUS if entry == vm.site else FAR_STATUS
         self._time(series, due, took_ms := (now() - due) * 1000)
         if entry != vm.site:
             beyond_ms = took_ms - self._fleet.round_trip_ms(entry, vm.site)
-            self._time(f"{series}, less its round trip", due, beyond_ms)
+            self._time(FAR_STATUS_LESS_TRIP, due, beyond_ms)
         if answer.status not in (200, 404):
             self._failed("status", answer, due)
             return ""
@@ -131,18 +167,41 @@ class Calls:
         self._time(f"listing of {limit}", due, took_ms)
         if answer.status != 200:
             return self._failed("listing", answer, due)
-        if books.tenant.number == 0 and limit == 100:
-            self._time("listing of the largest tenant", due, took_ms)
-        age_ms = int(answer.headers[b"skerry-age-ms"])
-        self._time("listing age", due, age_ms)
-        if age_ms > int(answer.headers[b"skerry-age-bound-ms"]):
-            self.figures.wrong(f"a listing's age of {age_ms} ms is past its bound")
-        is_whole = answer.headers[b"skerry-unavailable-sites"] == b"0"
-        if not is_whole:
-            self._count("partial listings", due)
-            self._count(f"second {self._second(due)}: partial listings", due)
+        if books.tenant.number == 0 and limit == PAGE:
+            self._time(LARGEST_TENANTS_PAGE, due, took_ms)
+        age_s, is_whole = self._freshness(answer, due)
         rows = _decode_many(answer.body).servers
-        self._check(books.fault_in_listing(rows, limit, sent_at - age_ms / 1000, is_whole))
+        if len(rows) == LARGE_PAGE:
+            self._time(FULL_LARGE_PAGE, due, took_ms)
+        self._check(books.fault_in_listing(rows, limit, sent_at - age_s, is_whole))
+
+    async def poll(self, books: Books, entry: int, due: float) -> None:
+        """For all that has changed since the tenant's last poll, through every `next` link."""
+        began_at, since = now(), books.polled_at - POLL_OVERLAP_S
+        stamp = datetime.fromtimestamp(time.time() - began_at + since, UTC)
+        path = f"{SERVERS}/detail?limit={PAGE}&changes-since={stamp:%Y-%m-%dT%H:%M:%S}Z"
+        rows: list[Shown] = []
+        true_at, is_whole = NEVER, True
+        while path:
+            sent_at = now()
+            answer = await self._fleet.call(entry, "GET", path, books.token)
+            if answer.status != 200:
+                self._time(REFUSED_POLL, due, (now() - due) * 1000)
+                if answer.status != 400:
+                    return self._failed("poll", answer, due)
+                # The time is before the deletions that the fleet remembers.
+                books.polled_at = max(books.polled_at, began_at)
+                return self.figures.failed("poll 400", answer)
+            if true_at == NEVER:
+                self._time(POLL, due, (now() - due) * 1000)
+            age_s, is_page_whole = self._freshness(answer, due)
+            true_at, is_whole = min(true_at, sent_at - age_s), is_whole and is_page_whole
+            page = _decode_many(answer.body)
+            rows += page.servers
+            path = path_of(page.servers_links[0].href) if page.servers_links else ""
+        self._time(WHOLE_POLL, due, (now() - due) * 1000)
+        self._check(books.fault_in_poll(rows, since, true_at, is_whole))
+        books.polled_at = max(books.polled_at, began_at)
 
     async def delete(self, books: Books, vm: Vm, entry: int, due: float, follow: bool) -> None:
         vm.delete_sent_at = now()
@@ -202,12 +261,32 @@ class Calls:
         self.figures.failed(f"never {wanted}", vm)
         return False
 
+    def _freshness(self, page: Answer, due: float) -> tuple[float, bool]:
+        """Its age in seconds, and whether that holds for every site that the load uses."""
+        age_ms = int(page.headers[b"skerry-age-ms"])
+        self._time(AGE, due, age_ms)
+        if age_ms > int(page.headers[b"skerry-age-bound-ms"]):
+            self.figures.wrong(f"a listing's age of {age_ms} ms is past its bound")
+        is_whole = int(page.headers[b"skerry-unavailable-sites"]) <= self._missing_sites
+        if not is_whole:
+            self._count(PARTIAL, due)
+            self._count(f"second {self._second(due)}: {PARTIAL}", due)
+        return age_ms / 1000, is_whole
+
+    def _time_by_company(self, burst: Burst, due: float, took_ms: float, outcome: str) -> None:
+        self._time(ALONE if burst == LONE else IN_BURST, due, took_ms)
+        if outcome == RIGHTS_IN_HAND and burst == LONE:
+            self._time(ALONE_IN_HAND, due, took_ms)
+        elif outcome == RIGHTS_IN_HAND and abs(burst.size - BURST_SIZE) <= BURST_SIZE / 4:
+            self._time(FULL_BURST_IN_HAND, due, took_ms)
+
     def _time_launch(
         self, books: Books, site: int, due: float, took_ms: float, outcome: str, is_only_site: bool
     ) -> None:
         self._time(OWN_SITE_LAUNCH, due, took_ms)
         self._time(f"  with a {'tight' if books.tenant.is_tight else 'usual'} quota", due, took_ms)
         self._time(outcome, due, took_ms)
+        self._time(KEYED if books.sends_keys else UNKEYED, due, took_ms)
         if is_only_site and outcome != OVER_QUOTA:
             self._time(ONE_SITE, due, took_ms)
             if outcome != RIGHTS_IN_HAND:
@@ -240,3 +319,8 @@ class Calls:
     def _check(self, fault: str | None) -> None:
         if fault:
             self.figures.wrong(fault)
+
+
+def _wait_for_rights_ms(launched: Answer) -> float:
+    timing = launched.headers.get(b"server-timing", b"")
+    return float(timing.partition(b"rights;dur=")[2].partition(b",")[0] or 0)

@@ -12,7 +12,7 @@ from typing import Any
 from skerry.lab.bench.accounts import Access, open_project, set_quota
 from skerry.lab.bench.alarm import Alarm
 from skerry.lab.bench.books import NEVER, Books, Vm
-from skerry.lab.bench.calls import FOLLOW_FOR_S, Calls, now
+from skerry.lab.bench.calls import FOLLOW_FOR_S, LARGE_PAGE, PAGE, Calls, now
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
 from skerry.lab.bench.headlines import keep_apart
@@ -23,7 +23,7 @@ from skerry.runtime.errors import Unavailable
 
 # For each launch. Following a VM to ACTIVE and to its end makes two more status calls.
 STATUS_CALLS, LISTINGS = 7.0, 1.0
-LARGE_PAGE_SHARE = 0.01
+LARGE_PAGE_SHARE, POLL_SHARE = 0.01, 0.05
 FILL_ATTEMPTS = 12
 # A burst's connections are opened this long before it. One process's handshakes would otherwise
 # queue behind each other for 30 ms, and be timed as the fleet's.
@@ -31,7 +31,7 @@ CONNECT_AHEAD_S = 1.0
 # Launches at one site within a span this long are a burst.
 BURST_S = 0.05
 LATENESS = "lateness of the load itself"
-_NO_LAUNCH = Launch(NEVER, 0, 0, 0, 0, 0)
+_NO_LAUNCH = Launch(NEVER, 0, 0, 0, 0, 0), 0
 
 
 class Driver:
@@ -42,9 +42,12 @@ class Driver:
         tenants: list[Tenant],
         access: Access,
         seed: str,
-        workloads: int = 1,
+        workloads: int,
+        sends_keys: Callable[[int], bool],
+        missing_sites: int,
     ) -> None:
         """`workloads` is how many run side by side. They share the calls in flight."""
+        self._sends_keys = sends_keys
         self._fleet, self._workload, self._tenants, self._access = fleet, workload, tenants, access
         self._random = Random(seed)
         self._launches = workload.launches(tenants, Random(f"launches {seed}"))
@@ -55,21 +58,22 @@ class Driver:
         self._share = sum(tenant.share for tenant in tenants)
         self._lanes = max(8, round(self._share * min(2000, 12 * workload.site_count) / workloads))
         self.advance: Callable[[], None] = lambda: None
-        self.calls = Calls(fleet, workload, self._random)
+        self.calls = Calls(fleet, workload, self._random, missing_sites)
 
     async def create_tenants(self) -> None:
         async def create(tenant: Tenant) -> None:
             where = self._fleet, self._access, tenant.sites[0]
             project_id, token = await open_project(*where, f"{self._workload.kind}-{tenant.number}")
             await set_quota(*where, project_id, *tenant.limits)
-            self._books[tenant.number] = Books(tenant, project_id, token)
+            sends_keys = self._sends_keys(tenant.number)
+            self._books[tenant.number] = Books(tenant, project_id, token, sends_keys)
             self.advance()
 
         await for_each(self._tenants, create, self._lanes)
 
     async def fill(self) -> None:
         async def launch(wanted: tuple[Books, Life]) -> None:
-            books, (_, dies_s, site, cores, ram_mb) = wanted
+            books, (_, dies_s, site, cores, ram_mb, _) = wanted
             for _ in range(FILL_ATTEMPTS):
                 if vm := await self.calls.launch(
                     books, site, Amount(1, cores, ram_mb), site, now()
@@ -98,8 +102,10 @@ class Driver:
         calls.timed_from, calls.timed_until = start + warmup_s, start + warmup_s + seconds
         for books, vm, dies_s in self._passing:
             self._running.start(self._end(books, vm, start + dies_s, followed_share > 0))
+        for books in self._books.values():
+            books.polled_at = start
         launches = self._connecting_ahead(self._launches)
-        launch = next(launches, _NO_LAUNCH)
+        launch, entry = next(launches, _NO_LAUNCH)
         others = self._other_calls(start) if reads else iter([(NEVER, self._status)])
         other_due, other = next(others)
         with closing(Alarm()) as alarm:
@@ -112,10 +118,9 @@ class Driver:
                     self._running.start(other(due))
                     other_due, other = next(others)
                 else:
-                    self._running.start(
-                        self._live(launch, due, self._random.random() < followed_share)
-                    )
-                    launch = next(launches, _NO_LAUNCH)
+                    follow = self._random.random() < followed_share
+                    self._running.start(self._live(launch, entry, due, follow))
+                    launch, entry = next(launches, _NO_LAUNCH)
         if self._running.tasks:
             await asyncio.wait(self._running.tasks, timeout=3 * FOLLOW_FOR_S)
 
@@ -123,7 +128,7 @@ class Driver:
         """Every acknowledged VM is there, and nothing else is."""
 
         async def compare(books: Books) -> None:
-            path, site = f"{SERVERS}?limit=1000&complete=true", books.tenant.sites[0]
+            path, site = f"{SERVERS}?limit=1000", books.tenant.sites[0]
             rows = await self._fleet.rows(site, path, books.token)
             listed = {row["id"] for row in rows if row["name"].startswith(books.tenant.prefix)}
             kept = {vm.id for vm in books.live.values() if vm.delete_sent_at == NEVER}
@@ -151,15 +156,16 @@ class Driver:
         everything = [(books, vm_id) for books in self._books.values() for vm_id in books.listed]
         await for_each(everything, delete, self._lanes)
 
-    def _connecting_ahead(self, launches: Iterator[Launch]) -> Iterator[Launch]:
-        coming: deque[Launch] = deque()
+    def _connecting_ahead(self, launches: Iterator[Launch]) -> Iterator[tuple[Launch, int]]:
+        """Each with the site at which it enters."""
+        coming: deque[tuple[Launch, int]] = deque()
         for _, group in groupby(launches, lambda launch: launch.at_s // BURST_S):
-            together = list(group)
-            for site, count in Counter(launch.site for launch in together).items():
+            together = [(launch, self._workload.entry_of(launch, self._random)) for launch in group]
+            for site, count in Counter(entry for _, entry in together).items():
                 if count > 1:
                     self._running.start(self._fleet.open_ahead(site, count))
             coming += together
-            while coming[0].at_s < together[0].at_s - CONNECT_AHEAD_S:
+            while coming[0][0].at_s < together[0][0].at_s - CONNECT_AHEAD_S:
                 yield coming.popleft()
         yield from coming
 
@@ -178,9 +184,9 @@ class Driver:
     def _note_error(self, error: BaseException) -> None:
         self.calls.figures.wrong(f"an answer could not be read: {error!r}")
 
-    async def _live(self, launch: Launch, due: float, follow: bool) -> None:
+    async def _live(self, launch: Launch, entry: int, due: float, follow: bool) -> None:
         books, size = self._books[launch.tenant], Amount(1, launch.cores, launch.ram_mb)
-        vm = await self.calls.launch(books, launch.site, size, self._entry(launch.site), due)
+        vm = await self.calls.launch(books, launch.site, size, entry, due, launch.burst)
         if vm:
             books.recent.append(vm)
             if follow:
@@ -201,8 +207,10 @@ class Driver:
 
     async def _listing(self, due: float) -> None:
         books = self._any_tenant()
-        limit = 1000 if self._random.random() < LARGE_PAGE_SHARE else 100
         entry = self._entry(self._workload.site_for(books.tenant, self._random))
+        if (draw := self._random.random()) < POLL_SHARE:
+            return await self.calls.poll(books, entry, due)
+        limit = LARGE_PAGE if draw < POLL_SHARE + LARGE_PAGE_SHARE else PAGE
         await self.calls.listing(books, entry, limit, due)
 
     async def _resize(self, due: float) -> None:

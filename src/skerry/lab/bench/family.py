@@ -113,8 +113,9 @@ class StatedLoad:
     def tenant(self, number: int) -> Trace:
         tenant, random = self._workload.tenants[number], Random(f"{self._seed} tenant {number}")
         launches = []
-        for at_s, _, site, cores, life_s, ram_mb in self._workload.launches([tenant], random):
-            if at_s >= self._seconds:
+        for vm in self._workload.launches([tenant], random):
+            if vm.at_s >= self._seconds:
                 break
-            launches.append(Life(at_s, at_s + life_s, site, cores, ram_mb))
+            dies_s = vm.at_s + vm.life_s
+            launches.append(Life(vm.at_s, dies_s, vm.site, vm.cores, vm.ram_mb, vm.burst))
         return Trace(number, tenant.limits, tenant.prefill(), launches)

@@ -64,6 +64,10 @@ class Figures:
                 return math.exp(bucket / _BUCKETS_PER_E)
         return math.nan
 
+    def rounded_ms(self, series: str, percent: float) -> float | None:
+        """None if no call was of that sort."""
+        return round(self.percentile_ms(series, percent), 1) if self.size(series) else None
+
 
 def _bucket_of(duration_ms: float) -> int:
     return math.ceil(math.log(max(duration_ms, _SMALLEST_MS)) * _BUCKETS_PER_E)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import ssl
+import time
 from collections.abc import Awaitable, Callable, Container, Iterable
 from pathlib import Path
 from random import Random
@@ -34,7 +35,11 @@ class Fleet:
             self.cluster = msgspec.json.decode((directory / "cluster.json").read_bytes())
         except (OSError, msgspec.DecodeError) as error:
             raise Invalid(f"No lab in {directory} ({error}). Run `skerry lab up` first.") from None
-        self.sites: list[dict[str, Any]] = self.cluster["sites"]
+        spare_file = Folder(directory).spare_site
+        self._spare = spare_file.read_text() if spare_file.exists() else None
+        self.sites: list[dict[str, Any]] = [
+            site for site in self.cluster["sites"] if site["name"] != self._spare
+        ]
         tls = None
         if cacert := self.cluster.get("cacert"):
             # A copy that has never been up still names the place where the lab was made.
@@ -58,13 +63,13 @@ class Fleet:
         return round_trip_ms(self.sites[one]["position"], self.sites[other]["position"])
 
     async def call(
-        self, site: int, method: str, path: str, token: str = "", body: Any = None
+        self, site: int, method: str, path: str, token: str = "", body: Any = None, extra: str = ""
     ) -> Answer:
         """Call one of the site's nodes, moving on from any that refuses the connection."""
         endpoints = self.endpoints[site]
         first = int(self._random.random() * len(endpoints))
         for step in range(len(endpoints)):
-            answer = await endpoints[first - step].call(method, path, token, body)
+            answer = await endpoints[first - step].call(method, path, token, body, extra)
             if answer.status != NOT_SENT:
                 break
         return answer
@@ -87,15 +92,36 @@ class Fleet:
         return answer
 
     async def rows(self, site: int, path: str, token: str) -> list[dict[str, Any]]:
-        """Every page of a listing of servers."""
-        found = []
+        """Every page of a listing of servers, with every site that the load uses available."""
+        found: list[dict[str, Any]] = []
+        path += "&freshness=true"
         while True:
-            page = (await self.insist(site, "GET", path, token, None, [200])).json()
+            page = await self._fresh_page(site, path, token)
             found += page["servers"]
             if not page.get("servers_links"):
                 return found
-            link = urlsplit(page["servers_links"][0]["href"])
-            path = f"{link.path}?{link.query}"
+            path = path_of(page["servers_links"][0]["href"])
+
+    async def count_missing(self, token: str, is_spare_cut: bool) -> int:
+        """How many sites listings name while all that the load uses are well.
+
+        It waits until they name the cut one. Some releases also name a site that is not built.
+        """
+        path = f"{SERVERS}?limit=1&freshness=true"
+        page = await self._fresh_page(0, path, token, self._spare if is_spare_cut else None)
+        return len(page["freshness"]["unavailable_sites"])
+
+    async def _fresh_page(self, site: int, path: str, token: str, naming: str | None = None) -> Any:
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            page = (await self.insist(site, "GET", path, token, None, [200])).json()
+            named = page["freshness"]["unavailable_sites"]
+            if naming in (None, *named) and not any(s["name"] in named for s in self.sites):
+                return page
+            if time.monotonic() > deadline:
+                wanted = f", and not {naming}, which should be cut" if naming else ""
+                raise Unavailable(f"GET {path} still names {named} as unavailable{wanted}.")
+            await asyncio.sleep(self._random.uniform(0.2, 1.0))
 
     async def log_in(self, site: int, user: str, password: str, project: str) -> str:
         domain = {"id": "default"}
@@ -107,6 +133,11 @@ class Fleet:
         path = "/identity/v3/auth/tokens?nocatalog"
         answer = await self.insist(site, "POST", path, "", {"auth": auth}, [201])
         return answer.headers[b"x-subject-token"].decode()
+
+
+def path_of(url: str) -> str:
+    link = urlsplit(url)
+    return f"{link.path}?{link.query}"
 
 
 def leaders_of(directory: Path) -> list[str]:

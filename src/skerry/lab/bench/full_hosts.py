@@ -60,5 +60,5 @@ async def empty_hosts(directory: Path, token: str) -> None:
     async def delete(row: dict[str, Any]) -> None:
         await fleet.insist(0, "DELETE", f"{SERVERS}/{row['id']}", token, None, [204, 404])
 
-    rows = await fleet.rows(0, f"{SERVERS}?limit=1000&complete=true", token)
+    rows = await fleet.rows(0, f"{SERVERS}?limit=1000", token)
     await for_each(rows, delete, 4 * LANES)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import accumulate
 from random import Random
 
-from skerry.lab.bench.traces import Life
+from skerry.lab.bench.traces import LONE, Burst, Life
 from skerry.lab.bench.workload import pick
 
 FLAVOR_CORES = (1, 2, 4, 8, 16, 32, 64)
@@ -168,13 +168,14 @@ class Habits:
 
     def _burst(self, at_s: float, count: int) -> Iterator[Life]:
         site, flavor, life_s = self._places.site(at_s), self._flavor(), self._life_s()
-        yield Life(at_s, at_s + life_s, site, *flavor)
+        burst = Burst(at_s, count) if count > 1 else LONE
+        yield Life(at_s, at_s + life_s, site, *flavor, burst)
         for _ in range(count - 1):
             at_s += self._gap_s * self._random.uniform(0.5, 1.5)
             site = site if self._one_site_a_burst else self._places.site(at_s)
             flavor = flavor if self._one_flavor_a_burst else self._flavor()
             life_s = life_s if self._one_life_a_burst else self._life_s()
-            yield Life(at_s, at_s + life_s, site, *flavor)
+            yield Life(at_s, at_s + life_s, site, *flavor, burst)
 
     def _flavor(self) -> tuple[int, int]:
         return pick(self._flavors, self._flavor_steps, self._random)

@@ -1,7 +1,5 @@
 """The few figures by which each kind of load is judged. All are of launches at their own site."""
 
-import math
-
 from skerry.lab.bench import calls
 from skerry.lab.bench.figures import Figures
 
@@ -30,15 +28,13 @@ def table(rows: dict[str, Headline]) -> list[str]:
     """Times are in milliseconds."""
     heads = list(next(iter(rows.values()), ()))
     lines = [["kind", *heads]]
-    lines += [[kind, *map(_shown, row.values())] for kind, row in rows.items()]
+    lines += [[kind, *map(shown, row.values())] for kind, row in rows.items()]
     first, *widths = (max(map(len, column)) for column in zip(*lines, strict=True))
     return ["  ".join([kind.ljust(first), *map(str.rjust, rest, widths)]) for kind, *rest in lines]
 
 
 def _headline(figures: Figures) -> Headline:
-    def ms(series: str, percent: float) -> float | None:
-        found = figures.percentile_ms(series, percent)
-        return None if math.isnan(found) else round(found, 1)
+    ms = figures.rounded_ms
 
     def percent(part: str, whole: str) -> float | None:
         total = figures.size(whole)
@@ -60,5 +56,5 @@ def _headline(figures: Figures) -> Headline:
     }
 
 
-def _shown(figure: float | None) -> str:
+def shown(figure: float | None) -> str:
     return "-" if figure is None else f"{figure:.0f}" if figure >= 100 else f"{figure:g}"

@@ -87,10 +87,11 @@ class Result:
         parts = [name for name in names if name.startswith(" ")]
         rest = [name for name in names if name not in parts and name != OWN_SITE_LAUNCH]
         heads = "".join(f"{head:>9}" for head in ("p50", "p95", "p99", "p99.9", "max"))
-        lines = ["", f"{'milliseconds':<50}{'per s':>9}{heads}"]
+        width = max(map(len, [OWN_SITE_LAUNCH, *names]))
+        lines = ["", f"{'milliseconds':<{width}}{'per s':>9}{heads}"]
         for name in (OWN_SITE_LAUNCH, *parts, *rest):
             cells = "".join(f"{figures.percentile_ms(name, percent):9.1f}" for percent in PERCENTS)
-            lines.append(f"{name:<50}{figures.size(name) / self.seconds:9.1f}{cells}")
+            lines.append(f"{name:<{width}}{figures.size(name) / self.seconds:9.1f}{cells}")
         counts = {k: count for k, count in figures.counts.items() if not k.startswith(_FINE)}
         lines += ["", *(f"{name}: {count:,}" for name, count in sorted(counts.items()))]
         lines += [f"for example, {kind}: {text}" for kind, text in figures.error_examples.items()]

@@ -4,11 +4,13 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
 import uvloop
 
+from skerry.lab.absence import sites_missing
 from skerry.lab.bench import usage
 from skerry.lab.bench.accounts import Access, prepare
 from skerry.lab.bench.driver import Driver
@@ -18,7 +20,15 @@ from skerry.lab.bench.full_hosts import choose_hosts, empty_hosts, fill_hosts
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.shares import Shares, divide, spread
 from skerry.lab.bench.traced import check_room, trace_workload
-from skerry.lab.bench.workload import FULLNESS, STATED, Tenant, Workload, plan_workload
+from skerry.lab.bench.workload import (
+    FULLNESS,
+    STATED,
+    Keys,
+    Tenant,
+    Workload,
+    plan_workload,
+    sends_keys,
+)
 from skerry.lab.wan.routes import RelayReport, combine
 from skerry.runtime.errors import Invalid
 
@@ -49,12 +59,24 @@ class Plan:
     start_at: float | None = None
     # The stated load alone, or kinds of the family side by side, each with tenants of its own.
     kinds: tuple[str, ...] = (STATED,)
+    keys: Keys = "half"
+    # Without the further site that is cut, and the one that is not built.
+    whole: bool = False
+    # The site that the operator has cut, in place of a further one.
+    cut: str | None = None
 
 
 def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
+    Fleet(directory).site_cores()  # A lab that cannot take the load is refused before it changes.
+    with nullcontext() if plan.whole else sites_missing(directory, plan.cut):
+        return _run(directory, plan, say)
+
+
+def _run(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
     fleet = Fleet(directory)
     workloads = _workloads(fleet, plan)
     access = uvloop.run(prepare(fleet, [size for w in workloads for size in w.flavors()]))
+    missing = uvloop.run(Fleet(directory).count_missing(access.admin_token, not plan.whole))
     ours = [(workload, own) for workload in workloads for own in _our_shares(workload, plan)]
     tenants = [tenant for _, own in ours for tenant in own]
     base_vms = sum(len(tenant.base) for tenant in tenants)
@@ -68,6 +90,8 @@ def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result
                 access,
                 f"{plan.seed} {own[0].number}{own[0].prefix}",
                 len(workloads),
+                lambda tenant: sends_keys(plan.keys, tenant, plan.seed),
+                missing,
             )
             for workload, own in ours
         ]

@@ -117,4 +117,5 @@ def _within(limits: Amount, vms: list[Life]) -> list[Life]:
 
 def _launches(trace: Trace) -> Iterator[Launch]:
     for vm in trace.launches:
-        yield Launch(vm.born_s, trace.number, vm.site, vm.cores, vm.dies_s - vm.born_s, vm.ram_mb)
+        life_s = vm.dies_s - vm.born_s
+        yield Launch(vm.born_s, trace.number, vm.site, vm.cores, life_s, vm.ram_mb, vm.burst)

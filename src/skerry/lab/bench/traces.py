@@ -11,6 +11,16 @@ class Amount(NamedTuple):
     ram_mb: int
 
 
+class Burst(NamedTuple):
+    """Launches that a tenant sends together."""
+
+    began_s: float
+    size: int
+
+
+LONE = Burst(0.0, 1)
+
+
 class Life(NamedTuple):
     """Times count from the start of the load. A VM that is never deleted dies at infinity."""
 
@@ -19,6 +29,7 @@ class Life(NamedTuple):
     site: int
     cores: int
     ram_mb: int
+    burst: Burst = LONE
 
 
 class Change(NamedTuple):

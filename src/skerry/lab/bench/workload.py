@@ -11,11 +11,13 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import accumulate
 from random import Random
-from typing import NamedTuple, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
-from skerry.lab.bench.traces import Amount, Life
+from skerry.lab.bench.traces import LONE, Amount, Burst, Life
 
 T = TypeVar("T")
+# Which of the tenants send idempotency keys.
+Keys = Literal["half", "all", "none"]
 
 STATED = "stated"
 LAUNCHES_PER_SITE_S = 2000 / 300
@@ -46,6 +48,7 @@ class Launch(NamedTuple):
     cores: int
     life_s: float
     ram_mb: int
+    burst: Burst = LONE
 
 
 @dataclass
@@ -117,9 +120,11 @@ class Workload:
             tenant, is_burst = pick(arrivals, steps, random)
             site = self.site_for(tenant, random)
             count = round(tenant.burst_size * random.uniform(0.75, 1.25)) if is_burst else 1
+            burst = Burst(at_s, count) if count > 1 else LONE
             for _ in range(count):
                 life_s, cores = random.lognormvariate(life_mu, LIFE_SIGMA), draw_cores(random)
-                yield Launch(at_s, tenant.number, site, cores, life_s, cores * RAM_MB_PER_CORE)
+                ram_mb = cores * RAM_MB_PER_CORE
+                yield Launch(at_s, tenant.number, site, cores, life_s, ram_mb, burst)
 
     def site_for(self, tenant: Tenant, random: Random) -> int:
         if random.random() < ANYWHERE_SHARE:
@@ -131,6 +136,20 @@ class Workload:
         if self.site_count == 1 or random.random() >= ENTER_ELSEWHERE_SHARE:
             return home
         return (home + random.randrange(1, self.site_count)) % self.site_count
+
+    def entry_of(self, launch: Launch, random: Random) -> int:
+        """A burst that enters elsewhere does so at one site, wherever its VMs go."""
+        if launch.burst == LONE:
+            return self.entry_for(launch.site, random)
+        shared = Random(launch.burst.began_s)
+        if shared.random() >= ENTER_ELSEWHERE_SHARE:
+            return launch.site
+        return shared.randrange(self.site_count)
+
+
+def sends_keys(keys: Keys, tenant: int, seed: int) -> bool:
+    """Whether that tenant gives every launch an idempotency key."""
+    return keys == "all" or (keys == "half" and (tenant + seed) % 2 == 0)
 
 
 def pick(choices: Sequence[T], steps: Sequence[float], random: Random) -> T:

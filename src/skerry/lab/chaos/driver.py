@@ -140,7 +140,7 @@ class Driver:
 
     async def fill(self) -> None:
         async def launch(wanted: tuple[int, Life]) -> None:
-            tenant, (_, dies_s, site, cores, ram_mb) = wanted
+            tenant, (_, dies_s, site, cores, ram_mb, _) = wanted
             order = self._order(cores, ram_mb, site)
             for vm in await self._habits.launch(self._accounts[tenant], order, site):
                 self._base[tenant].append(vm)

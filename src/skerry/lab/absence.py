@@ -1,0 +1,83 @@
+"""A large fleet is never whole, so a load runs beside two further sites that it does not use.
+
+One is cut off throughout, and the other is imported but never built. The lab keeps both, and the
+next load finds them there.
+"""
+
+import asyncio
+import contextlib
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+
+from skerry.lab.control import Lab
+from skerry.lab.plan import Plan
+from skerry.lab.settings import MAX_SITES
+from skerry.node.operator import operate
+from skerry.runtime.errors import Conflict, Invalid
+
+UNBUILT = "site-unbuilt"
+
+
+@contextlib.contextmanager
+def sites_missing(directory: Path, cut_by_hand: str | None = None) -> Iterator[None]:
+    """A lab over several machines cannot grow or be cut from here, so it needs `cut_by_hand`."""
+    lab = Lab(directory)
+    sites = [site["name"] for site in lab.cluster["sites"]]
+    plan = Plan.load(lab.folder)
+    if cut_by_hand is None and plan.settings.machines:
+        raise Invalid(
+            "This lab spans machines. Cut one site on each of them and name it with --cut, "
+            "or give --whole."
+        )
+    if cut_by_hand is not None and (cut_by_hand not in sites or len(sites) == 1):
+        raise Invalid(f"--cut takes one of several sites, which are {sites[0]} to {sites[-1]}.")
+    _import_unbuilt_site(lab, plan)
+    if cut_by_hand is not None:
+        lab.folder.spare_site.write_text(cut_by_hand)
+        yield
+        return
+    if not lab.folder.spare_site.exists():
+        _command(lab, "lab", "grow", "--sites=1", f"--dir={lab.folder.path}")
+        lab.folder.spare_site.write_text(lab.cluster["sites"][-1]["name"])
+    spare = lab.folder.spare_site.read_text()
+    lab.cut(spare)
+    try:
+        yield
+    finally:
+        if lab.is_running:
+            lab.heal(spare)
+
+
+def _import_unbuilt_site(lab: Lab, plan: Plan) -> None:
+    """It lies beside the first site, at an address of the lab's own on which nothing listens."""
+    beside, ip = plan.sites[0], plan.block.ip(MAX_SITES + 1)
+    place = f"{UNBUILT},{beside.region},{beside.position[0]},{beside.position[1]}"
+    rows = ["site,region,x_ms,y_ms,kind,name,address"]
+    rows += [f"{place},node,node-{n},{ip}:{plan.block.first_port + n}" for n in (1, 2, 3)]
+    with tempfile.NamedTemporaryFile("w", suffix=".csv") as inventory:
+        print(*rows, sep="\n", file=inventory, flush=True)
+        _command(lab, "fleet", "import", f"--fleet={lab.folder.fleet}", inventory.name)
+    asyncio.run(_publish(lab))
+
+
+async def _publish(lab: Lab) -> None:
+    # The parts of a load from several machines each import the same site into their own copy.
+    async with operate(lab.folder.fleet, even_if_old=True) as operator:
+        await operator.publish()
+
+
+def _command(lab: Lab, *arguments: str) -> None:
+    """Run by the Skerry that runs the lab, which may be another release than sends the load."""
+    python = sys.executable
+    if lab.is_running:
+        python = psutil.Process(lab.cluster["supervisor"]["pid"]).cmdline()[0]
+    done = subprocess.run(
+        [python, "-P", "-m", "skerry", *arguments], capture_output=True, text=True
+    )
+    if done.returncode:
+        raise Conflict(f"`skerry {' '.join(arguments[:2])}` failed: {done.stderr.strip()}")

@@ -1,0 +1,27 @@
+import os
+
+import pytest
+
+from skerry.lab import launch
+from skerry.lab.absence import UNBUILT
+from skerry.lab.bench import calls
+from skerry.lab.bench.run import Plan, run_bench
+from skerry.node.install.register import Register
+
+
+@pytest.mark.slow
+def test_the_bench_runs_beside_a_cut_site_and_an_unbuilt_one(make_real_fleet):
+    lab, cuts = make_real_fleet().lab, []
+    plan = Plan(seed=1, seconds=8, warmup_s=0, load=2)
+    result = run_bench(lab.folder.path, plan, lambda _: cuts.append(lab.cuts))
+
+    figures = result.figures
+    assert (result.sites, figures.wrong_examples) == (3, [])
+    assert all(cut == ["site-004"] for cut in cuts) and lab.cuts == []
+    with Register(lab.folder.fleet) as register:
+        assert {machine.site for machine in register.machines(unenrolled=True)} == {UNBUILT}
+        assert not register.groups(unpublished=True)
+    assert figures.size(calls.KEYED) and figures.size(calls.UNKEYED)
+    assert figures.size(calls.WHOLE_POLL) + figures.size(calls.REFUSED_POLL)
+    # The command that made the lab still restarts it.
+    launch.up(lab.folder.path, owner=os.getpid(), sites=3)
