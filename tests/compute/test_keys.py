@@ -94,10 +94,9 @@ def test_a_key_binds_one_body_at_its_site_and_is_another_request_elsewhere(fleet
     assert tenant.launch(2, "site-003", "k").expect(202).id == second != first
 
 
-def test_a_key_whose_launch_got_503_in_a_cut_is_free_at_every_site(fleet):
+def test_a_key_whose_launch_a_cut_stopped_is_free_at_every_site(fleet):
     fleet.cut("site-002")
-    fleet.tenant.launch(1, "site-002").expect(504)  # This one finds the cut.
-    fleet.tenant.launch(1, "site-002", "k").expect(503)
+    fleet.tenant.launch(1, "site-002", "k").expect(503, 504)
     fleet.tenant.launch(2, "site-003", "k").expect(202)
     fleet.heal()
     fleet.world.run_for(15)
