@@ -48,26 +48,28 @@ def network_of(settings: SiteSettings, site_number: int) -> Network:
 
 
 def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
-    """Returns the gateway, if it is not the new network's first address.
+    """Returns the gateway, which stays where it was if the new network has that address.
 
-    While addresses are in use, the network can only grow. Running guests keep their old mask and
-    gateway, so the addresses that those make special are claimed, for no server.
+    While addresses are in use, the network can only grow. Running guests keep their old mask, so
+    the addresses that it makes special are claimed, for no server, and so is the gateway.
     """
-    usable(cidr)
+    numbers, narrow = usable(cidr), IPv4Network(old.cidr)
+    gateway = old.gateway if int(IPv4Address(old.gateway)) in numbers else None
+    special = [gateway] if gateway else []
     if tx.query(Address).keep(lambda held: bool(held.server_id)).first() is None:
         for reserved in tx.query(Address).all():
             tx.delete(reserved)
-        return None
-    narrow = IPv4Network(old.cidr)
-    if not narrow.subnet_of(IPv4Network(cidr)):
+    elif narrow.subnet_of(IPv4Network(cidr)):
+        special += str(narrow[0]), str(narrow[-1])
+    else:
         raise Conflict(
             f"Addresses of {old.cidr} are in use, so the network can only grow to one that "
             f"contains it, such as {narrow.supernet()}. Nothing was done."
         )
-    for address in (str(narrow[0]), old.gateway, str(narrow[-1])):
+    for address in special:
         if tx.get(Address, address) is None:
             tx.put(Address(address=address, server_id=""))
-    return old.gateway
+    return gateway
 
 
 def find_free(tx: Transaction, network: str, count: int) -> list[str]:
