@@ -94,6 +94,7 @@ RIGHTS = {
     "compute.leave_site": NODES | USER,
     "listing.page": NODES | USER,
     "listing.look_up": NODES | USER,
+    "listing.find": NODES | USER,
     "listing.site_page": NODES | USER,
     "listing.poll": NODES | USER,
     "quota.read_site": NODES | OPERATOR | USER,
