@@ -7,7 +7,7 @@ from functools import cache
 from typing import NamedTuple
 
 from skerry.mapper import replace
-from skerry.models.quota import NOTHING, Appointment, Ledger, Pair, Rights
+from skerry.models.quota import Appointment, Ledger, Rights
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Books, Ledgers, read_ledger
 from skerry.quota.notes import Ask, Count, Envelope, Notice, Pay, Recount, Statement
@@ -131,10 +131,8 @@ class Parties:
     def _repeat_totals(self, party, step):
         """Every note that a site can send without moving a right."""
         purse = Purse(step.tx, PROJECT)
-        era = purse.rights.era
-        for pair in step.tx.query(Pair):
-            if pair.paid and pair.era == era.number:
-                self._post(step, pair.peer, purse.pay(pair.peer, pair.incarnation, NOTHING), era)
+        for payee, pay in purse.payments():
+            self._post(step, payee, replace(pay, is_repeat=False), purse.rights.era)
 
     def _state(self, party, step):
         purse = Purse(step.tx, PROJECT)

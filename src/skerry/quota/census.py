@@ -27,8 +27,9 @@ GAP_S = 0.08
 GAP_S_PER_SITE = 0.001
 MAX_OPEN = 3
 STRETCH = 4
-# After so many in a row that find room but not the rights, it asks every site, and then recounts.
-WIDE_AFTER, RECOUNT_AFTER = 2, 3
+# After so many in a row that find room but not the rights, it asks every site to send its totals
+# again. That heals a lost payment. Only if all answer and rights are still missing does it recount.
+WIDE_AFTER, WIDE_EVERY_S = 2, 5.0
 LOG_EVERY_S = 60.0
 log = logging.getLogger(__name__)
 
@@ -50,6 +51,7 @@ class _Round:
     used: dict[str, Size] = field(default_factory=dict)
     standing: Standing | None = None
     has_paid: bool = False
+    is_wide: bool = False
 
 
 class Census:
@@ -61,7 +63,8 @@ class Census:
         self._next_at = -math.inf
         self._failures, self._failed_at = 0, -math.inf
         self._patience_s, self._logged_at = PATIENCE_S, -math.inf
-        self._has_asked_everybody = False
+        self._wide_at, self._healed_at = -math.inf, math.inf
+        self._unreached: list[str] = []
 
     @property
     def is_under_way(self) -> bool:
@@ -113,8 +116,9 @@ class Census:
 
     def _begin(self, now: float, send: Send) -> None:
         picture = self._picture
-        is_wide = self._failures >= WIDE_AFTER and not self._has_asked_everybody
-        self._has_asked_everybody |= is_wide
+        is_wide = self._failures >= WIDE_AFTER and now >= self._wide_at
+        if is_wide:
+            self._wide_at, self._healed_at = now + WIDE_EVERY_S, math.inf
         sites = self._atlas.sites() if is_wide else picture.possible_holders()
         awaited = dict.fromkeys([*sites, *self._uncounted, picture.ledger, picture.centre])
         needs = [self._askers[site].ask.need + self._askers[site].idle for site in self._uncounted]
@@ -131,13 +135,15 @@ class Census:
         self._rounds.append(
             _Round(self._number, now, now + self._patience_s + lag_s, self._uncounted, awaited)
         )
+        self._rounds[-1].is_wide = is_wide
         self._uncounted, self._next_at = {}, now + gap_s
         picture.runtime.counts["quota_censuses"] += 1
         incarnation = picture.entry(picture.centre).incarnation
         for group in awaited:
             # A lone asker would pay in each round what the last one had just brought it.
             is_alone = len(self._askers) == 1 and group in self._askers
-            send(group, Count(self._number, incarnation, NOTHING if is_alone else recall), True)
+            count = Count(self._number, incarnation, NOTHING if is_alone else recall, is_wide)
+            send(group, count, True)
 
     def _is_over(self, round_: _Round, now: float) -> bool:
         return now >= round_.ends_at or all(map(self._atlas.is_out_of_reach, round_.awaited))
@@ -178,7 +184,15 @@ class Census:
             if not self._atlas.is_retired(site)
         }
         total, is_short = sum(taken.values(), NOTHING), False
-        is_hopeless = bool(silent) and is_away and self._failures > WIDE_AFTER
+        if round_.is_wide and not is_away:
+            self._wide_at = now + PATIENCE_S
+        elif round_.is_wide:
+            # A payment that was sent again must have time to arrive, and its payee to report it.
+            self._unreached, self._healed_at = silent, now + PATIENCE_S * bool(silent)
+        is_searched = self._failures >= WIDE_AFTER and round_.began >= self._healed_at
+        suspects = (*(standing.uncounted if standing else ()), *self._unreached * is_searched)
+        blamed = silent or list(dict.fromkeys(filter(self._atlas.is_out_of_reach, suspects)))
+        is_hopeless = is_searched and is_away and bool(blamed)
         for site, asker in list(self._askers.items()):
             elsewhere, used = total - taken.get(site, NOTHING), round_.used.get(site, NOTHING)
             room = standing.limit - elsewhere - used if standing else None
@@ -194,13 +208,13 @@ class Census:
                 ]
                 limit = standing.limit if standing else None
                 ticket = round_.tickets.get(site, 0)
-                send(site, Verdict(ticket, limit, elsewhere, kept, silent, is_hopeless), True)
+                send(site, Verdict(ticket, limit, elsewhere, kept, blamed, is_hopeless), True)
             if not is_counted_later:
                 del self._askers[site]
         if round_.has_paid or not is_short:
-            self._failures = 0
+            self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
         elif is_away and round_.began >= self._failed_at:
             self._failures, self._failed_at = self._failures + 1, now
-        if self._failures >= RECOUNT_AFTER and not silent:
-            self._failures, self._has_asked_everybody = 0, False
+        if self._failures and is_searched and not (silent or self._unreached):
+            self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
             send(picture.ledger, Recount(), True)

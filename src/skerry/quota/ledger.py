@@ -37,6 +37,7 @@ from skerry.quota.notes import (
     are_totals,
 )
 from skerry.quota.step import Step
+from skerry.quota.waiting import MAX_SITES_NAMED
 
 # What an unlimited project can have out besides its reserves: more than any fleet, and little
 # enough that totals last.
@@ -133,6 +134,8 @@ class Books:
             case Count():
                 self._mint(sender, note.incarnation, note.recall)
                 self._census[sender] = note.census
+                for account in self._accounts() if note.repeats else ():
+                    self._notify(account.site)
             case Hints():
                 self._census.setdefault(sender, 0)
             case Recount() if self.ledger.is_counting:
@@ -187,6 +190,8 @@ class Books:
         for site, census in self._census.items():
             sites = [account.site for account in self._accounts()]
             standing = Standing(census, ledger.limit, self._free, ledger.reserves, sites)
+            if census:
+                standing.uncounted = tuple(uncounted_sites(self._tx, ledger)[:MAX_SITES_NAMED])
             mail.setdefault(site, []).append(standing)
         if centre and self._for_centre:
             mail.setdefault(centre, []).extend(self._for_centre)

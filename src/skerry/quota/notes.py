@@ -45,6 +45,8 @@ class Pay(_Note):
     payee_incarnation: int
     order: int = 0
     booked: Size = NOTHING
+    is_repeat: bool = False
+    """The centre is looking for these rights."""
 
 
 class Report(_Note):
@@ -74,6 +76,8 @@ class Count(_Note):
     census: int
     incarnation: int
     recall: Size
+    repeats: bool = False
+    """Rights are missing, so send every total again, in case its note was lost."""
 
 
 class Counted(_Note):
@@ -92,6 +96,8 @@ class Standing(_Note):
     free: Size
     reserves: dict[str, Size]
     sites: list[str]
+    uncounted: tuple[str, ...] = ()
+    """Some of the sites that its recount is waiting for."""
 
 
 class Verdict(_Note):

@@ -90,6 +90,15 @@ class Purse:
             self.rights = replace(rights, traded=rights.traded - amount)
         return Pay(pair.paid, rights.incarnation, incarnation)
 
+    def payments(self) -> list[tuple[str, Pay]]:
+        """All that it has paid each site in this era. A payee takes only what it has missed."""
+        rights = self.rights
+        return [
+            (pair.peer, Pay(pair.paid, rights.incarnation, pair.incarnation, is_repeat=True))
+            for pair in self._tx.query(Pair).where(project_id=rights.project_id)
+            if pair.paid and pair.era == rights.era.number
+        ]
+
     def take(self, payer: str, era: Era, pay: Pay) -> Size:
         """Returns what was new in the payment."""
         rights = self.rights

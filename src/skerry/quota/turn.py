@@ -262,6 +262,7 @@ class Turn:
             habits.note_order(note.order, note.booked)
         if line := self._memory.line:
             line.promised = line.promised.beyond(amount)
+        self._owes_report |= bool(amount) and isinstance(note, Pay) and note.is_repeat
 
     def _pass_to_centre(self, ask: Ask) -> None:
         if centre := self._centre():
@@ -284,6 +285,8 @@ class Turn:
             line.promised = line.size.at_least(purse.rights.idle_reserve)
         # In case the ledger missed a burn that would bring the project within its limit.
         purse.owes_statement |= purse.rights.era.keeps is not Keeps.ALL
+        for payee, pay in purse.payments() if count.repeats else ():
+            self._send(payee, pay, is_urgent=True)
         self._send(centre, self._take_report())
         self._send(centre, Counted(count.census, purse.rights.used, idle, wants), is_urgent=True)
 
@@ -303,7 +306,7 @@ class Turn:
         is_cut_off = is_due and all(map(self._atlas.is_out_of_reach, deciders))
         for waiter in line.waiters:
             if waiter.refusal is None and (is_cut_off or now >= waiter.gives_up_at):
-                waiter.refusal = unreachable(self._project_id, line.silent or deciders)
+                waiter.refusal = unreachable(self._project_id, self._silent(line, deciders))
         if len(line.sort_out(idle)[0]) < len(line.waiters):
             return True
         if is_due:
@@ -313,6 +316,12 @@ class Turn:
         if need := line.size.at_least(rights.idle_reserve).beyond(idle + coming):
             self._ask(line, need, is_due)
         return False
+
+    def _silent(self, line: Line, deciders: list[str]) -> list[str]:
+        away = list(filter(self._atlas.is_out_of_reach, deciders))
+        if line.silent is None:
+            return away or [name for name in deciders if name != self._site.name][:1]
+        return list(dict.fromkeys((*away, *line.silent)))
 
     def _ask(self, line: Line, need: Size, is_overdue: bool) -> None:
         name, centre, now = self._site.name, self._centre_name, self._step.now

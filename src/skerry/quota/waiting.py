@@ -53,7 +53,8 @@ class Line:
     """Asks that came to nothing."""
     doubts_centre: bool = False
     """It has not been heard since an ask failed."""
-    silent: list[str] = field(default_factory=list)
+    silent: list[str] | None = None
+    """According to the latest verdict."""
 
     @classmethod
     def begin(cls, random: Random) -> "Line":
@@ -125,9 +126,10 @@ def _over_quota(asked: Size, taken: Size, limit: Size, reserves: list[str]) -> R
 
 
 def unreachable(project_id: str, groups: list[str]) -> Refused:
+    cause = f"{_named(groups)} did not answer" if groups else "the rest were not gathered in time"
     return Unavailable(
         f"Cannot check the quota of project {project_id}: this site holds too few of its rights, "
-        f"and {_named(groups)} did not answer. Nothing was done. Try again later. An admin can "
+        f"and {cause}. Nothing was done. Try again later. An admin can "
         "raise the limit, or reserve part of it for this site.",
         sites=groups,
     )
