@@ -25,3 +25,18 @@ def test_a_follower_that_its_full_disk_holds_back_says_so_at_once(group, short_l
     full.drive.full = False
     group.settle()
     full.run(group.replica(full).sync(8.0))
+
+
+def test_a_disk_that_is_mended_while_its_node_follows_can_lead_again(group):
+    first = group.leader()
+    first.drive.full = True
+    written = group.begin(first, "add")
+    second = group.leader(besides=first)
+    assert group.status(first).disk_trouble
+
+    first.drive.full = False
+    written.result()
+    group.settle()
+    group.world.run_for(1)
+    assert second.run(group.replica(second).hand_over(first.name))
+    assert group.leader() is first

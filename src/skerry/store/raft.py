@@ -68,7 +68,8 @@ class Raft:
         self.leadership: Leadership | None = None
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
-        self.disk_is_failing = False
+        # Asked each time, as a disk fails and is mended between ticks.
+        self.disk_is_failing: Callable[[], object] = lambda: False
         # Set by the caller: its timers ran late lately; and so late, so long, that it refuses work.
         self.is_late = self.is_starved = False
         self._starved_hand_over_at = now
@@ -100,7 +101,7 @@ class Raft:
         return self._timer.deadline
 
     def has_disk_trouble(self, now: float) -> bool:
-        return self.disk_is_failing or self.stable.stalled_s(now) > self.timing.slow_disk_s
+        return bool(self.disk_is_failing()) or self.stable.stalled_s(now) > self.timing.slow_disk_s
 
     def ask_read(self) -> int:
         self._read_asked += 1
@@ -356,8 +357,8 @@ class Raft:
     def _escape_bad_disk(self, leadership: Leadership, now: float) -> None:
         for follower in leadership.successors():
             # When every disk is slow, as on one busy machine, moving would not help.
-            if self.disk_is_failing or follower.match > self.log.durable:
-                cause = "failing_disk" if self.disk_is_failing else "slow_disk"
+            if self.disk_is_failing() or follower.match > self.log.durable:
+                cause = "failing_disk" if self.disk_is_failing() else "slow_disk"
                 return leadership.hand_over(follower, cause, now)
 
     def _escape_starvation(self, leadership: Leadership, now: float) -> None:

@@ -71,6 +71,7 @@ class Replica:
         # It cannot keep up with its group just now, so requests should go to the others.
         self.is_unfit = self.is_recovering
         self._writer = LogWriter(runtime, files, self._synced)
+        self.raft.disk_is_failing = self._disk_fault
         self._alarm, self._hedge_alarm = Alarm(self._tick), Alarm(self._tick)
         self._review_at = now
         self._hand_over_lines = Budget(
@@ -251,9 +252,12 @@ class Replica:
             return "it holds writes that were given up in a vouch, and is copying the group's state"
         return self._withdrawn or (recovery.explain() if recovery else None)
 
+    def _disk_fault(self) -> str | None:
+        return self._writer.fault or self.compaction.fault
+
     def _disk_trouble(self) -> str | None:
         stalled_s = self.raft.stable.stalled_s(self._now())
-        trouble = self._writer.fault or self.compaction.fault
+        trouble = self._disk_fault()
         if trouble is None and stalled_s > self.raft.timing.slow_disk_s:
             return f"a sync has been waiting for {stalled_s:.0f} s"
         return trouble
@@ -287,7 +291,6 @@ class Replica:
         self._advance(now)
 
     def _tick(self) -> None:
-        self.raft.disk_is_failing = bool(self._writer.fault or self.compaction.fault)
         self._advance(self._now(), is_tick=True)
 
     def _advance(self, now: float, is_tick: bool = False) -> None:
