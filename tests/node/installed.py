@@ -21,7 +21,10 @@ MAIN = "from skerry.cli import main; main()"
 
 
 class Installed:
-    """Each program runs `prelude` first, with `environment` added to its own."""
+    """Each program runs `prelude` first, with `environment` added to its own.
+
+    A `{}` in the host is replaced by a number, which gives each address a name of its own.
+    """
 
     def __init__(self, path: Path, stack: ExitStack, host: str = "127.0.0.1") -> None:
         self.path, self._stack = path, stack
@@ -29,7 +32,10 @@ class Installed:
         self.processes: dict[str, subprocess.Popen] = {}
         with ExitStack() as held:
             probes = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(10)]
-            self._free = [f"{host}:{probe.getsockname()[1]}" for probe in probes]
+            self._free = [
+                f"{host.format(number)}:{probe.getsockname()[1]}"
+                for number, probe in enumerate(probes)
+            ]
         self.apis = [f"https://{self._free.pop()}" for _ in NODES]
         stack.callback(self.power_off)
 

@@ -83,6 +83,13 @@ def test_a_spreadsheets_habits_do_not_change_the_meaning(read, saved):
         ("192.0.2.12", "192.0.2.12:0", "line 3: .* is not HOST:PORT"),
         ("tromso,north,host", "#REF!,north,host", "line 17: '#REF!' is not a name"),
         ("kind", "type", "no header row"),
+        *(
+            ("192.0.2.12", typo, "line 3: .* is not an IP address")
+            for typo in ("192.0.2.312", "192.000.002.012", "192.0.2", "192.0.2.1.2", "192.0.2.l2")
+        ),
+        ("192.0.2.12", "oslo..example", "line 3: .* nor a host name"),
+        ("192.0.2.12", "0.0.0.0", "line 3: .* not the address of one machine"),
+        ("192.0.2.12", "192.0.2.11:7402", "line 3: 192.0.2.11 already has a node of oslo, on"),
     ],
 )
 def test_a_doubtful_row_is_named_and_never_guessed_at(read, old, new, cause):
@@ -100,6 +107,8 @@ def test_a_file_in_another_encoding_says_how_to_save_it(read):
     [
         ("oslo,north,node,node-3,192.0.2.13,,,\n", "", "oslo has 2 nodes, and needs 3 or 5"),
         ("192.0.2.11:7401", "192.0.2.11", "2 nodes have the address 192.0.2.11:7400"),
+        ("192.0.2.11:7401", "192.0.2.11:8774", "2 nodes have the address 192.0.2.11:8774"),
+        ("tromso,north,region node", "oslo,north,region node", "2 of the 3 nodes of north are at"),
         ("north", "oslo", "also on line"),
     ],
 )
@@ -107,6 +116,15 @@ def test_an_unsound_fleet_is_not_created(read, tmp_path, old, new, cause):
     with pytest.raises(Invalid, match=cause):
         Register.create(tmp_path / "fleet", read(EXAMPLE.replace(old, new)))
     assert not (tmp_path / "fleet").exists()
+
+
+@pytest.mark.parametrize(
+    "spellings", [("2001:db8::1", "2001:DB8:0::01"), ("a.example", "A.Example.")]
+)
+def test_one_address_in_two_spellings_is_one_address(read, spellings):
+    text = EXAMPLE.replace("192.0.2.12", spellings[0]).replace("198.51.100.12", spellings[1])
+    with pytest.raises(Invalid, match="oslo/node-2 and bergen/node-2"):
+        plan_additions([], [], read(text))
 
 
 def test_an_import_adds_only_what_is_new_and_all_of_it_or_none(read, tmp_path):
@@ -128,12 +146,12 @@ def test_an_import_adds_only_what_is_new_and_all_of_it_or_none(read, tmp_path):
 def test_the_most_central_site_of_a_new_region_gets_its_pool():
     sites = [Site(name, "north", (x, 0.0)) for name, x in (("west", 0), ("east", 20), ("mid", 9))]
     nodes = [
-        Machine(f"{group}/node-{n}", role, site, f"{group}:{n}")
+        Machine(f"{group}/node-{n}", role, site.name, f"{group}:{n}")
+        for n, spread in enumerate(sites, 1)
         for group, role, site in [
-            ("north", "region", "west"),
-            *((s.name, "site", s.name) for s in sites),
+            ("north", "region", spread),
+            *((s.name, "site", s) for s in sites),
         ]
-        for n in (1, 2, 3)
     ]
     groups, _ = plan_additions([], [], Inventory(sites, nodes))
     assert [sites[0] for sites in Atlas(Topology(groups), str).regions.values()] == ["mid"]

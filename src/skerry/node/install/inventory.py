@@ -1,5 +1,6 @@
 """What an operator says that a fleet consists of: sites, and the machines at them."""
 
+import ipaddress
 import re
 from typing import Literal
 from urllib.parse import urlsplit
@@ -14,6 +15,10 @@ GROUP_SIZES = (3, 5)
 # A certificate's common name holds 64 bytes, and a node's name is "GROUP/NODE".
 MAX_NAME_BYTES = 64
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
+_LABEL = re.compile(r"[a-z0-9_]([a-z0-9_-]{0,61}[a-z0-9_])?")
+# The resolver reads these as parts of an IPv4 address: "010" is 8, and "10.1" is 10.0.0.1.
+_NUMERIC_LABEL = re.compile(r"\d+|0x[0-9a-f]*")
+_NEARLY_IPV4 = re.compile(r"(\d+\.){3}[^.]*")
 
 
 class Site(Struct, frozen=True):
@@ -59,6 +64,10 @@ class Machine(Struct, frozen=True, omit_defaults=True):
         """The group whose record says which of its certificates count."""
         return self.group or self.site
 
+    @property
+    def addresses(self) -> list[str]:
+        return [a for a in (self.address, self.wan_address, urlsplit(self.api).netloc) if a]
+
 
 class Inventory(Struct, frozen=True):
     sites: list[Site]
@@ -70,3 +79,31 @@ def check_name(name: str) -> None:
         raise ValueError(
             f"{name!r} is not a name: use up to {MAX_NAME_BYTES} letters, digits, '.', '_' and '-'"
         )
+
+
+def endpoint(address: str) -> tuple[str, int]:
+    """The host and the port, the same for every way to spell them."""
+    host, port = parse_address(address)
+    try:
+        return str(ipaddress.ip_address(host)), port
+    except ValueError:
+        return host.removesuffix("."), port
+
+
+def check_hosts(machine: Machine) -> None:
+    """For a new machine only, so that a register with such a typo in it still opens."""
+    for host, _ in map(endpoint, machine.addresses):
+        try:
+            address = ipaddress.ip_address(host)
+        except ValueError:
+            labels = host.split(".")
+            if _NUMERIC_LABEL.fullmatch(labels[-1]) or _NEARLY_IPV4.fullmatch(host):
+                raise ValueError(
+                    f"{host!r} is not an IP address: write four numbers from 0 to 255, with no "
+                    "leading zeros"
+                ) from None
+            if not all(map(_LABEL.fullmatch, labels)):
+                raise ValueError(f"{host!r} is neither an IP address nor a host name") from None
+        else:
+            if address.is_unspecified or address.is_multicast:
+                raise ValueError(f"{host} is not the address of one machine")

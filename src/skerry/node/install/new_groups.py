@@ -3,12 +3,20 @@
 import math
 from collections import Counter, defaultdict
 from statistics import fmean
+from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
 from skerry.net.topology import Group, Member
 from skerry.node.install.index_places import choose_index_regions
-from skerry.node.install.inventory import GROUP_SIZES, Inventory, Machine, Site
+from skerry.node.install.inventory import (
+    GROUP_SIZES,
+    Inventory,
+    Machine,
+    Site,
+    check_hosts,
+    endpoint,
+)
 from skerry.runtime.errors import Conflict, Invalid
 
 INDEX_NODES = 2
@@ -37,7 +45,7 @@ def plan_additions(
                 "change a group's replicas: see the repair commands."
             )
         nodes[machine.group].append(machine)
-    check_addresses(machines + new_machines)
+    check_addresses(machines, new_machines)
 
     added: list[Group] = []
     numbers = {
@@ -50,6 +58,7 @@ def plan_additions(
             numbers["region"] += 1
             members = _members(region, nodes[region], is_region=True)
             sites = [site for site in new_sites if site.region == region]
+            _check_spread(region, members, len(sites))
             # A region's first site keeps its pool of quota rights, which the others wait for.
             hub, centre = most_central(sites), _centre(sites)
             first, central = new_sites.index(sites[0]), new_sites.index(hub)
@@ -76,14 +85,41 @@ def _new_machines(machines: list[Machine], inventory: Inventory) -> list[Machine
     return [machine for machine in inventory.machines if machine.name not in known]
 
 
-def check_addresses(machines: list[Machine]) -> None:
+def check_addresses(machines: list[Machine], new_machines: list[Machine]) -> None:
     """Two sites may use the same private addresses, but not the same ones on the WAN."""
-    nodes = [machine for machine in machines if machine.role != "agent"]
-    uses = Counter(("the WAN", node.wan_address or node.address) for node in nodes)
-    uses.update((node.site, node.address) for node in nodes)
-    for (network, address), count in uses.items():
-        if count > 1:
-            raise Invalid(f"{count} nodes have the address {address} on {network}.")
+    users = {use: machine.name for machine in machines for use in _uses(machine)}
+    for machine in new_machines:
+        try:
+            check_hosts(machine)
+        except ValueError as fault:
+            raise Invalid(f"{machine.name}: {fault}.") from None
+        for use in _uses(machine):
+            if use in users:
+                network, host, port = use
+                raise Invalid(
+                    f"2 nodes have the address {host}:{port} on {network}: {users[use]} and "
+                    f"{machine.name}."
+                )
+            users[use] = machine.name
+
+
+def _uses(node: Machine) -> list[tuple[str, str, int]]:
+    if node.role == "agent":
+        return []
+    uses = [("the WAN", node.wan_address or node.address), (node.site, node.address)]
+    uses += [(node.site, urlsplit(node.api).netloc)] if node.api else []
+    return [(network, *endpoint(address)) for network, address in uses]
+
+
+def _check_spread(region: str, members: tuple[Member, ...], sites: int) -> None:
+    """Losing a site must leave a majority, where the region has enough sites for that."""
+    most = max(len(members) // 2, math.ceil(len(members) / sites))
+    ((site, count),) = Counter(member.site for member in members).most_common(1)
+    if count > most:
+        raise Invalid(
+            f"{count} of the {len(members)} nodes of {region} are at {site}, so the region would "
+            f"stop with that site. Put at most {most} at each of its {sites} sites."
+        )
 
 
 def _members(group: str, nodes: list[Machine], *, is_region: bool) -> tuple[Member, ...]:

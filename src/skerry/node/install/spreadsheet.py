@@ -8,7 +8,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from skerry.compute.orders import HostSpec
-from skerry.node.install.inventory import Inventory, Machine, Site
+from skerry.node.config import is_loopback
+from skerry.node.install.inventory import Inventory, Machine, Site, check_hosts, endpoint
 from skerry.runtime.errors import Invalid
 
 NODE_PORT = 7400
@@ -38,6 +39,7 @@ def default_api(address: str) -> str:
 def read_inventory(path: Path) -> Inventory:
     sites: dict[str, Site] = {}
     machines: dict[str, tuple[int, Machine]] = {}
+    replicas: dict[tuple[str, str, str], int] = {}
     faults: list[str] = []
     for line, row in _rows(path):
         try:
@@ -47,6 +49,8 @@ def read_inventory(path: Path) -> Inventory:
             machine = _machine(row, sites.get(row["site"]))
             if machine.name in machines:
                 raise ValueError(f"{machine.name} is also on line {machines[machine.name][0]}")
+            check_hosts(machine)
+            _note_replica(replicas, machine, line)
             machines[machine.name] = line, machine
         except ValueError as fault:
             faults.append(f"{path}, line {line}: {fault}.")
@@ -113,6 +117,17 @@ def _note_site(sites: dict[str, Site], row: Row) -> None:
         raise ValueError(f"{name} has another position on an earlier line")
     if region:
         sites[name] = Site(name, region, position or (known.position if known else ()))
+
+
+def _note_replica(lines: dict[tuple[str, str, str], int], machine: Machine, line: int) -> None:
+    """Loopback is for trials, which have only one machine."""
+    if machine.group and not is_loopback(host := endpoint(machine.address)[0]):
+        first = lines.setdefault((machine.group, machine.site, host), line)
+        if first != line:
+            raise ValueError(
+                f"{host} already has a node of {machine.group}, on line {first}; a group's nodes "
+                "need different machines"
+            )
 
 
 def _machine(row: Row, site: Site | None) -> Machine:

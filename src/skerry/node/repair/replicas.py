@@ -175,7 +175,7 @@ def _place(crew: Crew, group: Group, machine: Machine, keeps_index: bool) -> Non
         raise Invalid("--site and --index are only for a region's node.")
     if group.kind == "region" and machine.api:
         raise Invalid("--api is only for a site's node.")
-    check_addresses([m for m in crew.register.machines() if m.name != machine.name] + [machine])
+    check_addresses([m for m in crew.register.machines() if m.name != machine.name], [machine])
     wan = machine.wan_address or machine.address
     member = Member(machine.name, machine.site, machine.address, wan, keeps_index)
     members = {old.name: old for old in group.members}
