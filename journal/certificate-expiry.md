@@ -1,5 +1,7 @@
 # Certificates that end by revocation, and never by date
 
+Certificates have no end date. Two parts of the price below were later removed: see [the last section](#ending-what-dates-used-to-end).
+
 ## The problem
 
 Up to 0.3.0 every certificate lasted 365 days, and only `skerry rotate certificates` renewed it. The
@@ -72,3 +74,19 @@ the node builds a new context, and uses it only if the whole of it loaded.
 the HTTPS client under libfaketime: on day 366, after thirty years, and after an upgrade from dated certificates.
 Once, by hand, we also installed a fleet with 0.3.0's own code and upgraded it with `skerry restart`. It
 booted a server on day 366 for a client with the old `api-authority.crt`, and on day 4,000 for one with the new.
+
+## Ending what dates used to end
+
+Reading the upgrade again showed two holes. A machine that was discarded and left to expire became a member again, and
+nothing could end a stolen HTTPS key.
+
+| option for expired certificates | why not, or why |
+|---|---|
+| Heed dates again | It locks out fleets that were told their dates no longer matter. |
+| Refuse what ended before this machine's upgrade | A fleet that is already upgraded does not know when that was. |
+| **The upgrade renews dated groups, and raises the floor of those it cannot reach to a year ago** | A renewed certificate's generation is its time, and the register has the time of enrolment, so just the expired ones end. It also replaced the separate order that reissued an HTTPS certificate. |
+
+A certificate that 0.3.0 issued with `--days` above 365 is ended early by this. The command names the machine, which can rejoin.
+
+`skerry rotate api-authority` ends HTTPS keys, in two steps so that no client is locked out. The backups' key stays the
+first authority's, so that any copy of the operator's directory still opens any backup.

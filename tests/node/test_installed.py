@@ -16,7 +16,9 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 
 from skerry.net.certificates import key_to_pem
 from skerry.node.config import parse_address
+from skerry.node.install.register import Register
 from skerry.node.private_files import write_private
+from skerry.node.repair.backup_files import decrypt, encrypt
 from skerry.runtime.errors import Unavailable
 from tests.lab.crowding import needs_two_cores, start_workers
 from tests.lab.waiting import eventually
@@ -35,7 +37,7 @@ certificates.NO_END = now + datetime.timedelta(days=365)
 WITH_A_DUAL_STACK_NAME = """
 import socket
 def resolve(host, port, family=0, type=0, proto=0, flags=0, real=socket.getaddrinfo):
-    hosts = ["::1", "127.0.0.1"] if host in ("both.test", None) else [host]
+    hosts = ["::1", "127.0.0.1"] if host is None or "both.test" in host else [host]
     hosts = ["127.0.0.1"] if host == "0.0.0.0" else hosts
     return [found for each in hosts for found in real(each, port, family, type)]
 socket.getaddrinfo = resolve
@@ -106,6 +108,56 @@ def test_a_fleet_whose_dates_have_passed_forms_again_and_can_still_enrol(fleet):
     eventually(lambda: fleet.skerry("rejoin", "oslo-host-01/skerry.toml", typed=token))
 
 
+def test_the_upgrade_does_not_revive_a_discarded_machine_whose_certificate_had_expired(fleet):
+    fleet.prelude = WITH_END_DATES
+    fleet.install()
+    wake_on_day(fleet, 400)
+    discarded = fleet.processes.pop("oslo-host-01")
+    discarded.kill()
+    discarded.wait()
+    assert "it must rejoin" in said_by(fleet, "restart")
+
+    fleet.start("oslo-host-01", "agent", "run", "oslo-host-01/skerry.toml")
+    refusal = "refusing 'oslo-host-01'"
+    eventually(lambda: any(refusal in fleet.log(node).read_text() for node in NODES))
+    rows = json.loads(said_by(fleet, "rotate", "status", "--json"))
+    assert [row["name"] for row in rows if row["problem"]] == ["oslo-host-01"]
+
+
+def test_a_new_api_authority_ends_the_old_keys_and_keeps_the_backups(fleet):
+    fleet.install()
+    published = fleet.path / "fleet/api-authority.crt"
+    old = shutil.copy(published, fleet.path / "old.crt")
+    sealed = encrypt(Register(fleet.path / "fleet"), b"a snapshot")
+    assert "without --switch first" in said_by(fleet, "rotate", "api-authority", "--switch")
+
+    def accepts(authorities, api):
+        try:
+            ssl.get_server_certificate(parse_address(api[8:]), ca_certs=str(authorities))
+        except ssl.SSLCertVerificationError:
+            return False
+        return True
+
+    fleet.skerry("rotate", "api-authority")
+    both = shutil.copy(published, fleet.path / "both.crt")
+    assert all(accepts(old, api) and accepts(both, api) for api in fleet.apis)
+
+    # This node stays on its old key, as a thief's copy would.
+    fleet.processes[NODES[2]].send_signal(signal.SIGSTOP)
+    assert NODES[2] in said_by(fleet, "rotate", "api-authority", "--switch")
+    fleet.processes[NODES[2]].send_signal(signal.SIGCONT)
+    assert published.read_bytes() == both.read_bytes()
+    assert [accepts(old, api) for api in fleet.apis] == [False, False, True]
+    assert all(accepts(both, api) for api in fleet.apis)
+    stolen = x509.load_pem_x509_certificate((fleet.path / NODES[2] / "api.crt").read_bytes())
+
+    fleet.skerry("rotate", "api-authority", "--switch")
+    assert all(accepts(published, api) for api in fleet.apis)
+    (trusted,) = x509.load_pem_x509_certificates(published.read_bytes())
+    assert stolen.issuer != trusted.subject
+    assert decrypt(Register(fleet.path / "fleet"), sealed) == b"a snapshot"
+
+
 def test_sighup_loads_the_new_api_certificate_unless_it_is_unusable(fleet):
     fleet.install()
     folder, address = fleet.path / NODES[0], parse_address(fleet.apis[0].removeprefix("https://"))
@@ -173,7 +225,7 @@ def bought_certificate(days):
     return certificate.public_bytes(serialization.Encoding.PEM), key_to_pem(key)
 
 
-@pytest.mark.parametrize("host", ["[::1]", "both.test"])
+@pytest.mark.parametrize("host", ["[::1]", "n{}.both.test"])
 def test_a_fleet_forms_on_ipv6_addresses_and_on_dual_stack_names(tmp_path, stack, host):
     fleet = Installed(tmp_path, stack, host)
     fleet.prelude = WITH_A_DUAL_STACK_NAME

@@ -7,7 +7,15 @@ import click
 
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import json_option
-from skerry.cli.repairs import finish, groups_argument, publishes_map, wait_option, with_crew
+from skerry.cli.repairs import (
+    finish,
+    groups_argument,
+    publishes_map,
+    run_alone,
+    wait_option,
+    with_crew,
+)
+from skerry.node.repair.certificates import renew
 from skerry.node.repair.crew import Crew
 from skerry.node.repair.restarts import RollingRestart
 
@@ -42,6 +50,9 @@ def restart(
     async def work(crew: Crew) -> RollingRestart:
         rolling = RollingRestart(crew)
         await rolling.run(crew.groups(names), at_once)
+        if rolling.dated:
+            run_alone(fleet_dir)
+            rolling.skipped |= await renew(crew, crew.machines(crew.groups(sorted(rolling.dated))))
         return rolling
 
     done = with_crew(fleet_dir, work, patience_s)

@@ -20,7 +20,8 @@ from skerry.cli.repairs import (
 from skerry.monitoring.troubles import DAY_S, RENEW_WITHIN_S
 from skerry.net.certificates import NO_END
 from skerry.node.care.orders import Inspect, Report
-from skerry.node.repair import certificates, removal, token_keys
+from skerry.node.install.register import Register
+from skerry.node.repair import api_authority, certificates, removal, token_keys
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.runtime.errors import Conflict
 
@@ -106,6 +107,32 @@ def authority(fleet_dir: Path, as_json: bool, abandon: bool) -> None:
     finish(as_json, f"{text} If `skerry fleet serve` is running, restart it.", left)
 
 
+@rotate.command("api-authority")
+@fleet_option
+@json_option
+@publishes_map
+@click.option("--switch", is_flag=True, help="Clients trust both, so move the nodes to the new.")
+def api_authority_(fleet_dir: Path, as_json: bool, switch: bool) -> None:
+    """Replace the authority that the API's clients trust, which ends every stolen HTTPS key.
+
+    \b
+    Give clients the new api-authority.crt after each of these:
+      skerry rotate api-authority
+      skerry rotate api-authority --switch
+    """
+    run_alone(fleet_dir)
+    with Register(fleet_dir) as register:
+        file = register.api_authority_file
+        if not switch:
+            api_authority.offer_next(register)
+            text = f"{file} now holds both authorities. Give it to clients, and then use --switch."
+            return finish(as_json, text)
+    if left := with_crew(fleet_dir, api_authority.switch):
+        return finish(as_json, "Clients still need both authorities. Run this again.", left)
+    text = f"Give clients {file} again. The old keys end for each client that then uses it."
+    finish(as_json, f"{text} Back up the operator's directory.")
+
+
 @rotate.command("token-keys")
 @fleet_option
 @json_option
@@ -171,8 +198,8 @@ def revoke(
 def _row(name: str, report: Report) -> dict[str, object]:
     left_s = report.expires_at - time.time()
     problem = None
-    if report.dated_api_key:
-        problem = "Its HTTPS certificate has an end date: run `skerry rotate certificates`."
+    if report.is_dated:
+        problem = "Its certificate has an end date: run `skerry rotate certificates`."
     elif left_s < RENEW_WITHIN_S:
         problem = "Its HTTPS certificate expires soon: replace `api.certificate`, and send SIGHUP."
     elif len(report.trusts) > 1:

@@ -32,7 +32,6 @@ from skerry.runtime.errors import Conflict, Invalid, SkerryError
 ACT_AFTER_S = 0.3
 HAND_OVER_TIMEOUT_S = 2.0
 CHECK_TIMEOUT_S = 30.0
-# The code that is running, which an installation over it does not change.
 
 log = logging.getLogger(__name__)
 
@@ -158,6 +157,7 @@ class Caretaker:
             map_version=sum(group.version for group in self._rpc.topology.groups()),
             next_tls_key=keyring.raw_public_key(next_to(tls.key)),
             now=self._runtime.clock.wall(),
+            is_dated=certificate.not_valid_after_utc < NO_END,
         )
 
 
@@ -191,10 +191,6 @@ class NodeCaretaker(Caretaker):
                 await super()._carry_out(order)
                 await offload(keyring.use_certificate, *own.files, api)
                 self._use_https(HttpsKeys(*own.files))
-            case orders.ReissueApiCertificate(certificate):
-                if own:
-                    await offload(own.save_reissued, certificate)
-                    self._use_https(HttpsKeys(*own.files))
             case orders.MakeTokenKey():
                 await offload(keyring.make_next_key, self._token_key)
             case orders.UseTokenKey(public_key):
@@ -245,12 +241,12 @@ class NodeCaretaker(Caretaker):
             await asyncio.wait_for(self._node.homes.replica.hand_over(), HAND_OVER_TIMEOUT_S)
 
     def _report(self) -> Report:
-        https = self.https
+        https, report = self.https, super()._report()
         api_key = https.files[1] if https and https.is_fleets else None
         return replace(
-            super()._report(),
+            report,
             expires_at=(https.ends if https else NO_END).timestamp(),
-            dated_api_key=https.dated_public_key() if https else None,
+            is_dated=report.is_dated or bool(https and https.is_fleets and https.ends < NO_END),
             next_api_key=keyring.pem_public_key(next_to(api_key)) if api_key else None,
             token_key=keyring.raw_public_key(self._token_key),
             token_key_age_s=self._runtime.clock.wall() - self._token_key.stat().st_mtime,

@@ -3,12 +3,11 @@
 import ssl
 from pathlib import Path
 
-from skerry.net.certificates import NO_END
 from skerry.node.care import keyring
 from skerry.node.config import Api
 from skerry.node.install.web_certificates import is_from_a_fleet
-from skerry.node.private_files import require_private, write_private
-from skerry.runtime.errors import Conflict, Invalid
+from skerry.node.private_files import require_private
+from skerry.runtime.errors import Invalid
 
 
 class HttpsKeys:
@@ -33,14 +32,3 @@ class HttpsKeys:
     @classmethod
     def of(cls, api: Api | None) -> "HttpsKeys | None":
         return cls(api.certificate, api.key) if api and api.certificate and api.key else None
-
-    def dated_public_key(self) -> bytes | None:
-        """The public key, if the fleet issued this certificate and gave it an end date."""
-        is_dated = self.is_fleets and self.ends < NO_END
-        return keyring.pem_public_key(self.files[1]) if is_dated else None
-
-    def save_reissued(self, pem: bytes) -> None:
-        reissued, own = keyring.read_certificates(pem)[0], self._certificate
-        if (reissued.issuer, reissued.public_key()) != (own.issuer, own.public_key()):
-            raise Conflict(f"That is not {self.files[0]} issued again, for the same key.")
-        write_private(self.files[0], pem)

@@ -33,12 +33,6 @@ class UseCertificates(_Order, frozen=True):
     api: bytes | None
 
 
-class ReissueApiCertificate(_Order, frozen=True):
-    """For the key that it already has."""
-
-    certificate: bytes
-
-
 class MakeTokenKey(_Order, frozen=True):
     pass
 
@@ -85,7 +79,6 @@ Order = (
     | Trust
     | MakeKeys
     | UseCertificates
-    | ReissueApiCertificate
     | MakeTokenKey
     | UseTokenKey
     | Restart
@@ -115,8 +108,8 @@ class Report(Struct, frozen=True, kw_only=True):
     token_key_age_s: float = 0.0
     next_token_key: bytes | None = None
     now: float = 0.0
-    # The key of its HTTPS certificate, if the fleet issued that with an end date, as 0.3.0 did.
-    dated_api_key: bytes | None = None
+    # Whether the fleet gave one of its certificates an end date, as releases up to 0.3.0 did.
+    is_dated: bool = False
 
 
 CARE = Method[Order, Report]("care.order", Order, Report)

@@ -54,6 +54,7 @@ class Register:
             key=path / "operator.key",
         )
         self.api_authority_file = path / "api-authority.crt"
+        self.api_key_file = path / "api-authority.key"
         self.db = sqlite3.connect(
             path / "register.db", timeout=LOCK_TIMEOUT_S, isolation_level=None
         )
@@ -105,9 +106,15 @@ class Register:
         keyring.settle(certificate, key)  # A rotation may have been killed between the two.
         return Authority(key_from_pem(require_private(key).read_bytes()), certificate.read_bytes())
 
-    @cached_property
+    @property
     def web_authority(self) -> WebAuthority:
-        return WebAuthority(require_private(self.path / "api-authority.key").read_bytes())
+        return WebAuthority(require_private(self.api_key_file).read_bytes())
+
+    @property
+    def backup_key_file(self) -> Path:
+        """The first HTTPS authority's key, which is kept for this when that is replaced."""
+        kept = self.path / "backups.key"
+        return kept if kept.exists() else self.api_key_file
 
     @property
     def admin_password(self) -> str:
@@ -195,6 +202,10 @@ class Register:
             (unenrolled,),
         )
         return [msgspec.json.decode(body, type=Machine) for (body,) in rows]
+
+    def enrolled_before(self, time_s: float) -> set[str]:
+        rows = self.db.execute("SELECT name FROM machines WHERE enrolled_at < ?", (time_s,))
+        return {name for (name,) in rows}
 
     def machine(self, name: str) -> Machine:
         row = self.db.execute("SELECT body FROM machines WHERE name = ?", (name,)).fetchone()

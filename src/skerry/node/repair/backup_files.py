@@ -11,6 +11,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 from skerry.node.install.register import Register
+from skerry.node.install.web_certificates import WebAuthority
+from skerry.node.private_files import require_private
 from skerry.runtime.errors import Conflict
 from skerry.store.frames import Damaged
 from skerry.store.snapshot import read_snapshot
@@ -58,5 +60,6 @@ def refuse_if_behind(register: Register, salvaged: bytes, backups: Iterable[Path
 
 
 def _cipher(register: Register) -> ChaCha20Poly1305:
-    """This authority's key is never replaced, so the oldest copy of the directory will do."""
-    return ChaCha20Poly1305(register.web_authority.derived_key(HEADER))
+    """This key is never replaced, so the oldest copy of the directory will do."""
+    first = WebAuthority(require_private(register.backup_key_file).read_bytes())
+    return ChaCha20Poly1305(first.derived_key(HEADER))

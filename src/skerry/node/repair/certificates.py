@@ -4,6 +4,7 @@ Nothing is withdrawn until whoever relies on it has its successor. So a machine 
 reached keeps working on what it has, and the command is simply run again later.
 """
 
+import time
 from urllib.parse import urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -15,7 +16,6 @@ from skerry.node.care import keyring
 from skerry.node.care.orders import (
     Inspect,
     MakeKeys,
-    ReissueApiCertificate,
     Report,
     Trust,
     UseCertificates,
@@ -28,6 +28,8 @@ from skerry.runtime.errors import Conflict, Unavailable
 
 # Present from the start of an authority's rotation to its end. It holds the new one's certificate.
 ROTATION_FILE = "authority-rotation"
+# How long releases up to 0.3.0 let a certificate last.
+DATED_LIFE_S = 365 * 86_400
 
 
 def renew_operator(register: Register) -> None:
@@ -39,20 +41,20 @@ def renew_operator(register: Register) -> None:
     keyring.use_certificate(tls.certificate, tls.key, register.authority.issue(identity, key))
 
 
-async def remove_api_end_date(crew: Crew, machine: Machine, report: Report) -> None:
-    """The API's clients do check dates, and only the operator can issue what they trust."""
-    if certificate := _issue_for_api(crew.register, machine, report.dated_api_key):
-        await crew.order(machine, ReissueApiCertificate(certificate))
-
-
 async def renew(crew: Crew, machines: list[Machine]) -> Failures:
-    """Give each a new key and certificate, and then revoke its old one."""
+    """Give each a new key and certificate, and then revoke its old one.
+
+    One that is out of reach keeps its own, unless that is from a release that would have ended it.
+    """
+    dated_homes: set[str] = set()
     homes = dict.fromkeys(machine.home for machine in machines)
     with crew.register.transaction():
         generations = {name: crew.save(crew.group(name)).version for name in homes}
 
     async def renew_one(machine: Machine) -> Report:
         keys = await crew.order(machine, MakeKeys())
+        if keys.is_dated:
+            dated_homes.add(machine.home)
         identity = Identity(machine.role, machine.site, machine.name, generations[machine.home])
         return await crew.order(machine, _issue(crew.register, machine, identity, keys))
 
@@ -60,9 +62,16 @@ async def renew(crew: Crew, machines: list[Machine]) -> Failures:
     crew.tell(f"{len(renewed)} of {len(machines)} machines have a new certificate")
     with crew.register.transaction():
         enrolled = crew.machines(crew.groups(list(homes)))
+        lapsed_at = time.time() - DATED_LIFE_S
+        old = crew.register.enrolled_before(lapsed_at).intersection(failures)
         for name, generation in generations.items():
             group = crew.group(name)
             names = [machine.name for machine in enrolled if machine.home == name]
+            if name in dated_homes and (left := sorted(old.intersection(names))):
+                # A renewed certificate's generation is its time, so one from this year survives.
+                group = _with_floor(group, int(lapsed_at * 1000), left, is_everyone=False)
+                for each in left:
+                    failures[each] += " If its certificate is over a year old, it must rejoin."
             done = [each for each in names if each in renewed]
             crew.save(_with_floor(group, generation, done, is_everyone=done == names))
     await crew.publish()

@@ -9,7 +9,6 @@ import asyncio
 from skerry.net.topology import Group
 from skerry.node.care.orders import Inspect, Restart
 from skerry.node.install.inventory import Machine
-from skerry.node.repair.certificates import remove_api_end_date
 from skerry.node.repair.crew import Crew, Failures, first_unwell
 from skerry.runtime.errors import SkerryError
 from skerry.store.interface import Status
@@ -23,6 +22,8 @@ class RollingRestart:
         # Groups that were unwell and agents that were out of reach before anything was done.
         self.skipped: Failures = {}
         self.failures: Failures = {}
+        # The groups whose certificates still have the end dates of an early release.
+        self.dated: set[str] = set()
 
     async def run(self, groups: list[Group], at_once: int) -> None:
         # Sites first: a bad version costs least there.
@@ -68,7 +69,8 @@ class RollingRestart:
             report = await crew.order(machine, Inspect())
             if report.life == life:
                 return "it is stopping."
-            await remove_api_end_date(crew, machine, report)
+            if report.is_dated:
+                self.dated.add(machine.home)
             self.versions[machine.name] = report.version
             return None
 
