@@ -65,7 +65,7 @@ def test_a_silent_address_does_not_hide_the_next_and_its_attempt_is_closed(port)
 
 
 def test_when_no_address_listens_the_error_has_each_cause(port):
-    with pytest.raises(ConnectionError, match=r"Errno 111.*; .*Errno 111"):
+    with pytest.raises(ConnectionError, match=r"^Connection refused; Connection refused$"):
         uvloop.run(reached(f"{NAME}:{port}"))
 
 

@@ -6,6 +6,7 @@ import socket
 from typing import Any
 
 from skerry.net.tls_link import DROP_UNSENT
+from skerry.runtime.errors import cause_of
 
 # As the host of an address to listen at: every interface, over both IPv4 and IPv6.
 EVERY_INTERFACE = "*"
@@ -32,7 +33,9 @@ async def connect(address: str, source_host: str | None) -> socket.socket:
                 family, *_, target = found.pop(0)
                 attempts.append(asyncio.create_task(_connect_to(family, target, source_host)))
             if not (waiting := [attempt for attempt in attempts if not attempt.done()]):
-                raise ConnectionError("; ".join(str(attempt.exception()) for attempt in attempts))
+                errors = (attempt.exception() for attempt in attempts)
+                causes = (cause_of(e) if isinstance(e, OSError) else str(e) for e in errors)
+                raise ConnectionError("; ".join(causes))
             await asyncio.wait(
                 waiting,
                 timeout=HEAD_START_S if found else None,

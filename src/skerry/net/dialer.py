@@ -33,7 +33,7 @@ from skerry.net.link import Link, Network
 from skerry.net.topology import Group, Topology
 from skerry.runtime import Runtime
 from skerry.runtime.backoff import Backoff
-from skerry.runtime.errors import Overloaded
+from skerry.runtime.errors import Overloaded, cause_of
 
 MIN_BACKOFF_S = 0.05
 REDIAL_FOR_S = 20.0
@@ -214,7 +214,7 @@ class Dialer:
         try:
             link = await self._connect(target)
         except OSError as error:
-            self._fail(target, dial, str(error) or "no answer")
+            self._fail(target, dial, cause_of(error))
         else:
             self.adopt(link, is_own=True)
 

@@ -1,5 +1,8 @@
 """Errors that keep "refused" and "unknown" apart, and cross the network intact."""
 
+import os
+import socket
+import ssl
 from typing import Any
 
 import msgspec
@@ -87,3 +90,13 @@ class PackedError(msgspec.Struct, array_like=True, frozen=True):
     def unpack(self) -> SkerryError:
         details = {name: value for name, value in self.details.items() if name != "message"}
         return _KINDS.get(self.kind, OutcomeUnknown)(self.message, **details)
+
+
+def cause_of(error: OSError) -> str:
+    """In words for an operator, without Python's numbers and source lines."""
+    if isinstance(error, ssl.SSLError):
+        reason = getattr(error, "reason", None) or "the connection ended"
+        return f"TLS failed: {reason.replace('_', ' ').lower()}"
+    if error.errno and not isinstance(error, socket.gaierror):
+        return os.strerror(error.errno)
+    return error.strerror or str(error) or "no answer"

@@ -13,7 +13,7 @@ from typing import Any
 
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import SkerryError, cause_of
 from skerry.store.files import ReplicaFiles
 from skerry.store.machine import Machine
 from skerry.store.raft import Raft
@@ -112,7 +112,7 @@ class Compaction:
         except (OSError, SkerryError) as error:
             logger.warning("a snapshot failed and will be tried again: %s", error)
             if isinstance(error, OSError):
-                self.fault = f"cannot write a snapshot: {error}"
+                self.fault = f"cannot write a snapshot: {cause_of(error)}"
             self._pinned, self.is_installing = math.inf, False
             await asyncio.sleep(DISK_RETRY_S if isinstance(error, OSError) else RETRY_S)
         self._is_busy, self._pinned, self.is_installing = False, math.inf, False

@@ -133,8 +133,9 @@ class Replica:
                 f" node of {group}."
             )
         return Unavailable(
-            f"{group} has no working majority of its replicas. Nothing was done. Try again; if this"
-            " lasts, `skerry doctor` says why."
+            f"{self._rpc.name} cannot reach a working majority of {group}: the others are down, or"
+            " it is cut off from them. Nothing was done. Try again; if this lasts, `skerry doctor`"
+            " says why."
         )
 
     def status(self) -> Status:

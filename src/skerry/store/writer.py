@@ -8,6 +8,7 @@ import logging
 from collections.abc import Callable
 
 from skerry.runtime import Runtime
+from skerry.runtime.errors import cause_of
 from skerry.store.files import ReplicaFiles
 from skerry.store.messages import Write
 
@@ -47,7 +48,7 @@ class LogWriter:
                 await self._files.append(self._write)
                 break
             except OSError as error:
-                fault = f"cannot write the log: {error}"
+                fault = f"cannot write the log: {cause_of(error)}"
                 if fault != self.fault:
                     logger.error("%s; trying again until it works", fault)
                 self.fault = fault
