@@ -161,7 +161,9 @@ def test_a_cut_sites_console_says_what_it_can_launch(real, console):
     console.wait_for(".figure", "4 of 4")
     real.lab.cut("site-004")
     console.go("#group?name=site-004")
-    console.wait_for("tr", "remote", "16 cores", "1 server, 8 cores", "8 servers, 24 cores")
+    console.wait_for(
+        "tr", "remote", "of c1", "16 cores", "1 server, 8 cores", "8 servers, 24 cores"
+    )
     console.click('td a[href="#quota?project=remote"]')
     console.wait_for(".live .banner", "The limit was last known to be 24 cores")
     console.wait_for("tr", "site-004", "16 cores", "8 servers, 24 cores")
@@ -310,6 +312,78 @@ def test_a_search_finds_an_id_in_capitals_and_a_name_that_looks_like_something_e
     assert console.search(address) == {plain, like_address}
     assert console.search(address.rpartition(".")[0]) == {plain, like_address}
     assert console.search("10.255.0.1") == set()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ["n" * 254 + "a", "(å+" * 84 + "(åa"])
+def test_a_search_finds_the_longest_name(real, console, name):
+    tenant = real.new_tenant(f"long-{ord(name[0])}")
+    wanted, _ = (
+        tenant.at("site-002").launch(each, "c1", IMAGES["cirros"], "site-002").expect(202)
+        for each in (name, name[:-1] + "b")
+    )
+    console.log_in("site-002", **tenant.account)
+    assert console.search(name) == {wanted.json["server"]["id"]}
+
+
+@pytest.mark.slow
+def test_a_silent_site_keeps_its_last_figures_and_calls_no_region_down(real, console):
+    """site-003 holds a node of the region."""
+    real.wait_until_healthy()
+    for site in ("site-003", "site-001"):
+        console.log_in(site, **real.lab.cluster["admin"])
+        console.wait_for(".figure", "4 of 4")
+    real.lab.cut("site-003")
+    console.wait_for(".tile.critical", "site-003", "cut off")
+    console.go("#group?name=site-003")
+    console.wait_for(".live .banner", "These are its figures of")
+    console.wait_for(".figure", "Hosts up", "2 of 2")
+
+    console.browser.get(f"{real.api('site-003')}/console")
+    console.wait_for(".live .banner", "site-003 hears from no other site")
+    console.wait_for("h2", "region-01", "unseen")
+    console.go("#group?name=region-01")
+    console.wait_for("tr", "may be cut off")
+
+
+@pytest.mark.slow
+def test_a_dead_node_is_described_in_plain_words(real, console):
+    real.wait_until_healthy()
+    console.log_in("site-001", **real.lab.cluster["admin"])
+    console.find("nav a")
+    real.lab.kill("site-002/node-3")
+    try:
+        console.go("#group?name=site-002")
+        assert "Errno" not in console.wait_for("tr", "site-002/node-3", "Connection refused")
+    finally:
+        real.lab.start("site-002/node-3")
+    real.wait_until_healthy()
+
+
+@pytest.mark.slow
+def test_the_forecast_knows_the_hosts_hides_no_project_and_marks_doubtful_reserves(real, console):
+    real.wait_until_healthy()
+    for number in range(21):
+        real.new_tenant(f"many-{number:02}").boot("site-002")
+    tenant = real.new_tenant("short", cores=16)
+    (project,) = real.admin.get("/identity/v3/projects?name=short").json["projects"]
+    tenant.boot("site-001", "c8")
+    body = {"reserve": {"instances": 8, "cores": 8, "ram": 32_768}}
+    real.admin.send("PUT", f"/fleet/v1/quotas/{project['id']}/reserves/site-002", body).expect(200)
+    lower = {"quota_set": {"cores": 8}}
+    real.admin.send("PUT", f"/compute/v2.1/os-quota-sets/{project['id']}", lower).expect(200)
+
+    console.log_in("site-002", **real.lab.cluster["admin"])
+    console.find("nav a")
+    console.go("#group?name=site-002")
+    console.wait_for("tr", "short", "nothing", "not filled")
+    console.click('a[href$="all=1"]')
+    eventually(lambda: sum("many-" in row for row in console.texts("tr td:first-child")) == 21)
+
+    real.lab.cut("site-002")
+    console.go("#quota?project=short")
+    console.wait_for(".live .banner", "Only this site's rights")
+    console.wait_for("tr", "site-002", "not filled")
 
 
 def test_its_files_come_with_a_strict_policy_and_no_other_file_is_served(make_fleet):

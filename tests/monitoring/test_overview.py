@@ -190,3 +190,18 @@ def test_quota_shows_every_right_once_and_marks_those_at_a_cut_site(fleet):
     tenant.get(f"{path}?complete=true").expect(503)
     holdings = reply.json["holdings"]
     assert [h["holder"] for h in holdings if h["is_unavailable"]] == ["site-008"]
+
+
+def test_a_cut_site_that_houses_a_regions_node_does_not_call_that_region_down(fleet):
+    admin = fleet.admin.at("site-002")
+    overview(admin)
+    fleet.cut("site-002")
+    fleet.world.run_for(20)
+    overview(admin)
+    fleet.world.run_for(5)
+    seen = overview(admin)
+    assert seen["is_cut_off"]
+    assert {region["state"] for region in seen["regions"]} == {"unreachable"}
+    assert all(site["room"] for site in seen["sites"])
+    (trouble,) = admin.get("/fleet/v1/groups/region-01").expect(200).json["troubles"]
+    assert "may be cut off" in trouble["message"]

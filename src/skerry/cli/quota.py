@@ -14,13 +14,22 @@ from skerry.directory.placement import home_of
 from skerry.directory.procedures import CLAIMANT, Address
 from skerry.models.directory import Project
 from skerry.models.size import Size, spelt_out
-from skerry.monitoring.headroom import Headroom, headroom_at
+from skerry.monitoring.headroom import Forecast, Headroom, headroom_at
 from skerry.monitoring.reserves import Reserves, atlas_of
 from skerry.node.repair.crew import Crew
 from skerry.quota.region import MAX_LIMIT
 
 T = TypeVar("T")
 
+BOUNDS = {
+    "instances": "its instances",
+    "cores": "its cores",
+    "ram": "its RAM",
+    "room": "the hosts' room",
+    "hosts": "no host in service",
+    "flavors": "no flavor to use",
+    "disabled": "a disabled project",
+}
 AMOUNT = click.IntRange(1, MAX_LIMIT)
 project_argument, site_argument = click.argument("project"), click.argument("site")
 
@@ -55,10 +64,8 @@ def if_cut(fleet_dir: Path, as_json: bool, site: str) -> None:
     if as_json:
         echo_json(list(map(spelt_out, rows)))
     elif rows:
-        echo_table(
-            ("project", "could launch", "in use", "reserve"),
-            [(_safe(r.project), *map(_words, (r.idle, r.used, r.reserve))) for r in rows],
-        )
+        columns = ("project", "could launch", "bound by", "idle quota", "in use", "reserve")
+        echo_table(columns, map(_forecast_row, rows))
     else:
         click.echo(f"No project could launch at {site}. `skerry quota reserve` changes that.")
 
@@ -118,6 +125,19 @@ def _with_reserves(fleet_dir: Path, project: str, use: Callable[[Reserves], Awai
         return await use(Reserves(homes, atlas_of(homes), None, project_id or project))
 
     return with_crew(fleet_dir, work)
+
+
+def _forecast_row(row: Headroom) -> list[str | None]:
+    reserve = _words(row.reserve) if row.is_reserve_held else f"{_words(row.reserve)}, not filled"
+    sizes = [_words(row.idle), _words(row.used), reserve]
+    return [_safe(row.project), *_forecast(row.could_launch), *sizes]
+
+
+def _forecast(forecast: Forecast | None) -> tuple[str, str | None]:
+    if forecast is None:
+        return "not known", None
+    servers = f"{forecast.servers} of {_safe(forecast.flavor or '')}"
+    return servers if forecast.servers else "nothing", BOUNDS[forecast.bound_by]
 
 
 def _words(size: Size | None) -> str | None:

@@ -6,7 +6,7 @@ be met only by luck, so it is refused. Specs that only tune a guest go to the hy
 
 import re
 
-from skerry.models.directory import Image
+from skerry.models.directory import Flavor, Image
 from skerry.models.servers import ServerFlavor, Shape
 from skerry.runtime.errors import Invalid
 
@@ -42,6 +42,14 @@ _DEMANDS = tuple(
 
 def check_flavor(flavor_name: str, extra_specs: dict[str, str]) -> None:
     _check(f"Flavor {flavor_name}", extra_specs)
+
+
+def promised(f: Flavor) -> ServerFlavor:
+    """What a server keeps of it. Raises Invalid if it demands what no host can promise."""
+    check_flavor(f.name, f.extra_specs)
+    sizes = f.vcpus, f.ram_mb, f.disk_gb, f.ephemeral_gb, f.swap_mb
+    factor = None if f.rxtx_factor == 1 else f.rxtx_factor
+    return ServerFlavor(f.id, f.name, *sizes, f.extra_specs, factor)
 
 
 def check_image(image: Image) -> None:

@@ -239,11 +239,8 @@ class Compute:
         return replace(launch, public_key=key, image_minimum=minimum)
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
-        f = await _named_in_request(self._directory.flavors.get(caller, flavor_id))
-        demands.check_flavor(f.name, f.extra_specs)
-        sizes = f.vcpus, f.ram_mb, f.disk_gb, f.ephemeral_gb, f.swap_mb
-        factor = None if f.rxtx_factor == 1 else f.rxtx_factor
-        return ServerFlavor(f.id, f.name, *sizes, f.extra_specs, factor)
+        look_up = self._directory.flavors.get(caller, flavor_id)
+        return demands.promised(await _named_in_request(look_up))
 
     async def _image(self, caller: Caller, image_id: str) -> Image:
         image = await _named_in_request(self._directory.images.get(caller, image_id))

@@ -1,22 +1,43 @@
-"""What a site could launch if it were cut now: the idle quota rights that it holds."""
+"""What a site could launch if it were cut now, within its idle rights and its hosts' room."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import islice
+from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
+from skerry.compute.demands import promised
+from skerry.compute.placement import _fitting, suits
 from skerry.directory import Tokens
-from skerry.mapper import Homes, Procedure, Reader
-from skerry.models.directory import Project
+from skerry.mapper import Homes, Procedure, Reader, replace
+from skerry.models.directory import Flavor, Project
+from skerry.models.hosts import Host
 from skerry.models.quota import Rights
+from skerry.models.servers import ServerFlavor
 from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota.rights import read_rights
 from skerry.quota.usage import require
+from skerry.runtime.errors import Invalid
 
 # A page holds up the site's event loop for a few milliseconds.
 ROWS_A_PAGE = 500
+
+MAX_FLAVORS = 64
+
+Bound = Literal["instances", "cores", "ram", "room", "hosts", "flavors", "disabled"]
+_QUOTAS: tuple[Bound, ...] = ("instances", "cores", "ram")
+
+
+class Forecast(Struct, frozen=True):
+    """How many of a project's smallest flavor would launch, if no other project launched."""
+
+    servers: int
+    bound_by: Bound
+    flavor: str | None = None
 
 
 class Headroom(Struct, frozen=True):
@@ -25,6 +46,9 @@ class Headroom(Struct, frozen=True):
     used: Size
     idle: Size
     reserve: Size
+    is_reserve_held: bool = True
+    # None from a site that runs 0.4.0.
+    could_launch: Forecast | None = None
 
 
 class PageAsk(Struct, frozen=True):
@@ -55,9 +79,50 @@ def headrooms(reader: Reader, after: str = "") -> Iterator[Headroom]:
         after = stored.project_id
         if project := reader.get(Project, after):
             rights = read_rights(reader, after)
-            yield Headroom(after, project.name, rights.used, rights.idle, rights.reserve)
+            is_held = (rights.used + rights.idle).covers(rights.reserve)
+            yield Headroom(after, project.name, rights.used, rights.idle, rights.reserve, is_held)
+
+
+class _Forecaster:
+    def __init__(self, reader: Reader) -> None:
+        self._reader, self._hosts = reader, reader.query(Host).all()
+        self._flavors = list(islice(_smallest_first(reader), MAX_FLAVORS))
+        self._room: dict[str, int] = {}
+
+    def of(self, row: Headroom) -> Forecast:
+        """The smallest flavor that launches at all, or else why the smallest does not."""
+        project = self._reader.get(Project, row.project_id)
+        if project is None or not project.enabled:
+            return Forecast(0, "disabled")
+        smallest = None
+        for listed, flavor in self._flavors:
+            if listed.is_public or project.id in listed.access:
+                if (forecast := self._with(flavor, row.idle)).servers:
+                    return forecast
+                smallest = smallest or forecast
+        return smallest or Forecast(0, "flavors")
+
+    def _with(self, flavor: ServerFlavor, idle: Size) -> Forecast:
+        if flavor.id not in self._room:
+            fits = (_fitting(h.free, flavor.shape) for h in self._hosts if suits(h, flavor))
+            self._room[flavor.id] = sum(max(0, count) for count in fits)
+        room = self._room[flavor.id]
+        is_serving = room or any(host.takes_guests for host in self._hosts)
+        bounds: dict[Bound, int] = {"room" if is_serving else "hosts": room}
+        for unit, held, each in zip(_QUOTAS, astuple(idle), astuple(flavor.size), strict=True):
+            bounds[unit] = held // each
+        tightest = min(bounds, key=bounds.__getitem__)
+        return Forecast(bounds[tightest], tightest, flavor.name)
+
+
+def _smallest_first(reader: Reader) -> Iterator[tuple[Flavor, ServerFlavor]]:
+    live = (flavor for flavor in reader.query(Flavor) if not flavor.deleted)
+    for flavor in sorted(live, key=lambda f: (f.vcpus, f.ram_mb, f.disk_gb, f.name)):
+        with suppress(Invalid):
+            yield flavor, promised(flavor)
 
 
 def _page(tokens: Tokens, reader: Reader, ask: PageAsk) -> list[Headroom]:
     require(tokens, reader, ask.token, "admin")
-    return list(islice(headrooms(reader, ask.after_project), ROWS_A_PAGE))
+    forecaster, rows = _Forecaster(reader), headrooms(reader, ask.after_project)
+    return [replace(row, could_launch=forecaster.of(row)) for row in islice(rows, ROWS_A_PAGE)]

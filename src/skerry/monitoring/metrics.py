@@ -137,7 +137,7 @@ class Meter:
         rows = await homes.runtime.long_work.collect("metrics", headrooms(homes.local))
         reserved = [row for row in rows if row.reserve]
         idle = sum((row.idle for row in rows), Size())
-        short = sum(not (row.used + row.idle).covers(row.reserve) for row in reserved)
+        short = sum(not row.is_reserve_held for row in reserved)
         families = [Family("quota_reserves_short", "gauge", [("", {}, short)])]
         for name, unit, scale in UNITS:
             each = [

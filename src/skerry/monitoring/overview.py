@@ -6,6 +6,7 @@ token is good only there, and such a viewer adds nothing to what other viewers a
 """
 
 import asyncio
+import math
 from collections.abc import Iterator
 from functools import partial
 from typing import Literal
@@ -105,6 +106,8 @@ class Overviews:
         self._homes, self._topology, self._listing = homes, homes.topology, listing
         self._sightings = _Sightings(homes)
         self._surveys = Polls[dict[str, Sighting]](homes.runtime, SURVEY_WAIT_S)
+        # A survey may come from a node that has never seen a site which is now silent.
+        self._last_rooms: dict[str, tuple[Room, float]] = {}
         self._summaries = Polls[dict[str, tuple[int | None, int]]](homes.runtime, SURVEY_WAIT_S)
 
     async def overview(self, caller: Caller) -> Overview:
@@ -123,6 +126,7 @@ class Overviews:
 
         def standing(group: Group) -> Standing:
             sighting = own.get(group.name) or _from_survey(group.name, surveys.get(group.region))
+            sighting = self._with_last_room(group.name, sighting)
             if login.is_outlived and group.name != here:
                 return Standing(
                     group.name, group.region, "unknown", [], sighting.room, sighting.age_ms
@@ -139,7 +143,18 @@ class Overviews:
         others = [site.state for site in sites if site.name != here]
         is_cut_off = bool(others) and all(state == "unreachable" for state in others)
         in_regions = [standing(region) for region in topology.regions()]
+        if is_cut_off:
+            in_regions = [_from_a_cut_site(region, here) for region in in_regions]
         return Overview(self._homes.rpc.name, here, is_cut_off, BOUND_MS, in_regions, sites)
+
+    def _with_last_room(self, group: str, sighting: Sighting) -> Sighting:
+        now_ms = self._homes.runtime.clock.monotonic() * 1000
+        room, seen_ms = self._last_rooms.get(group, (None, -math.inf))
+        if sighting.room and sighting.age_ms is not None and now_ms - sighting.age_ms > seen_ms:
+            self._last_rooms[group] = sighting.room, now_ms - sighting.age_ms
+        elif room and sighting.fault:
+            return replace(sighting, room=room, age_ms=math.ceil(now_ms - seen_ms))
+        return sighting
 
     async def _regions(self, caller: Caller) -> dict[str, Latest[dict[str, Sighting]]]:
         regions = [region.name for region in self._topology.regions()]
@@ -172,6 +187,18 @@ def host_troubles(site: str, room: Room | None) -> Iterator[Trouble]:
     for state, count in (("down", room.hosts_down), ("fenced", room.hosts_fenced)):
         if count:
             yield Trouble("warning", state, site, f"{count} of its {room.hosts} hosts are {state}.")
+
+
+def seen_only_here(region: str, site: str) -> Trouble:
+    message = f"It answers only at {site}, which may be cut off from its other nodes."
+    return Trouble("critical", "unreachable", region, message)
+
+
+def _from_a_cut_site(region: Standing, site: str) -> Standing:
+    """Its node at this site has lost the others, which says nothing about them."""
+    if region.state != "down":
+        return region
+    return replace(region, state="unreachable", troubles=[seen_only_here(region.name, site)])
 
 
 def _is_in(group: Group, region: str) -> bool:

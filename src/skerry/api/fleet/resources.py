@@ -12,7 +12,13 @@ from skerry.models.hosts import Host
 from skerry.models.servers import Shape
 from skerry.monitoring.audit.search import Search, search_groups
 from skerry.monitoring.health import health_of
-from skerry.monitoring.overview import GROUP_TIMEOUT_S, Overviews, Standing, host_troubles
+from skerry.monitoring.overview import (
+    GROUP_TIMEOUT_S,
+    Overviews,
+    Standing,
+    host_troubles,
+    seen_only_here,
+)
 from skerry.monitoring.reports import Ask, NodeReport, Room, ask_group
 from skerry.monitoring.troubles import group_troubles
 from skerry.net.topology import Group
@@ -49,13 +55,14 @@ class FleetRoutes:
         sites = {member.name: member.site for member in group.members}
         replicas = [_replica(name, sites.get(name), node) for name, node in report.members.items()]
         body = {"name": group.name, "kind": group.kind, "region": group.region}
+        troubles = [*group_troubles(group.name, report), *host_troubles(group.name, report.room)]
+        here = {self._homes.site}
+        if not report.has_leader and set(map(sites.get, report.heard)) == here != {*sites.values()}:
+            troubles = [seen_only_here(group.name, self._homes.site)]
         return json_response(
             {
                 **body,
-                "troubles": [
-                    *group_troubles(group.name, report),
-                    *host_troubles(group.name, report.room),
-                ],
+                "troubles": troubles,
                 "replicas": replicas,
                 "room": _room(report.room),
                 "hosts": [_host(host) for host in report.hosts],

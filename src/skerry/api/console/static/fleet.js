@@ -117,7 +117,7 @@ function regionPanel(fleet, region, isDense) {
   return panel(
     [
       link(region.name, "group", { name: region.name }),
-      badge(region.state),
+      badge(fleet.is_cut_off && region.state === "unreachable" ? "unseen" : region.state),
       span("note", counts.join(", ")),
     ],
     div("tiles", sites.map((site) => tile(fleet, site, isDense))),

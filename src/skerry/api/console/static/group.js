@@ -11,27 +11,43 @@ const CHANGES_SHOWN = 12;
 
 const gib = (mb) => Math.round(mb / 1024);
 
-export async function groupPage({ name = "" }) {
+export async function groupPage({ name = "", all }) {
   const path = `/fleet/v1/groups/${encodeURIComponent(name)}`;
   const servers = link("Servers there", "servers", { site: name });
   const load = async () => {
-    const [group, audit] = await Promise.all([
-      get(path),
-      get(`${path}/audit`, { limit: CHANGES_SHOWN }),
-    ]);
+    let group, audit;
+    try {
+      [group, audit] = await Promise.all([
+        get(path),
+        get(`${path}/audit`, { limit: CHANGES_SHOWN }),
+      ]);
+    } catch (error) {
+      return lastSeen(name, error);
+    }
     servers.hidden = group.kind !== "site";
-    const headroom = group.room && (await get(`${path}/if-cut`).catch(() => null));
-    return draw(group, audit, headroom);
+    const forecast = group.room && (await get(`${path}/if-cut`).then(
+      ({ projects }) => ifCut(projects, name, Boolean(all)),
+      (error) => panel("If it is cut now", el("p", { className: "note" }, error.message)),
+    ));
+    return draw(group, audit, forecast);
   };
   // The link stays when the site does not answer, as the index still lists its servers.
   return { fixed: [div("title", el("h1", {}, name), servers)], load };
 }
 
-function draw(group, audit, headroom) {
+// A silent site's figures, as the fleet page has them.
+async function lastSeen(name, error) {
+  const site = error.status === 503 && (await get("/fleet/v1")).sites.find((s) => s.name === name);
+  if (!site?.room) throw error;
+  const when = `These are its figures of ${age(site.report_age_ms)} ago.`;
+  return [div("banner warning", `${error.message} ${when}`), figures(site)];
+}
+
+function draw(group, audit, forecast) {
   return [
     group.room && figures(group),
     group.troubles.length > 0 && panel("Needs attention", troubleTable(group.troubles)),
-    headroom && ifCut(headroom.projects),
+    forecast,
     panel("Replicas", replicas(group.replicas)),
     group.room && panel("Hosts", hosts(group.hosts)),
     panel(

@@ -9,6 +9,15 @@ import { get, projectNames, session } from "./session.js";
 const UNITS = { cores: "Cores", instances: "Servers", ram_mb: "Memory, MiB" };
 const UNLIMITED = -1;
 const PROJECTS_SHOWN = 20;
+const BOUNDS = {
+  instances: "its servers",
+  cores: "its cores",
+  ram: "its memory",
+  room: "the hosts' room",
+  hosts: "no host in service",
+  flavors: "no flavor to use",
+  disabled: "a disabled project",
+};
 
 export async function quotaPage({ project = session().project.name }) {
   const names = await projectNames();
@@ -30,7 +39,7 @@ function draw(quota) {
         "banner warning",
         `Only this site's rights are shown. The limit was last known to be ${limit}. ${quota.fault}`,
       ),
-      panel("Holders", holders(quota.holdings, "This site holds no rights.")),
+      panel("Holders", holders(quota.holdings, "This site holds no rights.", false)),
     ];
   }
   const isPending = Object.keys(UNITS).some((unit) => quota.limit[unit] !== quota.enforced[unit]);
@@ -42,7 +51,7 @@ function draw(quota) {
       div("banner warning", `The use at ${names} is not known, and may be more than is shown.`),
     isPending && div("banner warning", `A lowered limit is not enforced until ${awaited} answers.`),
     div("units", Object.keys(UNITS).map((unit) => shares(quota, unit))),
-    panel("Holders", holders(quota.holdings, "The ledger has all the rights.")),
+    panel("Holders", holders(quota.holdings, "The ledger has all the rights.", true)),
   ];
 }
 
@@ -65,7 +74,7 @@ function shares({ limit, unassigned, unaccounted, holdings }, unit) {
   );
 }
 
-function holders(holdings, whenEmpty) {
+function holders(holdings, whenEmpty, hasLedger) {
   const held = ({ used, idle }) => used.cores + idle.cores;
   const most = Math.max(...holdings.map(held));
   const ordered = holdings.toSorted(
@@ -81,34 +90,50 @@ function holders(holdings, whenEmpty) {
       ],
       bar([isSilent ? "stranded" : "used", used.cores / most], ["idle", idle.cores / most]),
       amount(used),
-      ageMs === 0 ? amount(idle, "nothing") : null,
-      amount(reserve),
+      ageMs === 0 ? amount(idle, "none") : "not known",
+      ageMs === 0 || hasLedger ? reserveAt(holding) : "not known",
     ];
   });
-  const headings = ["Holder", "Cores held", "In use", "Could launch if cut now", "Reserve"];
+  const headings = ["Holder", "Cores held", "In use", "Idle quota", "Reserve"];
   return table(headings, rows, whenEmpty);
 }
 
-// What each project could launch at one site.
-export function ifCut(projects) {
+function reserveAt({ reserve, used, idle, age_ms: ageMs }) {
+  const isShort = Object.keys(UNITS).some((unit) => used[unit] + idle[unit] < reserve[unit]);
+  if (!amount(reserve)) return "none";
+  if (ageMs !== 0) return [amount(reserve), span("note", " not known to be filled")];
+  return [amount(reserve), isShort && span("late", " not filled")];
+}
+
+// What each project could launch at one site, if no other did.
+export function ifCut(projects, site, showsAll) {
+  const servers = (row) => row.could_launch?.servers ?? 0;
   const rows = projects
-    .toSorted((a, b) => b.reserve.cores - a.reserve.cores || b.idle.cores - a.idle.cores)
-    .slice(0, PROJECTS_SHOWN)
-    .map(({ project, used, idle, reserve }) => [
-      link(project, "quota", { project }),
-      amount(idle, "nothing"),
-      amount(used),
-      amount(reserve),
+    .toSorted((a, b) => b.reserve.cores - a.reserve.cores || servers(b) - servers(a))
+    .slice(0, showsAll ? undefined : PROJECTS_SHOWN)
+    .map((row) => [
+      link(row.project, "quota", { project: row.project }),
+      launches(row.could_launch),
+      BOUNDS[row.could_launch?.bound_by],
+      amount(row.idle, "none"),
+      amount(row.used),
+      reserveAt({ ...row, age_ms: 0 }),
     ]);
-  const more = projects.length - rows.length;
+  const headings = ["Project", "Could launch", "Bound by", "Idle quota", "In use", "Reserve"];
+  const all = link(`Show all ${projects.length}`, "group", { name: site, all: "1" });
   return panel(
-    ["If it is cut now", span("note", "only a reserve is sure to stay")],
-    table(["Project", "Could launch", "In use", "Reserve"], rows, "No project could launch here."),
-    more > 0 && el("p", { className: "note" }, `${counted(more, "more project")} with less.`),
+    ["If it is cut now", span("note", "each project by itself; only a reserve is sure to stay")],
+    table(headings, rows, "No project could launch here."),
+    rows.length < projects.length && el("p", {}, all),
   );
 }
 
+function launches(forecast) {
+  if (!forecast) return "not known";
+  return forecast.servers ? `${number(forecast.servers)} of ${forecast.flavor}` : "nothing";
+}
+
 function amount({ instances, cores, ram_mb: ramMb }, whenNone = null) {
-  if (!(instances && cores && ramMb)) return whenNone;
+  if (!(instances || cores || ramMb)) return whenNone;
   return `${counted(instances, "server")}, ${counted(cores, "core")}, ${number(ramMb)} MiB`;
 }

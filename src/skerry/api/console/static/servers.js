@@ -8,6 +8,8 @@ import { get, projectNames, session } from "./session.js";
 
 const PAGE_ROWS = 100;
 const MAX_SITES_NAMED = 6;
+// A pattern's length and cost are limited, so the rest of a long name is compared here.
+const MAX_CHARS_SENT = 40;
 const STATUSES = ["ACTIVE", "BUILD", "ERROR", "SHUTOFF", "PAUSED", "SUSPENDED", "VERIFY_RESIZE"];
 const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 const ADDRESS = /^\d+(\.\d+){3}$/;
@@ -44,12 +46,19 @@ export async function serversPage(wanted) {
 
 // Any text may be a name, whatever else it looks like.
 async function find(text, query) {
-  const searches = [listing({ ...query, name: text && `(?i)${literally(text)}` })];
-  if (PART_OF_ADDRESS.test(text)) {
+  const searches = [byName(text, query)];
+  if (PART_OF_ADDRESS.test(text) && text.length <= MAX_CHARS_SENT) {
     searches.push(listing({ ...query, ip: `^${literally(text)}${ADDRESS.test(text) ? "$" : ""}` }));
   }
   if (UUID.test(text) && !query.marker) searches.push(byId(text.toLowerCase(), query));
   return merged(await Promise.allSettled(searches));
+}
+
+async function byName(text, query) {
+  const start = [...text].slice(0, MAX_CHARS_SENT).join("");
+  const page = await listing({ ...query, name: text && `(?i)${literally(start)}` });
+  const holdsAll = ({ name }) => start === text || name.toLowerCase().includes(text.toLowerCase());
+  return { ...page, servers: page.servers.filter(holdsAll) };
 }
 
 async function listing(query) {
