@@ -100,6 +100,8 @@ RIGHTS = {
     "quota.read_site": NODES | OPERATOR | USER,
     "quota.read_ledger": NODES | OPERATOR | USER,
     # These check the user's password or credential themselves.
+    "directory.open": SITES,
+    "directory.knows_open": SITES,
     "directory.countersign": NODES,
     "directory.change_password": NODES,
     # Reading the directory, and a site's health and size.

@@ -27,18 +27,18 @@ def kill_as_it_is_paid(fleet, tenant, site, kind, monkeypatch):
 
     with monkeypatch.context() as patch:
         patch.setattr(Runner, "_hear", lose)
-        tenant.at(leader).begin_launch(8, site)
+        tenant.at(leader).begin_launch(1, site, min_count=10, max_count=10)
         fleet.world.run_until(lambda: lost, what="a payment")
         leader.kill()
         fleet.world.run_for(2)
     leader.start()
     fleet.world.run_for(10)
-    assert usage(tenant, OTHER).unaccounted.cores > 0
+    assert usage(tenant, OTHER).unaccounted.cores == 10
 
 
 @pytest.mark.parametrize("launched_at", [FAR, NEAR, OTHER], ids=["payee", "payer", "third"])
 def test_a_lost_payment_is_found_while_a_former_holder_is_cut(fleet, monkeypatch, launched_at):
-    tenant = fleet.new_tenant("web", instances=11, cores=11)
+    tenant = fleet.new_tenant("web", instances=11, cores=11, ram=11 * 1024)
     remove(tenant, fill(tenant, IDLE))
     servers = fill(tenant, NEAR)
     assert idle_cores(tenant, IDLE) == 0
