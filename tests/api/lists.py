@@ -41,7 +41,9 @@ class Listing:
             page = self.client.get(url).expect(200).json
             assert len(page[self.member]) <= 2 and len(seen) <= len(markers), url
             seen += map(self.marker_of, page[self.member])
-            url = self._next(page)
+            # With no link, openstacksdk asks again after the last row, until a page is empty.
+            last = page[self.member] and f"{self.url}&limit=2&marker={quote(str(seen[-1]))}"
+            url = self._next(page) or last
         assert seen == markers, self.url
 
     def check_order(self, value_of: Callable[[Row], Any], is_descending: bool) -> None:
@@ -68,8 +70,8 @@ class Listing:
 
     def _next(self, page: Row) -> str | None:
         """Nova's, Keystone's or Glance's link."""
-        links = [link["href"] for link in page.get(f"{self.member}_links", ())]
-        link = links[0] if links else page.get("links", page).get("next")
+        links = page.get(f"{self.member}_links") or page.get("links") or page
+        link = links[0]["href"] if isinstance(links, list) else links.get("next")
         if not link:
             return None
         return f"{urlsplit(self.url).path}?{urlsplit(link).query}"

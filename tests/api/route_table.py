@@ -139,6 +139,10 @@ CASES = [
     _compute("reader", 200, "GET", "/images", microversion="2.35"),
     _compute("reader", 200, "GET", "/images/detail", microversion="2.35"),
     _compute("reader", 200, "GET", "/images/{own_image}", microversion="2.35", stranger=404),
+    *(
+        _compute("reader", 200, "GET", path, microversion="2.38", stranger=404)
+        for path in ("/images/{own_image}/metadata", "/images/{own_image}/metadata/key")
+    ),
     _compute("reader", 200, "GET", "/flavors"),
     _compute("reader", 200, "GET", "/flavors/detail"),
     _compute("admin", 200, "POST", "/flavors", {"flavor": _NEW_FLAVOR}),
@@ -209,9 +213,8 @@ CASES = [
     Case("reader", 200, "GET", NETWORK + "/networks/{network}"),
     Case("reader", 200, "GET", NETWORK + "/subnets/{subnet}"),
     Case("reader", 200, "GET", NETWORK + "/ports/{port}", stranger=404),
-    Case("reader", 200, "GET", NETWORK + "/security-groups/{security_group}",
-         stranger=404, admin=404),
-    Case("reader", 200, "GET", NETWORK + "/security-group-rules/{rule}", stranger=404, admin=404),
+    Case("reader", 200, "GET", NETWORK + "/security-groups/{security_group}", stranger=404),
+    Case("reader", 200, "GET", NETWORK + "/security-group-rules/{rule}", stranger=404),
     *(
         Case("reader", 404, "GET", f"{NETWORK}/{empty}/any")
         for empty in ("floatingips", "routers", "extensions", "availability_zones")
@@ -241,6 +244,10 @@ CASES = [
     _identity("admin", 204, "DELETE", "/projects/{spare_project}"),
     _identity("reader", 200, "GET", "/projects/{project}/tags", stranger=403),
     _identity("admin", 200, "PUT", "/projects/{project}/tags", {"tags": ["a"]}),
+    _identity("admin", 204, "DELETE", "/projects/{spare_project}/tags"),
+    _identity("reader", 404, "GET", "/projects/{project}/tags/absent", stranger=403),
+    _identity("admin", 201, "PUT", "/projects/{spare_project}/tags/new"),
+    _identity("admin", 204, "DELETE", "/projects/{spare_project}/tags/tag"),
     _identity("admin", 200, "GET", "/users"),
     _identity("admin", 201, "POST", "/users", {"user": {"name": "n-{label}", "password": "pw"}}),
     _identity("member", 200, "GET", "/users/{user}", stranger=403),
@@ -249,7 +256,6 @@ CASES = [
     _identity("anyone", 204, "POST", "/users/{spare_user}/password",
               {"user": {"original_password": PASSWORD, "password": "new"}}),
     _identity("member", 200, "GET", "/users/{user}/projects", stranger=403),
-    _identity("reader", 400, "GET", "/users/{user}/groups"),
     _identity("admin", 200, "GET", _GRANTS),
     _identity("admin", 204, "GET", _GRANTS + "/reader"),
     _identity("admin", 204, "PUT", _GRANTS + "/admin"),
@@ -275,13 +281,20 @@ CASES = [
         _identity("reader", 400, method, f"/{absent}")
         for absent in (
             "groups", "credentials", "policies", "limits", "registered_limits", "role_inferences",
-            "OS-TRUST/trusts",
+            "OS-TRUST/trusts", "roles/member/implies", "users/{user}/groups",
+            "users/{user}/access_rules", "users/{user}/credentials/OS-EC2",
+            "projects/{project}/groups/any/roles", "domains/default/users/{user}/roles",
+            "system/users/{user}/roles",
         )
         for method in ("GET", "POST")
     ),
     Case("anyone", 300, "GET", "/image"),
     Case("anyone", 200, "GET", "/image/versions"),
-    Case("reader", 200, "GET", "/image/v2/schemas/image"),
+    *(
+        Case("reader", 200, "GET", f"/image/v2/schemas/{name}")
+        for name in ("image", "images", "member", "members")
+    ),
+    Case("reader", 200, "GET", "/image/v2/info/import"),
     Case("reader", 200, "GET", "/image/v2/images"),
     Case("member", 201, "POST", "/image/v2/images", {"name": "a", "min_ram": 1, "tags": ["a"]}),
     Case("admin", 201, "POST", "/image/v2/images", {"name": "a", "visibility": "public"}),
@@ -292,11 +305,11 @@ CASES = [
     _image("member", 204, "DELETE", "/tags/tag"),
     _image("member", 204, "POST", "/actions/deactivate"),
     _image("member", 204, "POST", "/actions/reactivate"),
-    _image("reader", 400, "GET", "/file"),
+    Case("reader", 400, "GET", "/image/v2/images/{own_image}/file", stranger=404),
     _image("member", 204, "PUT", "/file"),
     _image("member", 400, "PUT", "/stage"),
     _image("member", 400, "POST", "/import"),
-    _image("reader", 400, "GET", "/members"),
+    _image("reader", 403, "GET", "/members"),
     _image("member", 400, "POST", "/members"),
     Case("anyone", 200, "GET", "/healthz"),
     Case("anyone", 200, "GET", "/console"),

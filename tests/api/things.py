@@ -92,7 +92,7 @@ class Things:
 
     @cached_property
     def spare_project(self) -> str:
-        body = {"project": {"name": f"p-{self.label}"}}
+        body = {"project": {"name": f"p-{self.label}", "tags": ["tag"]}}
         return self._admin.post(f"{IDENTITY}/projects", body).json["project"]["id"]
 
     @cached_property
@@ -115,7 +115,7 @@ class Things:
 
     @cached_property
     def own_image(self) -> str:
-        body = {"name": "own", "visibility": "private", "tags": ["tag"]}
+        body = {"name": "own", "visibility": "private", "tags": ["tag"], "key": "value"}
         return self._owner.post("/image/v2/images", body).expect(201).json["id"]
 
     def _first(self, collection: str) -> str:

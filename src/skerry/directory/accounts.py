@@ -31,6 +31,10 @@ class Accounts:
     async def named(self, kind: type[Account], name: str) -> Account | None:
         return await self._copy.find_named(kind, name)
 
+    def is_known(self, kind: type[Account], name: str) -> bool:
+        """By this site's copy alone."""
+        return self._copy.named(kind, name) is not None
+
     def all(self, kind: type[Account], after_id: str) -> Iterator[Account]:
         """By id, so that one that is renamed during a pause still comes exactly once."""
         return resumable(self._homes.local.query(kind).where(id__gt=after_id))

@@ -10,6 +10,7 @@ from skerry.directory.placement import HEX_ID, UUID_ID, hex_id_beside, home_of, 
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import ApplicationCredential, KeyPair, Role, ServerGroup
+from skerry.runtime.errors import Invalid
 
 
 class KeyPairs:
@@ -47,14 +48,19 @@ class ServerGroups:
         group = await self._copy.find(ServerGroup, group_id) if is_id else None
         return _seen_by(caller, group, group_id)
 
-    async def newest(self, caller: Caller, all_projects: bool, count: int) -> list[ServerGroup]:
+    async def newest(
+        self, caller: Caller, all_projects: bool, count: int, marker: str | None = None
+    ) -> list[ServerGroup]:
         caller.require("reader", caller.project_id)
-        groups = self._homes.local.query(ServerGroup)
+        groups, last = self._homes.local.query(ServerGroup), None
+        if marker is not None:
+            last = self._homes.local.get(ServerGroup, marker)
+            if last is None or not caller.has("reader", last.project_id):
+                raise Invalid(f"The marker {marker} is not a server group that you can see.")
         if not (all_projects and caller.is_admin):
             groups = groups.where(project_id=caller.project_id)
-        return await self._homes.runtime.long_work.sorted(
-            caller.project_id, resumable(groups), lambda group: (-group.created_at, group.id), count
-        )
+        later = (g if last is None or _place(g) > _place(last) else None for g in resumable(groups))
+        return await self._homes.runtime.long_work.sorted(caller.project_id, later, _place, count)
 
     def of_project(self, caller: Caller, project_id: str) -> list[ServerGroup]:
         caller.require("reader", project_id)
@@ -128,6 +134,10 @@ class Credentials:
 
     def _of(self, user_id: str) -> list[ApplicationCredential]:
         return self._homes.local.query(ApplicationCredential).where(user_id=user_id).all()
+
+
+def _place(group: ServerGroup) -> tuple[int, str]:
+    return -group.created_at, group.id
 
 
 def _seen_by(caller: Caller, group: ServerGroup | None, group_id: str) -> ServerGroup:

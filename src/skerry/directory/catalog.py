@@ -94,11 +94,11 @@ class Images:
         place_of: Callable[[Image], tuple[Any, ...]],
         marker: str | None,
         size: int,
-        with_community: bool = True,
+        with_community: bool = False,
     ) -> list[Image]:
         """The first wanted ones after the marker, of those that the caller may see.
 
-        Without `with_community`, a tenant gets no community image of another project.
+        Without `with_community`, even an admin gets no community image of another project.
         """
         local, after = self._homes.local, None
         if marker is not None:
@@ -114,6 +114,9 @@ class Images:
 
         def on_page(image: Image) -> Image | None:
             if image.id in seen or not (_may_see(caller, image) and is_wanted(image)):
+                return None
+            is_own = image.owner == caller.project_id
+            if image.visibility == "community" and not (is_own or with_community):
                 return None
             seen.add(image.id)
             return image if after is None or place_of(image) > after else None

@@ -1,6 +1,7 @@
 """Flavors, their access lists and their extra specs."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from operator import attrgetter
 from typing import Annotated, Any, Literal
 from urllib.parse import quote
@@ -214,7 +215,12 @@ async def _list(call: Call, render: Callable[[Call, Flavor], dict[str, Any]]) ->
             flavors = [f for f in flavors if f.is_public or caller.project_id in f.access]
         else:
             flavors = [flavor for flavor in flavors if not flavor.is_public]
-    flavors.sort(key=attrgetter(_SORT_KEYS[filters.sort_key]), reverse=filters.sort_dir == "desc")
+    if filters.marker is not None and all(flavor.id != filters.marker for flavor in flavors):
+        # One that was deleted meanwhile, or that a filter drops, still has its place in the order.
+        with suppress(NotFound):
+            flavors.append(await call.services.directory.flavors.show(caller, filters.marker))
+    order = attrgetter(_SORT_KEYS[filters.sort_key], "id")
+    flavors.sort(key=order, reverse=filters.sort_dir == "desc")
     page, links = page_of(call.request, filters, flavors, attrgetter("id"), "flavors_links")
     return json_response({"flavors": [render(call, flavor) for flavor in page]} | links)
 

@@ -1,8 +1,10 @@
 """A server's action history."""
 
+import uuid
 from typing import Any
 
 from msgspec import UNSET, UnsetType, field
+from msgspec.structs import replace
 
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Text, query, show_exact_time, time_window_ms
@@ -46,7 +48,15 @@ async def show_action(call: Call) -> Response:
 
 
 async def _history(call: Call) -> list[PastAction]:
-    return await call.services.compute.history(call.request.caller, call.request.params["id"])
+    server_id = call.request.params["id"]
+    actions = await call.services.compute.history(call.request.caller, server_id)
+    return [each if each.request_id else _with_id(each, server_id) for each in actions]
+
+
+def _with_id(action: PastAction, server_id: str) -> PastAction:
+    """A drain or a timer has no request, but clients fetch an action and page by its id."""
+    derived = uuid.uuid5(uuid.UUID(server_id), f"{action.action} {action.started_at}")
+    return replace(action, request_id=f"req-{derived}")
 
 
 def _render(call: Call, action: PastAction) -> dict[str, Any]:

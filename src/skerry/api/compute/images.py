@@ -15,8 +15,10 @@ from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.models.directory import Image
+from skerry.runtime.errors import NotFound
 
 LAST_VERSION = 35
+LAST_WITH_METADATA = 38
 
 
 class _Filters(Paged):
@@ -31,6 +33,9 @@ def add_routes(routes: ComputeRoutes) -> None:
     routes.add("GET", "/images", list_brief, Access.READER, until=LAST_VERSION, takes=None)
     routes.add("GET", "/images/detail", list_detail, Access.READER, until=LAST_VERSION, takes=None)
     routes.add("GET", "/images/{image}", show, Access.READER, until=LAST_VERSION)
+    metadata = "/images/{image}/metadata"
+    routes.add("GET", metadata, list_metadata, Access.READER, until=LAST_WITH_METADATA)
+    routes.add("GET", metadata + "/{key}", show_item, Access.READER, until=LAST_WITH_METADATA)
 
 
 async def list_brief(call: Call) -> Response:
@@ -42,9 +47,23 @@ async def list_detail(call: Call) -> Response:
 
 
 async def show(call: Call) -> Response:
+    return json_response({"image": _detail(call, await _fetch(call))})
+
+
+async def list_metadata(call: Call) -> Response:
+    return json_response({"metadata": (await _fetch(call)).properties})
+
+
+async def show_item(call: Call) -> Response:
+    properties, key = (await _fetch(call)).properties, call.request.params["key"]
+    if key not in properties:
+        raise NotFound(f"The image has no metadata item {key[:255]!r}.")
+    return json_response({"meta": {key: properties[key]}})
+
+
+async def _fetch(call: Call) -> Image:
     request = call.request
-    image = await call.services.directory.images.get(request.caller, request.params["image"])
-    return json_response({"image": _detail(call, image)})
+    return await call.services.directory.images.get(request.caller, request.params["image"])
 
 
 async def _list(call: Call, render: Callable[[Call, Image], dict[str, Any]]) -> Response:

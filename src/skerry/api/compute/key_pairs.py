@@ -41,8 +41,7 @@ def add_routes(routes: ComputeRoutes) -> None:
 async def list_key_pairs(call: Call) -> Response:
     filters = query(call.request, _Filters)
     key_pairs = call.services.directory.key_pairs.all(call.request.caller, _user_id(call))
-    if call.request.args.keys() - {"user_id"}:
-        call.needs(35, "Paging key pairs")
+    # Nova pages from 2.35, but openstacksdk sends its limit at 2.10, and then a marker.
     page, links = page_of(call.request, filters, key_pairs, attrgetter("name"), "keypairs_links")
     return json_response({"keypairs": [{"keypair": _render(call, each)} for each in page]} | links)
 

@@ -8,8 +8,9 @@ from msgspec import UNSET, UnsetType
 
 from skerry.api.compute.ages import AGE_PARAMETERS, aged_response, fleet_for
 from skerry.api.compute.calls import Call, ComputeRoutes
-from skerry.api.compute.fields import Count, Fields, Name, Numeral, Text, number, query, switch
+from skerry.api.compute.fields import Count, Fields, Key, Name, Numeral, Text, number, query, switch
 from skerry.api.messages import Response, json_response
+from skerry.api.network.selection import next_link
 from skerry.api.routing import Access
 from skerry.mapper.fleet import FleetReader
 from skerry.mapper.selection import MAX_PAGE_ROWS
@@ -41,6 +42,8 @@ class _Filters(Fields):
     all_projects: Text | None = None
     limit: Count = MAX_PAGE_ROWS
     offset: Count = 0
+    # Nova has none, but openstacksdk sends one after every page that had a limit.
+    marker: Key | None = None
     freshness: Text | None = None
     complete: Text | None = None
 
@@ -60,13 +63,19 @@ async def list_groups(call: Call) -> Response:
     all_projects = switch(filters.all_projects, "all_projects")
     if all_projects:
         caller.require("admin")
-    end = filters.offset + min(filters.limit or MAX_PAGE_ROWS, MAX_PAGE_ROWS)
-    newest = await call.services.directory.server_groups.newest(caller, all_projects, end)
-    groups = newest[filters.offset :]
+    # The first page's offset is repeated beside each marker.
+    start = filters.offset if filters.marker is None else 0
+    end = start + min(filters.limit or MAX_PAGE_ROWS, MAX_PAGE_ROWS)
+    directory = call.services.directory.server_groups
+    newest = await directory.newest(caller, all_projects, end + 1, filters.marker)
+    groups, links = newest[start:end], {}
+    # Nova has no link, but a page that ends sooner than was asked for must not pass for the last.
+    if len(newest) > end and len(groups) == MAX_PAGE_ROWS:
+        links = {"server_groups_links": next_link(call.request, groups[-1].id)}
     rows, freshness = await fleet_for(call.services, call.request).answer(
         partial(_rows, call, groups)
     )
-    return aged_response(call.request, {"server_groups": rows}, freshness)
+    return aged_response(call.request, {"server_groups": rows} | links, freshness)
 
 
 async def create(call: Call) -> Response:

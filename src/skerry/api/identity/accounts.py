@@ -1,13 +1,13 @@
 """Projects and users."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from skerry.api.compute.fields import convert
 from skerry.api.identity import long_lists, views
-from skerry.api.identity.fixed import refusal
 from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import DOMAIN, V3, Json
 from skerry.api.messages import Request, Response, json_response
@@ -17,10 +17,10 @@ from skerry.directory.accounts import Account
 from skerry.mapper import replace
 from skerry.models.directory import LongText, Name, Project, Tags, Text, User
 from skerry.runtime import Runtime
-from skerry.runtime.errors import Invalid
+from skerry.runtime.errors import Invalid, NotFound
 
 _ACCOUNT_FILTERS = ("name", "enabled", "domain_id", *long_lists.PAGING)
-_PROJECT_FILTERS = (*_ACCOUNT_FILTERS, "parent_id", "is_domain", "tags", "tags-any")
+_PROJECT_FILTERS = (*_ACCOUNT_FILTERS, "parent_id", "is_domain", *views.TAG_FILTERS)
 
 
 class _Fields(msgspec.Struct, forbid_unknown_fields=True):
@@ -90,6 +90,10 @@ class AccountRoutes:
             ("DELETE", "projects/{id}", self._delete_project, Access.ADMIN),
             ("GET", "projects/{id}/tags", self._show_tags, Access.TOKEN),
             ("PUT", "projects/{id}/tags", self._set_tags, Access.ADMIN),
+            ("DELETE", "projects/{id}/tags", self._clear_tags, Access.ADMIN),
+            ("GET", "projects/{id}/tags/{tag}", self._check_tag, Access.TOKEN),
+            ("PUT", "projects/{id}/tags/{tag}", self._add_tag, Access.ADMIN),
+            ("DELETE", "projects/{id}/tags/{tag}", self._remove_tag, Access.ADMIN),
             ("GET", "users", self._list_users, Access.TOKEN),
             ("POST", "users", self._create_user, Access.ADMIN),
             ("GET", "users/{id}", self._show_user, Access.TOKEN),
@@ -97,12 +101,15 @@ class AccountRoutes:
             ("DELETE", "users/{id}", self._delete_user, Access.ADMIN),
             ("POST", "users/{id}/password", self._change_password, Access.PUBLIC),
             ("GET", "users/{id}/projects", self._projects_of_user, Access.TOKEN),
-            ("GET", "users/{id}/groups", refusal("user groups"), Access.TOKEN),
         ):
             routes.add(method, f"{V3}/{path}", handler, access)
 
     async def _list_projects(self, request: Request) -> Response:
         wanted = views.filters(request, _PROJECT_FILTERS)
+        if views.is_true(wanted.get("is_domain", "false")):
+            request.caller.require("admin")
+            rows = _rows([views.domain_as_project(request)], wanted)
+            return await long_lists.answer(self._runtime, request, "projects", rows)
         projects = await self._candidates(request, Project, wanted)
         return await _projects(self._runtime, request, projects, wanted)
 
@@ -121,6 +128,10 @@ class AccountRoutes:
 
     async def _show_project(self, request: Request) -> Response:
         views.take_no_query(request)
+        is_domain = request.params["id"] == DOMAIN["id"] and request.caller.is_admin
+        # Clients try a name as an id first, and must not be given the domain for a project.
+        if is_domain and not self._accounts.is_known(Project, DOMAIN["id"]):
+            return json_response({"project": views.domain_as_project(request)})
         return json_response({"project": views.project(request, await self._project(request))})
 
     async def _update_project(self, request: Request) -> Response:
@@ -136,16 +147,39 @@ class AccountRoutes:
         return json_response({"tags": (await self._project(request)).tags})
 
     async def _set_tags(self, request: Request) -> Response:
-        project = await self._update(request, Project, {"tags": request.json(_TagsBody).tags})
-        return json_response({"tags": project.tags})
+        tags = _checked_tags(request.json(_TagsBody).tags)
+        return json_response({"tags": (await self._update(request, Project, {"tags": tags})).tags})
+
+    async def _clear_tags(self, request: Request) -> Response:
+        await self._update(request, Project, {"tags": ()})
+        return Response(204)
+
+    async def _check_tag(self, request: Request) -> Response:
+        views.take_no_query(request)
+        _require_tag(await self._project(request), request.params["tag"])
+        return Response(204)
+
+    async def _add_tag(self, request: Request) -> Response:
+        (tag,) = _checked_tags([request.params["tag"]])
+
+        def add(old: Project) -> Project:
+            return replace(old, tags=convert(tuple(dict.fromkeys((*old.tags, tag))), Tags, "tags"))
+
+        await self._accounts.update(request.caller, Project, request.params["id"], add)
+        return Response(201, headers={"Location": request.base_url + request.path})
+
+    async def _remove_tag(self, request: Request) -> Response:
+        def remove(old: Project) -> Project:
+            _require_tag(old, tag := request.params["tag"])
+            return replace(old, tags=tuple(each for each in old.tags if each != tag))
+
+        await self._accounts.update(request.caller, Project, request.params["id"], remove)
+        return Response(204)
 
     async def _list_users(self, request: Request) -> Response:
         wanted = views.filters(request, _ACCOUNT_FILTERS)
         users = await self._candidates(request, User, wanted)
-        rows = (
-            Row.of(user.id, views.user(request, user), user.name) if _passes(user, wanted) else None
-            for user in users
-        )
+        rows = _rows((views.user(request, user) for user in users), wanted)
         return await long_lists.answer(self._runtime, request, "users", rows)
 
     async def _create_user(self, request: Request) -> Response:
@@ -216,7 +250,20 @@ def _project_fields(request: Request) -> Json:
     fields = project.given(request, "tags")
     if "description" in fields:
         fields["description"] = fields["description"] or ""
+    if "tags" in fields:
+        fields["tags"] = _checked_tags(fields["tags"])
     return fields
+
+
+def _checked_tags(tags: Sequence[str]) -> tuple[str, ...]:
+    if any("," in tag or "/" in tag for tag in tags):
+        raise Invalid("A project's tag cannot hold a comma or a slash, as no filter could name it.")
+    return tuple(dict.fromkeys(tags))
+
+
+def _require_tag(project: Project, tag: str) -> None:
+    if tag not in project.tags:
+        raise NotFound(f"The project has no tag {tag[:255]!r}.")
 
 
 def _named(fields: Json) -> Json:
@@ -225,25 +272,23 @@ def _named(fields: Json) -> Json:
     return fields
 
 
-def _passes(account: Project | User, wanted: dict[str, str]) -> bool:
-    return not wanted or (
-        wanted.get("name", account.name) == account.name
-        and ("enabled" not in wanted or views.is_true(wanted["enabled"]) == account.enabled)
-        and all(wanted.get(name, "default") == DOMAIN["id"] for name in ("domain_id", "parent_id"))
-        and not views.is_true(wanted.get("is_domain", "false"))
-    )
+def _test(name: str, text: str) -> Callable[[Json], bool]:
+    if name not in views.TAG_FILTERS:
+        wanted = views.is_true(text) if name in ("enabled", "is_domain") else text
+        return lambda shown: bool(shown[name] == wanted)
+    tags, is_negated = set(filter(None, text.split(","))), name.startswith("not-")
+    has = tags.intersection if name.endswith("-any") else tags.issubset
+    return lambda shown: not tags or bool(has(shown["tags"])) != is_negated
+
+
+def _rows(accounts: Iterable[Json], wanted: dict[str, str]) -> Iterator[Row | None]:
+    tests = [_test(name, text) for name, text in wanted.items() if name not in long_lists.PAGING]
+    for shown in accounts:
+        yield Row.of(shown["id"], shown) if all(test(shown) for test in tests) else None
 
 
 async def _projects(
     runtime: Runtime, request: Request, projects: Iterable[Project], wanted: dict[str, str]
 ) -> Response:
-    every, some = (set(filter(None, wanted.get(n, "").split(","))) for n in ("tags", "tags-any"))
-    rows = (
-        Row.of(project.id, views.project(request, project), project.name)
-        if _passes(project, wanted)
-        and every.issubset(project.tags)
-        and (not some or some.intersection(project.tags))
-        else None
-        for project in projects
-    )
+    rows = _rows((views.project(request, project) for project in projects), wanted)
     return await long_lists.answer(runtime, request, "projects", rows)

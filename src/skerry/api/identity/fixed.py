@@ -6,12 +6,13 @@ import msgspec
 
 from skerry.api.errors import HttpRefusal
 from skerry.api.identity import views
-from skerry.api.identity.views import DOMAIN, REGION, SERVICES, V3, Json
+from skerry.api.identity.views import REGION, SERVICES, V3, Json
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Handler, Routes
 from skerry.models.directory import ROLES
 from skerry.runtime.errors import Conflict, Forbidden, NotFound
 
+OTHER_SCOPES = "roles on a domain or the system; grant the role in a project"
 UNSUPPORTED = {
     "groups": "user groups",
     "credentials": "stored credentials",
@@ -19,7 +20,14 @@ UNSUPPORTED = {
     "limits": "unified limits; use the compute API's quotas",
     "registered_limits": "unified limits; use the compute API's quotas",
     "role_inferences": "custom role inferences",
+    "roles/{id}/implies": "custom role inferences",
     "OS-TRUST/trusts": "trusts",
+    "users/{id}/groups": "user groups",
+    "users/{id}/access_rules": "access rules",
+    "users/{id}/credentials/OS-EC2": "stored credentials",
+    "projects/{id}/groups/{group}/roles": "user groups",
+    "domains/{id}/users/{user}/roles": OTHER_SCOPES,
+    "system/users/{user}/roles": OTHER_SCOPES,
 }
 
 
@@ -60,11 +68,7 @@ def _add_table(
 ) -> None:
     async def index(request: Request) -> Response:
         wanted = views.filters(request, filters).items()
-        found = [
-            row
-            for row in rows(request)
-            if all(str(row[name]).lower() == value.lower() for name, value in wanted)
-        ]
+        found = [row for row in rows(request) if all(_is(row[n], text) for n, text in wanted)]
         return views.collection(request, f"{noun}s", found)
 
     async def show(request: Request) -> Response:
@@ -82,6 +86,12 @@ def _add_table(
     routes.add("POST", f"{V3}/{noun}s", create or change, Access.ADMIN)
     for method in ("PATCH", "DELETE"):
         routes.add(method, f"{V3}/{noun}s/{{id}}", change, Access.ADMIN)
+
+
+def _is(value: str | bool | None, text: str) -> bool:
+    if isinstance(value, bool):
+        return value == views.is_true(text)
+    return value is not None and value.lower() == text.lower()
 
 
 async def _create_role(request: Request) -> Response:
@@ -112,8 +122,7 @@ def _version_document(request: Request) -> Json:
 
 
 def _domains(request: Request) -> list[Json]:
-    details = {"description": "The only domain", "enabled": True, "tags": [], "options": {}}
-    return [{**DOMAIN, **details, "links": views.links(request, "domains/default")}]
+    return [views.domain(request)]
 
 
 def _roles(request: Request) -> list[Json]:

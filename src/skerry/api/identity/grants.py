@@ -1,7 +1,7 @@
 """Roles of users in projects."""
 
 from skerry.api.identity import long_lists, views
-from skerry.api.identity.fixed import refusal
+from skerry.api.identity.fixed import OTHER_SCOPES, refusal
 from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import V3, Json
 from skerry.api.messages import Request, Response
@@ -28,7 +28,7 @@ class GrantRoutes:
         routes.add("PUT", f"{roles}/{{role}}", self._grant, Access.ADMIN)
         routes.add("DELETE", f"{roles}/{{role}}", self._withdraw, Access.ADMIN)
         routes.add("GET", f"{V3}/role_assignments", self._assignments, Access.ADMIN)
-        elsewhere = refusal("roles on a domain or the system; grant the role in a project")
+        elsewhere = refusal(OTHER_SCOPES)
         for scope in ("domains/{domain}", "system"):
             routes.add(
                 "PUT", f"{V3}/{scope}/users/{{user}}/roles/{{role}}", elsewhere, Access.ADMIN

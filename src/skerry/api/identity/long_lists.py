@@ -3,8 +3,8 @@
 Stock clients expect a whole list unless they give a limit, so each is made in slices.
 """
 
+import math
 from collections.abc import Iterable, Iterator
-from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.json import encode
@@ -19,29 +19,26 @@ PAGING = ("limit", "marker")
 
 
 class Row(NamedTuple):
-    # Pages are in this order, which never changes. A whole list is in the order of `rank`.
+    # Lists are in this order, which never changes.
     marker: str
-    rank: tuple[str, ...]
     text: bytes
 
     @classmethod
-    def of(cls, marker: str, view: Json, *rank: str) -> "Row":
-        return cls(marker, (*rank, marker), encode(view))
+    def of(cls, marker: str, view: Json) -> "Row":
+        return cls(marker, encode(view))
 
 
 async def answer(
     runtime: Runtime, request: Request, name: str, rows: Iterable[Row | None]
 ) -> Response:
     """`rows` come in the order of their markers, and None stands for one that is filtered out."""
-    long_work, owner, next_url = runtime.long_work, request.caller.project_id, None
-    if all(request.args.get(each, "None") == "None" for each in PAGING):
-        found = await long_work.sorted(owner, rows, attrgetter("rank"))
-    else:
-        limit = page_size(request) if request.args.get("limit") != "None" else MAX_PAGE_ROWS
-        found = await long_work.collect(owner, _first(rows, marker_of(request), limit + 1))
-        if len(found) > limit:
-            del found[limit:]
-            next_url = next_link(request, found[-1].marker)[0]["href"]
+    is_whole, next_url = request.args.get("limit", "None") == "None", None
+    limit = math.inf if is_whole else page_size(request)
+    first = _first(rows, marker_of(request), limit + 1)
+    found = await runtime.long_work.collect(request.caller.project_id, first)
+    if len(found) > limit:
+        del found[-1]
+        next_url = next_link(request, found[-1].marker)[0]["href"]
     parts = [row.text for row in found] or [b""]
     parts[0] = b'{"%b":[%b' % (name.encode(), parts[0])
     parts[-1] += b'],"links":%b}' % encode(paging_links(request, next_url))
@@ -56,7 +53,7 @@ def marker_of(request: Request) -> str:
     return "" if marker == "None" else marker
 
 
-def _first(rows: Iterable[Row | None], after: str, count: int) -> Iterator[Row | None]:
+def _first(rows: Iterable[Row | None], after: str, count: float) -> Iterator[Row | None]:
     for row in rows:
         if row is None or row.marker <= after:
             yield None

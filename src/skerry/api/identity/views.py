@@ -19,6 +19,8 @@ SERVICES = {
     "network": ("neutron", "/network"),
 }
 INTERFACES = ("public", "internal", "admin")
+TAG_FILTERS = ("tags", "tags-any", "not-tags", "not-tags-any")
+_FREE_TEXT = ("name", *TAG_FILTERS)
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 Json = dict[str, Any]
@@ -42,8 +44,8 @@ def paging_links(request: Request, next_url: str | None) -> Json:
 
 
 def filters(request: Request, supported: Collection[str]) -> dict[str, str]:
-    """The query's fields. Stock clients spell an absent one as None."""
-    given = {name: value for name, value in request.args.items() if value != "None"}
+    """The query's fields. Stock clients spell an absent one as None, but that is a name too."""
+    given = {n: value for n, value in request.args.items() if value != "None" or n in _FREE_TEXT}
     if unknown := sorted(given.keys() - set(supported)):
         raise Invalid(
             f"This list cannot be filtered by {unknown[0][:50]!r}. "
@@ -53,7 +55,8 @@ def filters(request: Request, supported: Collection[str]) -> dict[str, str]:
 
 
 def is_true(flag: str) -> bool:
-    return flag.lower() not in ("false", "0")
+    """As in Keystone, anything that does not say no."""
+    return flag.strip().lower() not in ("0", "f", "false", "off", "n", "no")
 
 
 def timestamp(seconds: float) -> str:
@@ -85,6 +88,17 @@ def project(request: Request, record: Project) -> Json:
         "options": {},
         "links": links(request, f"projects/{record.id}"),
     }
+
+
+def domain(request: Request) -> Json:
+    details = {"description": "The only domain", "enabled": True, "tags": [], "options": {}}
+    return {**DOMAIN, **details, "links": links(request, "domains/default")}
+
+
+def domain_as_project(request: Request) -> Json:
+    """In Keystone a domain is also a project: the parent of those that have no other."""
+    place = {"domain_id": None, "parent_id": None, "is_domain": True}
+    return domain(request) | place | {"links": links(request, "projects/default")}
 
 
 def user(request: Request, record: User) -> Json:

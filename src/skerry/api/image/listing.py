@@ -3,6 +3,7 @@
 import csv
 from collections.abc import Callable
 from itertools import cycle
+from typing import get_args
 from urllib.parse import urlencode
 
 from msgspec import Raw
@@ -11,7 +12,7 @@ from msgspec.json import encode
 from skerry.api.image.document import Json, member, view
 from skerry.directory import Caller
 from skerry.directory.catalog import Images
-from skerry.models.directory import Image
+from skerry.models.directory import Image, Visibility
 from skerry.runtime.errors import Invalid
 from skerry.runtime.long_work import LongWork
 
@@ -19,8 +20,18 @@ DEFAULT_PAGE = 200
 MAX_PAGE = 1000
 _SORT_KEYS = ("name", "status", "container_format", "disk_format", "id", "created_at", "updated_at")
 _TAKES_IN = ("id", "name", "status", "container_format", "disk_format")
-_NOT_FILTERS = ("limit", "marker", "sort", "sort_key", "sort_dir", "member_status")
-_UNSUPPORTED = ("size_min", "size_max", "created_at", "updated_at")
+_NOT_FILTERS = ("limit", "marker", "sort", "sort_key", "sort_dir", "member_status", "deleted")
+_NUMBERS = ("size", "virtual_size", "min_ram", "min_disk")
+_UNSUPPORTED = (
+    *("created_at", "updated_at", "changes-since", "tags"),
+    *(name + end for name in _NUMBERS for end in ("_min", "_max")),
+)
+_CHOICES = {
+    "visibility": (*get_args(Visibility), "all"),
+    "member_status": ("accepted", "pending", "rejected", "all"),
+    "protected": ("true", "false"),
+    "os_hidden": ("true", "false"),
+}
 
 Pairs = list[tuple[str, str]]
 
@@ -34,16 +45,22 @@ class Descending(str):
 
 async def page(images: Images, long_work: LongWork, caller: Caller, query: Pairs) -> Json:
     args, terms, filters = dict(query), _sort_terms(query), []
-    for name, value in query if "os_hidden" in args else [*query, ("os_hidden", "false")]:
+    for name in _CHOICES.keys() & args.keys():
+        args[name] = args[name].lower()
+    # As in Glance, only tags add up. Of any other filter that is repeated, the last counts.
+    tags = [(name, value) for name, value in query if name == "tag"]
+    for name, value in [*({"os_hidden": "false"} | args).items(), *tags]:
         if name in _UNSUPPORTED:
             raise Invalid(f"Skerry cannot filter images by {name}.")
+        if name in _CHOICES and value not in _CHOICES[name]:
+            raise Invalid(f"{name} is one of {', '.join(_CHOICES[name])}.")
         if name not in _NOT_FILTERS and (name, value) != ("visibility", "all"):
             filters.append(_filter(name, value))
     limit = _limit(args.get("limit", str(DEFAULT_PAGE)))
     found = await images.page(
         caller,
         lambda image: all(passes(image) for passes in filters),
-        lambda image: (*(_place(image, key, is_rising) for key, is_rising in terms), image.id),
+        lambda image: tuple(_place(image, key, is_rising) for key, is_rising in terms),
         args.get("marker"),
         limit + 1,
         with_community=args.get("visibility") in ("community", "all"),
@@ -69,12 +86,13 @@ def _filter(name: str, value: str) -> Callable[[Image], bool]:
     if name in _TAKES_IN and value.startswith("in:"):
         choices = set(_choices(value[3:]))
         return lambda image: member(image, name) in choices
-    return lambda image: _equals(member(image, name), value)
+    wanted = value.removeprefix("eq:") if name in _TAKES_IN else value
+    return lambda image: _equals(member(image, name), wanted)
 
 
 def _equals(held: object, value: str) -> bool:
     if isinstance(held, bool):
-        return str(held).lower() == value.lower()
+        return str(held).lower() == value
     return held is not None and str(held) == value
 
 
@@ -87,9 +105,11 @@ def _choices(text: str) -> list[str]:
 
 
 def _sort_terms(query: Pairs) -> list[tuple[str, bool]]:
-    """Each key, and whether it rises."""
+    """Each key, and whether it rises. As in Glance, ties go by creation and then by id."""
     args = dict(query)
     if "sort" in args:
+        if "sort_key" in args or "sort_dir" in args:
+            raise Invalid("Give either sort, or sort_key and sort_dir.")
         terms = [term.strip().partition(":")[::2] for term in args["sort"].split(",")]
     else:
         keys = [value for name, value in query if name == "sort_key"] or ["created_at"]
@@ -101,7 +121,8 @@ def _sort_terms(query: Pairs) -> list[tuple[str, bool]]:
         key not in _SORT_KEYS or direction not in ("", "asc", "desc") for key, direction in terms
     ):
         raise Invalid(f"Images can be sorted, asc or desc, by {', '.join(_SORT_KEYS)}.")
-    return [(key, direction == "asc") for key, direction in terms]
+    rising = [(key, direction == "asc") for key, direction in terms]
+    return rising + [(key, all(rises for _, rises in rising)) for key in ("created_at", "id")]
 
 
 def _limit(text: str) -> int:

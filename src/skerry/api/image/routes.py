@@ -1,6 +1,7 @@
 """The image catalog's routes."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -13,7 +14,7 @@ from skerry.directory.catalog import Images
 from skerry.directory.placement import UUID_ID
 from skerry.mapper import replace
 from skerry.models.directory import Image
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import Forbidden, Invalid, NotFound
 from skerry.runtime.long_work import LongWork
 
 IMAGES = "/image/v2/images"
@@ -28,7 +29,7 @@ class ImageRoutes:
         for method, path, handler, access in (
             ("GET", "/image", _versions, Access.PUBLIC),
             ("GET", "/image/versions", _versions, Access.PUBLIC),
-            ("GET", "/image/v2/schemas/image", _schema, Access.READER),
+            ("GET", "/image/v2/info/import", _import_methods, Access.READER),
             ("GET", IMAGES, self._list, Access.READER),
             ("POST", IMAGES, self._create, Access.MEMBER),
             ("GET", one, self._show, Access.READER),
@@ -38,14 +39,18 @@ class ImageRoutes:
             ("DELETE", f"{one}/tags/{{tag}}", self._remove_tag, Access.MEMBER),
             ("POST", f"{one}/actions/deactivate", self._deactivate, Access.MEMBER),
             ("POST", f"{one}/actions/reactivate", self._reactivate, Access.MEMBER),
-            ("GET", f"{one}/file", _no_data, Access.READER),
+            ("GET", f"{one}/file", self._download, Access.READER),
             ("PUT", f"{one}/file", self._upload, Access.MEMBER),
             ("PUT", f"{one}/stage", _no_data, Access.MEMBER),
             ("POST", f"{one}/import", _no_data, Access.MEMBER),
-            ("GET", f"{one}/members", _no_members, Access.READER),
+            ("GET", f"{one}/members", self._list_members, Access.READER),
             ("POST", f"{one}/members", _no_members, Access.MEMBER),
         ):
             routes.add(method, path, handler, access)
+        for noun, item in (("image", _image_schema), ("member", _member_schema)):
+            for name in (noun, noun + "s"):
+                show = partial(_schema, name, item)
+                routes.add("GET", f"/image/v2/schemas/{name}", show, Access.READER)
 
     async def _list(self, request: Request) -> Response:
         body = await listing.page(
@@ -99,6 +104,17 @@ class ImageRoutes:
         await self._update(request, lambda old: replace(old, status="active"))
         return Response(204)
 
+    async def _list_members(self, request: Request) -> Response:
+        request.take_only()
+        image = await self._images.get(request.caller, request.params["id"])
+        if image.visibility != "shared":
+            raise Forbidden("Only an image whose visibility is shared has members.")
+        return json_response({"members": [], "schema": "/v2/schemas/members"})
+
+    async def _download(self, request: Request) -> Response:
+        await self._images.get(request.caller, request.params["id"])
+        return await _no_data(request)
+
     async def _upload(self, request: Request) -> Response:
         """Without a terminal, `openstack image create` uploads its empty standard input."""
         if request.body:
@@ -120,10 +136,29 @@ async def _versions(request: Request) -> Response:
     return json_response({"versions": versions}, 200 if "versions" in request.path else 300)
 
 
-async def _schema(request: Request) -> Response:
+def _image_schema() -> document.Json:
     properties = msgspec.json.schema(document.Attributes)["$defs"]["Attributes"]["properties"]
     free = {"type": "string"}
-    return json_response({"name": "image", "properties": properties, "additionalProperties": free})
+    return {"name": "image", "properties": properties, "additionalProperties": free}
+
+
+def _member_schema() -> document.Json:
+    names = ("member_id", "image_id", "status", "created_at", "updated_at", "schema")
+    return {"name": "member", "properties": {name: {"type": "string"} for name in names}}
+
+
+async def _schema(name: str, item: Callable[[], document.Json], request: Request) -> Response:
+    """Of one item, or if the name is its plural, of a list."""
+    schema = item()
+    if name != schema["name"]:
+        links = {link: {"type": "string"} for link in ("first", "next", "schema")}
+        schema = {"name": name, "properties": {name: {"type": "array", "items": schema}} | links}
+    return json_response(schema)
+
+
+async def _import_methods(request: Request) -> Response:
+    methods = {"description": "Skerry imports no image data.", "type": "array", "value": []}
+    return json_response({"import-methods": methods})
 
 
 async def _no_data(request: Request) -> Response:

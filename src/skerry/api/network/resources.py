@@ -13,6 +13,8 @@ from skerry.api.network.selection import Row, next_link, page_size, select, trim
 from skerry.api.routing import Access, Handler, Routes
 from skerry.api.services import Services
 from skerry.compute.addresses import Network, usable
+from skerry.directory.placement import UUID_ID
+from skerry.models.directory import Project
 from skerry.net.topology import Group
 from skerry.runtime.errors import Invalid, NotFound
 
@@ -122,20 +124,46 @@ async def _subnets(services: Services, request: Request, wanted: str | None) -> 
 
 
 async def _security_groups(services: Services, request: Request, wanted: str | None) -> list[Row]:
-    project_id = request.caller.project_id
+    return [_security_group(each) for each in await _owners(services, request, wanted)]
+
+
+async def _security_group_rules(
+    services: Services, request: Request, wanted: str | None
+) -> list[Row]:
+    owners = await _owners(services, request, wanted)
+    return [rule for project_id in owners for rule in _allow_everything(project_id)]
+
+
+async def _owners(services: Services, request: Request, wanted: str | None) -> list[str]:
+    """The caller's project, unless an admin names others, or their groups or rules."""
+    caller = request.caller
+    given = [wanted or "", *values_of(request, "id"), *values_of(request, "security_group_id")]
+    ids = set(filter(UUID_ID.fullmatch, given))
+    named = {*values_of(request, "project_id"), *values_of(request, "tenant_id")}
+    if not caller.is_admin or (named <= {caller.project_id} and ids <= _ids_of(caller.project_id)):
+        return [caller.project_id]
+
+    def is_meant(project_id: str) -> bool:
+        return project_id in named if named else not ids.isdisjoint(_ids_of(project_id))
+
+    # Such an id is a hash of its project's, so only a scan leads back.
+    steps = (p.id if is_meant(p.id) else None for p in services.directory.accounts.all(Project, ""))
+    return await services.homes.runtime.long_work.collect(caller.project_id, steps)
+
+
+def _ids_of(project_id: str) -> set[str]:
+    rules = _allow_everything(project_id)
+    return {rule[name] for rule in rules for name in ("id", "security_group_id")}
+
+
+def _security_group(project_id: str) -> Row:
     group: Row = {
         "id": model.security_group_id(project_id),
         "security_group_rules": _allow_everything(project_id),
         "shared": False,
         "tags": [],
     }
-    return [group | model.DEFAULT_SECURITY_GROUP | model.owned_by(project_id)]
-
-
-async def _security_group_rules(
-    services: Services, request: Request, wanted: str | None
-) -> list[Row]:
-    return _allow_everything(request.caller.project_id)
+    return group | model.DEFAULT_SECURITY_GROUP | model.owned_by(project_id)
 
 
 def _allow_everything(project_id: str) -> list[Row]:
