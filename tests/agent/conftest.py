@@ -59,8 +59,8 @@ class Host:
 
 class RealHost(Host):
     def __init__(self, directory, runner, machine, socket, image):
-        self.machine, self.libvirt = machine, domains_at(socket).connection
-        self.settings = LibvirtSettings(socket=socket, shutdown_s=20)
+        self.machine, self.domains = machine, domains_at(socket)
+        self.settings = LibvirtSettings(socket=socket, shutdown_s=20, unplugged=True)
         self.blueprint = Blueprint(
             name="Web 1", site="s", network="10.0.0.0/18", gateway="10.0.0.1", image=image
         )
@@ -73,6 +73,10 @@ class RealHost(Host):
         runtime.crash = lambda error: pytest.fail(repr(error))
         self.driver = LibvirtHypervisor(runtime, HOSTS, self.directory, self.settings)
         self.run(self.driver.open())
+
+    @property
+    def libvirt(self):
+        return self.domains.connection
 
     def running(self):
         import libvirt

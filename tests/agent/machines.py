@@ -4,13 +4,15 @@ import hashlib
 import http.server
 import os
 import threading
+from contextlib import contextmanager
 from pathlib import Path
 
 import psutil
 import pytest
 
 from skerry.compute.protocol import ImageSource
-from skerry.lab.real_guests import why_no_real_guests
+from skerry.lab.real_guests import socket_in, why_no_real_guests
+from tests.lab.waiting import eventually
 
 
 def need_real_guests():
@@ -29,6 +31,23 @@ def qemus(ancestor_pid, server_id=""):
         if "-uuid" in words and server_id in words[words.index("-uuid") + 1]:
             found.append(process)
     return found
+
+
+@contextmanager
+def daemon_dead(machine_pid):
+    """Kill libvirtd, and keep the shell that restarts it from doing so meanwhile."""
+    (shell,) = psutil.Process(machine_pid).children()
+    (daemon,) = (child for child in shell.children() if child.name() == "libvirtd")
+    socket = socket_in(Path(shell.cwd()))
+    shell.suspend()
+    daemon.kill()
+    eventually(lambda: daemon.status() == psutil.STATUS_ZOMBIE)
+    socket.unlink()
+    try:
+        yield
+    finally:
+        shell.resume()
+        eventually(socket.exists)
 
 
 def domains_at(socket: Path):

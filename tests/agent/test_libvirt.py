@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from skerry.agent.driver import GuestFailure
 from skerry.models.hosts import GuestOptions, Ratios
 from skerry.models.servers import Shape
-from tests.agent.machines import domains_at, qemus
+from tests.agent.machines import daemon_dead, domains_at, qemus
 
 pytestmark = pytest.mark.slow
 
@@ -27,8 +27,10 @@ def notice(host):
 
 def test_a_disk_lasts_until_a_rebuild_and_a_revert_undoes_its_growth(real_host):
     host = real_host
-    guest = host.apply(host.new(), "first data")
+    guest = host.apply(host.new(address="10.0.3.7"), "first data")
     console = host.console_with(guest, "boot 1: 1 vCPUs, 1 GB")
+    assert printed(console, "interfaces") == "fa:16:3e:00:03:07"
+    assert printed(console, "displays") == "1"
     told = json.loads(printed(console, "meta_data.json"))
     assert (told["uuid"], told["hostname"]) == (guest.server_id, "web-1")
     assert told["public_keys"] == {"key": "ssh-ed25519 AAAA"}
@@ -87,6 +89,74 @@ def test_an_image_cannot_give_a_guest_a_file_of_the_hosts(real_host, image_serve
         host.assert_empty()
 
 
+def test_a_qcow2_that_is_registered_as_raw_is_refused_and_let_go_of(
+    real_host, image_server, tmp_path
+):
+    host, image = real_host, tmp_path / "image"
+    guest = host.apply(host.new(power="stopped"))
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", image, "1M"], check=True)
+    source = image_server.offer(image.read_bytes(), "raw")
+    host.blueprint = replace(host.blueprint, image=source)
+    for wanted in (host.new(), host.after(guest, "rebuild", image_id="other")):
+        with pytest.raises(GuestFailure, match="registered as raw, but it is a qcow2"):
+            host.apply(wanted)
+    assert host.driver.guests("h") == [guest]
+    assert (host.directory / "images" / source.sha256).stat().st_nlink == 1
+
+
+def test_a_rebuild_that_replaced_the_disk_records_that_although_it_cannot_start(real_host):
+    host = real_host
+    guest = host.apply(host.new(power="stopped"))
+    host.driver.allow_overcommit(Ratios(cpu=1000))
+    with pytest.raises(GuestFailure, match="CPUs"):
+        host.do(guest, "rebuild", image_id="other", power="running", shape=Shape(2000, 128, 1))
+    assert [(g.image_id, g.power) for g in host.driver.guests("h")] == [("other", "stopped")]
+
+
+def test_a_guest_that_suspends_itself_is_shown_so_and_can_be_resumed(real_host):
+    host = real_host
+    guest = host.apply(host.new(), "#!/bin/sh\necho mem > /sys/power/state\necho woke $((6 * 7))")
+    assert notice(host) == ["suspended"]
+    host.do(guest, "resume")
+    host.console_with(guest, "woke 42")
+
+
+def test_a_hard_reboot_ends_a_step_that_hangs(real_host):
+    host = real_host
+    guest = host.apply(host.new())
+    (emulator,) = qemus(host.machine.pid)
+    emulator.suspend()
+    hard_reboot = host.after(suspend := host.after(guest, "suspend"), "hard_reboot")
+
+    async def overtake():
+        hung = asyncio.ensure_future(host.applying(suspend))
+        await asyncio.wait([hung], timeout=1)
+        assert hung.cancel()
+        await host.driver.settle("h", guest.server_id, hard_reboot)
+
+    host.run(overtake())
+    host.apply(hard_reboot)
+    assert not emulator.is_running()
+    assert (host.driver.guests("h"), host.running()) == ([hard_reboot], [guest.server_id])
+
+
+def test_a_dead_daemon_is_reported_fails_launches_at_once_and_is_used_again_at_once(real_host):
+    host = real_host
+    guest = host.apply(host.new())
+    emulators = qemus(host.machine.pid)
+    with daemon_dead(host.machine.pid):
+        notice(host)
+        assert "does not answer" in host.driver.hosts[0].hypervisor.trouble
+        with pytest.raises(GuestFailure, match="does not answer"):
+            host.apply(host.new())
+    assert notice(host) == ["running"]
+    assert host.driver.hosts[0].hypervisor.trouble is None
+    with daemon_dead(host.machine.pid):
+        pass
+    host.do(guest, "pause")
+    assert qemus(host.machine.pid) == emulators
+
+
 def test_a_full_disk_fails_a_launch_cleanly_and_a_rebuild_harmlessly(real_host):
     host = real_host
 
@@ -126,6 +196,10 @@ def test_what_cannot_be_honoured_is_refused(real_host):
     ):
         with pytest.raises(GuestFailure, match=cause):
             host.apply(host.new(**fields))
+    host.settings = replace(host.settings, unplugged=False)
+    host.restart()
+    with pytest.raises(GuestFailure, match="no NIC"):
+        host.apply(host.new(address="10.0.3.7"))
 
 
 def test_a_guest_with_an_address_is_plugged_into_the_bridge(real_host):
@@ -133,7 +207,7 @@ def test_a_guest_with_an_address_is_plugged_into_the_bridge(real_host):
     import pycdlib
 
     host = real_host
-    host.settings = replace(host.settings, bridge="site0")
+    host.settings = replace(host.settings, bridge="site0", unplugged=False)
     host.restart()
     guest = host.apply(host.new(address="10.0.3.7", power="stopped"))
     xml = host.libvirt.lookupByUUIDString(guest.server_id).XMLDesc()

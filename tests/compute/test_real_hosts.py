@@ -4,16 +4,40 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
-from tests.compute.sites import new_flavor
+from skerry.models.hosts import Hypervisor
+from tests.compute.sites import HOST_1, HOST_2, HOST_3, new_flavor
+
+SOUND = Hypervisor(has_kvm=True, has_network=True, address="127.0.0.1:1")
+
+
+def set_drivers(site, *machines):
+    """None is the fake driver."""
+    site.hypervisor.hosts = [
+        replace(host, real_guests=machine is not None, hypervisor=machine)
+        for host, machine in zip(site.hypervisor.hosts, machines, strict=True)
+    ]
+    site.agent.kill()
+    site.agent.start()
+    site.world.run_for(5)
+
+
+def real_image(site):
+    image = {"visibility": "public", "disk_format": "raw", "container_format": "bare"}
+    image |= {"skerry_location": "http://127.0.0.1:1/image", "skerry_sha256": "0" * 64}
+    return site.admin.post("/image/v2/images", image).expect(201).json["id"]
 
 
 @pytest.fixture
 def site(make_site):
     site = make_site(sites=2)
-    site.hypervisor.hosts = [replace(host, real_guests=True) for host in site.hypervisor.hosts]
-    site.agent.kill()
-    site.agent.start()
-    site.world.run_for(5)
+    set_drivers(site, SOUND, SOUND)
+    return site
+
+
+@pytest.fixture
+def mixed(make_site):
+    site = make_site(hosts=3)
+    set_drivers(site, SOUND, None, SOUND)
     return site
 
 
@@ -21,7 +45,87 @@ def refusal(reply):
     return reply.expect(409).json["conflictingRequest"]["message"]
 
 
-def test_nothing_takes_a_guest_away_from_its_disk(site):
+def test_an_image_with_data_is_never_placed_on_a_fake_host(mixed):
+    site, image = mixed, real_image(mixed)
+    site.tenant.boot(1, site.name)
+    assert "libvirt" in refusal(site.admin.launch(1, f"{site.name}:{HOST_2}", imageRef=image))
+    site.tenant.launch(4, site.name, imageRef=image, min_count=3).expect(202)
+    while site.tenant.launch(4, imageRef=image).expect(202, 409).status == 202:
+        pass
+    site.world.run_for(1)
+    assert site.host(HOST_2).used.vcpus <= 1
+    assert [(found.kind, found.subject) for found in site.findings()] == [("fake_host", HOST_2)]
+
+
+def test_a_launch_with_no_site_finds_the_one_with_real_hosts(site):
+    reply = site.tenant.at("site-002").launch(1, imageRef=real_image(site)).expect(202)
+    assert site.host_of(reply.id).startswith(site.name)
+
+
+def test_no_retry_move_or_evacuation_takes_a_real_guest_to_a_fake_host(mixed):
+    site, image = mixed, real_image(mixed)
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", imageRef=image)
+    site.change(HOST_3, disabled=True)
+    assert "libvirt" in refusal(site.admin.act(server_id, "migrate"))
+    site.misbehave(boot_fails_on=(HOST_1,))
+    site.tenant.wait_for(site.tenant.launch(1, site.name, imageRef=image).id, "ERROR")
+    site.change(HOST_1, fenced=True)
+    assert "libvirt" in refusal(site.admin.act(server_id, "evacuate", {}))
+    site.admin.delete(f"/image/v2/images/{image}").expect(204)
+    assert "libvirt" in refusal(site.admin.act(server_id, "evacuate", {}))
+    assert site.hypervisor.guests(HOST_2) == []
+
+
+def test_a_fake_guest_is_neither_rebuilt_with_data_nor_moved_to_a_real_host(mixed):
+    server_id = mixed.admin.boot(1, f"{mixed.name}:{HOST_2}")
+    rebuild = {"imageRef": real_image(mixed)}
+    assert "fake driver" in refusal(mixed.admin.act(server_id, "rebuild", rebuild))
+    assert "fake driver" in refusal(mixed.admin.act(server_id, "migrate"))
+
+
+def test_the_doctor_names_a_real_image_that_the_fake_driver_holds(site):
+    server_id = site.tenant.boot(1, site.name, imageRef=real_image(site))
+    set_drivers(site, None, None)
+    assert [(found.kind, found.subject) for found in site.findings()] == [("fake_guest", server_id)]
+
+
+def test_a_host_with_no_bridge_takes_only_servers_with_no_address(site):
+    set_drivers(site, *[replace(SOUND, has_network=False)] * 2)
+    image = real_image(site)
+    assert "`bridge`" in refusal(site.tenant.launch(1, site.name, imageRef=image, networks="auto"))
+    site.tenant.boot(1, site.name, imageRef=image, networks="none")
+
+
+def test_a_host_is_down_while_its_hypervisor_is_in_trouble(site):
+    set_drivers(site, replace(SOUND, trouble="Its daemon is dead"), SOUND)
+    assert not site.host(HOST_1).up
+    assert site.findings()[0].message.startswith("Its daemon is dead")
+    assert site.cores_that_fit() == 16
+    set_drivers(site, SOUND, SOUND)
+    assert site.cores_that_fit() == 16
+
+
+@pytest.mark.parametrize("fault", ["failure", "fence"])
+def test_a_server_shows_the_image_that_its_disk_has_after_a_rebuild_fails(site, fault):
+    old, new = real_image(site), real_image(site)
+    server_id = site.tenant.boot(1, site.name, imageRef=old)
+    host = site.host_of(server_id)
+    site.misbehave(change_fails_on=("*",), change_ms=1000)
+    site.tenant.act(server_id, "rebuild", {"imageRef": new}).expect(202)
+    if fault == "fence":
+        site.change(host, fenced=True)
+        site.change(host, fenced=False)
+    site.tenant.wait_for(server_id, "ERROR")
+    site.misbehave()
+    site.tenant.act(server_id, "reboot", {"type": "HARD"}).expect(202)
+    assert site.tenant.wait_for(server_id, "ACTIVE").server["image"]["id"] == old
+    set_drivers(site, SOUND, SOUND)
+    assert site.tenant.show(server_id).server["status"] == "ACTIVE"
+    assert site.guests_of(server_id)[host].image_id == old
+
+
+def test_nothing_takes_a_guest_away_from_a_disk_that_its_agent_cannot_send(site):
+    set_drivers(site, *[replace(SOUND, address=None)] * 2)
     server_id = site.tenant.boot(4, site.name)
     host = site.host_of(server_id)
     site.admin.boot(8, f"{site.name}:{host}")
@@ -32,7 +136,8 @@ def test_nothing_takes_a_guest_away_from_its_disk(site):
     assert list(site.guests_of(server_id)) == [host]
 
 
-def test_a_resize_that_fails_on_its_host_is_not_tried_on_another(site):
+def test_a_resize_that_fails_on_such_a_host_is_not_tried_on_another(site):
+    set_drivers(site, *[replace(SOUND, address=None)] * 2)
     server_id = site.tenant.boot(1, site.name)
     before = site.guests_of(server_id)
     plain_apply = site.hypervisor.apply

@@ -50,6 +50,7 @@ MAX_REMOVAL_BACKOFF_S = 30.0
 MAX_SETUPS_AT_ONCE = 16
 # Each is a transaction, so more at once would hold up the site's launches.
 MAX_ATTACHES_AT_ONCE = 8
+_REBUILD = STEPS["rebuild"].task
 
 
 class Agent:
@@ -110,7 +111,7 @@ class Agent:
     async def _watch(self, failures: list[SkerryError]) -> None:
         """The next session tells the site, as it compares every guest."""
         await self._driver.watch()
-        failures.append(Conflict("A guest has changed by itself."))
+        failures.append(Conflict("A guest or its hypervisor has changed by itself."))
 
     async def _serve_consoles(self) -> None:
         rpc = self._rpc
@@ -195,17 +196,19 @@ class Agent:
                 self._working[key] = wanted, task
 
     async def _carry_out(self, host: str, wanted: Guest) -> None:
-        key, error = (host, wanted.server_id), None
-        await self._driver.settle(*key)
+        key, error, image_id = (host, wanted.server_id), None, wanted.image_id
+        await self._driver.settle(*key, wanted)
         found = self._driver.guest(*key)
         if found is not None and found.generation > wanted.generation:
             self._runtime.counts["stale_instructions"] += 1
             del self._working[key]
             return
+        is_fresh = found is None or wanted.task == _REBUILD
+        if found and found.image_id != image_id and not is_fresh:
+            wanted = replace(wanted, image_id=found.image_id)
         if wanted.power == "absent":
             await self._remove(host, wanted)
         elif found != wanted:
-            is_fresh = found is None or wanted.task == STEPS["rebuild"].task
             try:
                 setup = await self._fetch(SETUP, key) if is_fresh and wanted.has_setup else None
                 is_real = host in self._real_hosts
@@ -216,9 +219,11 @@ class Agent:
                 log.warning("%s of %s on %s failed: %s", wanted.task, key[1], host, error)
         found = self._driver.guest(*key)
         del self._working[key]
-        self._unsent[key] = Report(
-            *key, wanted.generation, found.power if found else "absent", error
-        )
+        if found is None:
+            self._unsent[key] = Report(*key, wanted.generation, "absent", error)
+        else:
+            other_image_id = None if found.image_id == image_id else found.image_id
+            self._unsent[key] = Report(*key, wanted.generation, found.power, error, other_image_id)
         if self._is_waiting_for_news:
             self._has_late_reports.set()
 

@@ -28,12 +28,13 @@ class Driver(Protocol):
 
     def allow_overcommit(self, ratios: Ratios) -> None: ...
 
-    async def settle(self, host: str, server_id: str) -> None:
-        """Wait until nothing is being done to the guest."""
+    async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:
+        """Wait until nothing is being done to the guest. If `then`, the next instruction, cuts its
+        power, that may be done at once to end a step that hangs."""
 
     async def watch(self) -> None:
-        """Return once a guest has changed unasked. It also starts those that the host's restart
-        stopped, so it runs only while the site knows of them and can have them removed."""
+        """Return once a guest or `hosts` has changed unasked. It also starts the guests that a
+        restart stopped, so it runs only while the site knows of them and can have them removed."""
 
     async def console(self, host: str, server_id: str) -> bytes:
         """The end of the guest's log."""

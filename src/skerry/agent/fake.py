@@ -68,7 +68,7 @@ class FakeHypervisor:
     def allow_overcommit(self, ratios: Ratios) -> None:
         self._ratios = ratios
 
-    async def settle(self, host: str, server_id: str) -> None:
+    async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:
         """Each change takes effect in one step."""
 
     async def watch(self) -> None:

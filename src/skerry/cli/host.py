@@ -196,7 +196,7 @@ def _empty(
 def _echo_hosts(as_json: bool, hosts: list[Host]) -> None:
     if as_json:
         return echo_json([_row(each) for each in hosts])
-    columns = ("name", "site", "state", "guests", "vcpus_used", "vcpus", "reason")
+    columns = ("name", "site", "state", "driver", "kvm", "guests", "vcpus_used", "vcpus", "reason")
     echo_table(columns, ([row[column] for column in columns] for row in map(_row, hosts)))
 
 
@@ -206,10 +206,12 @@ def _row(found: Host) -> dict[str, object]:
         "name": found.name,
         "site": found.site,
         "state": ",".join(flag for flag, is_set in flags.items() if is_set) or "up",
+        "driver": found.driver,
+        "kvm": found.hypervisor.has_kvm if found.hypervisor else None,
         "guests": found.guests,
         "vcpus_used": found.used.vcpus,
         "vcpus": found.capacity.vcpus,
         "ram_mb_used": found.used.ram_mb,
         "ram_mb": found.capacity.ram_mb,
-        "reason": found.disabled_reason,
+        "reason": found.trouble or found.disabled_reason,
     }

@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import UNSET
 
-from skerry.compute import claims, demands, edits, groups, history
+from skerry.compute import claims, demands, drivers, edits, groups, history
 from skerry.compute.lifecycle import DELETING, STATUS_AT_REST, STEPS, allowed_step
 from skerry.compute.limits import check_user_data
 from skerry.compute.orders import (
@@ -165,6 +165,8 @@ class Actions:
                 server = _rebuilt(tx, server, action, act.public_key, sealed)
         if is_stranded:
             return progress.evacuate(tx, server, None)
+        if isinstance(action, Rebuild) or server.power == "absent":
+            _check_driver(tx, server)
         return progress.begin(tx, server, step)
 
 
@@ -200,6 +202,16 @@ def _check_fence(reader: Reader, server: Server, host: str, must_be_fenced: bool
         raise Conflict(
             f"The host of instance {server.id} is out of service. Nothing was done. "
             "It can be deleted, or evacuated by an admin."
+        )
+
+
+def _check_driver(reader: Reader, server: Server) -> None:
+    assert server.host is not None
+    runs_on = drivers.for_boot(reader, server)
+    if runs_on and not claims.host_named(reader, server.host).real_guests:
+        raise Conflict(
+            f"The host of instance {server.id} has the fake driver, which cannot run image "
+            f"{server.image_id}. Nothing was done."
         )
 
 

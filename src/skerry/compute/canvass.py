@@ -14,6 +14,7 @@ from typing import Annotated
 
 import msgspec
 
+from skerry.compute.drivers import RunsOn
 from skerry.compute.placement import Need, Scheduler
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.servers import GroupRule, ServerFlavor
@@ -39,6 +40,7 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
     flavor: ServerFlavor
     group: GroupRule | None
     count: int
+    runs_on: RunsOn = ""
 
 
 # For each site that answered, how many such servers fit; 0 if fewer than `count` do.
@@ -55,7 +57,8 @@ def serve_room(homes: Homes) -> None:
     scheduler = Scheduler(homes.site)
 
     def room_for(reader: Reader, question: Question) -> int:
-        need, least = Need(question.flavor, question.group), question.count
+        need = Need(question.flavor, question.group, runs_on=question.runs_on)
+        least = question.count
         try:
             return len(scheduler.plan(reader, need, least, max(least, MOST_ROOM)))
         except NoCapacity:

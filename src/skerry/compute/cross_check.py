@@ -7,6 +7,7 @@ from skerry.compute.claims import claims_of
 from skerry.compute.orders import Finding
 from skerry.compute.progress import is_awaited
 from skerry.mapper import Reader
+from skerry.models.directory import Image
 from skerry.models.hosts import Address, Claim, Host
 from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
@@ -22,6 +23,7 @@ def findings(reader: Reader, quota_used: dict[str, Size], now_ms: int) -> Steps:
     charged: dict[str, Size] = defaultdict(Size)
     for host in reader.query(Host):
         yield from _host(reader, host, now_ms)
+    yield from _drivers(reader)
     unregistered: dict[str, None] = {}
     for claim in reader.query(Claim):
         if reader.row(Host, claim.host) is None:
@@ -62,13 +64,33 @@ def _host(reader: Reader, host: Host, now_ms: int) -> Steps:
     if host.fenced and host.guests:
         yield Finding("fenced", name, f"It is fenced with {host.guests} guests. Evacuate it.")
     elif not host.up and not host.fenced:
-        yield Finding("down", name, f"Its agent is silent, and it holds {host.guests} guests.")
+        cause = host.trouble or "Its agent is silent"
+        yield Finding("down", name, f"{cause}, and it holds {host.guests} guests.")
     for task, found in waits.items():
         since_ms, server_id = min(found)
         message = f"{server_id} has been {task} for {(now_ms - since_ms) // 1000} s"
         others = f", and {len(found) - 1} more for over {STUCK_AFTER_S} s" * (len(found) > 1)
         yield Finding("stuck", name, f"{message}{others}.")
     yield None
+
+
+def _drivers(reader: Reader) -> Steps:
+    """A site with no real host is taken to be a trial, unless a real image runs there."""
+    hosts = reader.query(Host).all()
+    has_real_hosts = any(host.real_guests for host in hosts)
+    real_images = set()
+    for image in reader.query(Image):
+        if image.location:
+            real_images.add(image.id)
+        yield None
+    for host in (host for host in hosts if not host.real_guests):
+        if has_real_hosts and host.takes_guests:
+            yield Finding("fake_host", host.name, "It has the fake driver, beside real hosts.")
+        for claim in reader.query(Claim).where(host=host.name) if real_images else ():
+            if claim.guest and not claim.is_removal and claim.guest.image_id in real_images:
+                message = f"Its image is real, but {host.name} has the fake driver."
+                yield Finding("fake_guest", claim.server_id, message)
+            yield None
 
 
 def _wait(reader: Reader, host: Host, claim: Claim) -> tuple[str | None, int]:

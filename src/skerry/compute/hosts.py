@@ -54,8 +54,9 @@ def register(tx: Transaction, site: Group, specs: list[HostSpec]) -> list[Host]:
             host = tx.add(new)
         elif host.physical != spec.shape:
             host = tx.put(replace(host, **sizes))
-        if host.real_guests != spec.real_guests:
-            host = tx.put(replace(host, real_guests=spec.real_guests))
+        if (host.real_guests, host.hypervisor) != (spec.real_guests, spec.hypervisor):
+            host = replace(host, real_guests=spec.real_guests, hypervisor=spec.hypervisor)
+            host = tx.put(replace(host, up=host.up and host.trouble is None))
         registered.append(host)
     return registered
 

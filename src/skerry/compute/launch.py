@@ -4,6 +4,7 @@ import msgspec
 
 from skerry.compute import addresses, affinity, keys
 from skerry.compute.claims import host_named
+from skerry.compute.drivers import RunsOn
 from skerry.compute.lifecycle import STEPS
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
@@ -45,6 +46,7 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     image_minimum: Shape | None = None
     # For a member of an affinity group: the turn of the pin that sent it here.
     turn: int = 0
+    runs_on: RunsOn = ""
 
 
 # The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
@@ -139,7 +141,7 @@ class Launches:
         network = network or addresses.default_network(self._site_number)
         if launch.group is not None and launch.group.policy == "affinity":
             affinity.check_turn(tx, self._site, launch.group.id, launch.turn)
-        need = Need(launch.flavor, launch.group, order.host)
+        need = Need(launch.flavor, launch.group, order.host, None, (), launch.runs_on)
         if order.max_count > MAX_LIGHT_COUNT:
             tx.take_long_turn(caller.project_id)
         if order.max_count == 1:

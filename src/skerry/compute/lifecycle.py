@@ -50,6 +50,8 @@ STEPS = {
 
 # The second half of a move to another host, once the guest has stopped on the first.
 ARRIVING = "resize_finish"
+# Shown for a boot or a rebuild once its host has had to download the image.
+AWAITING_IMAGE = "image_downloading"
 DELETING = STEPS["delete"].task
 _YIELD_TO_HARD_REBOOT = tuple(
     STEPS[verb].task for verb in ("reboot", "hard_reboot", "pause", "unpause", "suspend", "resume")

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from skerry.models.hosts import Host
+from skerry.models.hosts import Host, Hypervisor
 from skerry.models.servers import Server, Shape
 
 
@@ -129,8 +129,9 @@ class HostSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     vcpus: int
     ram_mb: int
     disk_gb: int
-    # Set by the host's driver.
+    # These two are set by the host's driver.
     real_guests: bool = False
+    hypervisor: Hypervisor | None = None
 
     @property
     def shape(self) -> Shape:

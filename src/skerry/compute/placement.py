@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import astuple
 
-from skerry.compute import groups
+from skerry.compute import drivers, groups
 from skerry.compute.claims import host_named
 from skerry.compute.groups import Members
 from skerry.mapper import Reader
@@ -30,6 +30,7 @@ class Need(NamedTuple):
     # For a server that exists: its id, and the hosts that it must not go to.
     server_id: str | None = None
     avoid: tuple[str, ...] = ()
+    runs_on: drivers.RunsOn = ""
 
 
 def suits(host: Host, flavor: ServerFlavor) -> bool:
@@ -59,7 +60,7 @@ class Scheduler:
     def choose(self, reader: Reader, need: Need) -> Host:
         if need.group is None and need.named_host is None and need.server_id is None:
             shape = need.flavor.shape
-            while self._round:
+            while self._round and not need.runs_on:
                 host = reader.get(Host, self._round.pop())
                 if host and host.has_room_for(shape) and suits(host, need.flavor):
                     return host
@@ -133,6 +134,8 @@ class Scheduler:
             )
         else:
             cause = f"{where} has no host in service that may take flavor {need.flavor.name}"
+            if need.runs_on:
+                cause += f" and has {drivers.DESCRIPTIONS[need.runs_on]}"
         return NoCapacity(f"No valid host was found: {cause}. Nothing was done.")
 
 
@@ -143,6 +146,7 @@ def _roominess(free: Shape) -> tuple[int, int]:
 def _is_eligible(reader: Reader, host: Host, need: Need) -> bool:
     return (
         suits(host, need.flavor)
+        and (not need.runs_on or drivers.can_run(host, need.runs_on))
         and host.name not in need.avoid
         and not (need.server_id and reader.row(Claim, host.name, need.server_id))
     )

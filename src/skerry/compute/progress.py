@@ -6,9 +6,10 @@ is gone or smaller, or because its host is fenced. So the books never show less 
 Each method takes a server and returns its next state, and `save` writes that once.
 """
 
-from skerry.compute import addresses, claims, history
+from skerry.compute import addresses, claims, drivers, history
 from skerry.compute.lifecycle import (
     ARRIVING,
+    AWAITING_IMAGE,
     DELETING,
     STATUS_AT_REST,
     STEPS,
@@ -19,6 +20,7 @@ from skerry.compute.placement import Need, Scheduler, suits
 from skerry.compute.protocol import Report
 from skerry.listing import deletions
 from skerry.mapper import Transaction, replace
+from skerry.models.directory import Image
 from skerry.models.hosts import Claim, Guest, GuestOptions, Host, Stranded
 from skerry.models.servers import (
     Fault,
@@ -137,7 +139,7 @@ class Progress:
                     "Name that host or none."
                 )
             return self.revert(tx, server)
-        host = self._scheduler.choose(tx, _need(server, server.flavor, named_host))
+        host = self._scheduler.choose(tx, _boot_need(tx, server, named_host))
         for claim in claims.claims_of(tx, server):
             claims.release(tx, claim)
         if move is not None:
@@ -165,8 +167,9 @@ class Progress:
         if target.real_guests and new.disk_gb < server.flavor.disk_gb:
             raise Conflict(f"The disk of instance {server.id} cannot shrink. Nothing was done.")
         if not stays:
-            _check_may_leave(target, server, "take that flavor there" if flavor else "migrate")
-            target = self._scheduler.choose(tx, _need(server, new, named_host))
+            if obstacle := _why_it_cannot_leave(tx, target, server):
+                raise Conflict(f"Instance {server.id} cannot leave its host: {obstacle}")
+            target = self._scheduler.choose(tx, _move_need(server, target, new, named_host))
         move = Move(server.host, target.name, server.flavor, new, confirms_itself)
         moving = replace(server, move=move, host_was_named=named_host is not None)
         if growth := moving.charge - server.charge:
@@ -228,6 +231,9 @@ class Progress:
             if claim.is_removal:
                 self.release_unknown(tx, claim)
         elif (server := tx.get(Server, claim.server_id)) and is_awaited(server, claim):
+            if report.other_image_id is not None:
+                server = replace(server, image_id=report.other_image_id, image_minimum=None)
+                claim = tx.put(replace(claim, guest=replace(claim.guest, image_id=server.image_id)))
             if report.error is None:
                 self.save(tx, self.succeeded(tx, server, claim))
             else:
@@ -306,7 +312,7 @@ class Progress:
     def failed(
         self, tx: Transaction, server: Server, claim: Claim, power: Power, error: str
     ) -> Server:
-        move = server.move
+        move, server = server.move, _at_task_of(server, claim)
         if server.task in _BOOTING and power == "absent":
             return self._boot_elsewhere(tx, server, claim, error)
         if move is None:
@@ -321,7 +327,7 @@ class Progress:
     def _boot_elsewhere(self, tx: Transaction, server: Server, claim: Claim, error: str) -> Server:
         claims.release(tx, claim)
         server = replace(server, host=None, failed_hosts=(*server.failed_hosts, claim.host))
-        if host := self._next_host(tx, server, server.flavor):
+        if host := self._next_host(tx, server, _boot_need(tx, server, None)):
             return _boot_on(tx, server, host)
         if server.task == STEPS["evacuate"].task:
             tx.put(Stranded(server_id=server.id))
@@ -348,22 +354,24 @@ class Progress:
             else:
                 claims.reserve(tx, claim, move.old_flavor.shape)
             server = replace(server, failed_hosts=(*server.failed_hosts, claim.host))
-            may_leave = not claims.host_named(tx, move.source).real_guests
-            if may_leave and (host := self._next_host(tx, server, move.new_flavor)):
+            source = claims.host_named(tx, move.source)
+            need = _move_need(server, source, move.new_flavor, None)
+            may_leave = _why_it_cannot_leave(tx, source, server) is None
+            if may_leave and (host := self._next_host(tx, server, need)):
                 return _leave_for(tx, replace(server, move=replace(move, target=host.name)), host)
         server = _with_fault(tx, server, error)
         if has_stopped:
             return _restart_at_source(tx, replace(server, task=STEPS["revert"].task), move)
         return self._end_move(tx, replace(server, power=power), move.source, move.old_flavor)
 
-    def _next_host(self, tx: Transaction, server: Server, flavor: ServerFlavor) -> Host | None:
+    def _next_host(self, tx: Transaction, server: Server, need: Need) -> Host | None:
         if server.host_was_named or len(server.failed_hosts) >= MAX_HOSTS_TRIED:
             return None
         if claims.is_unheard(tx, server.failed_hosts[-1]):
             # The task came with a backup, and its quota may have been spent again since.
             return None
         try:
-            return self._scheduler.choose(tx, _need(server, flavor, None))
+            return self._scheduler.choose(tx, need)
         except NoCapacity:
             return None
 
@@ -380,7 +388,7 @@ class Progress:
     def _answer_for_fenced(self, tx: Transaction, server: Server, claim: Claim) -> Server:
         if claim.is_removal:
             return self._removed(tx, server, claim)
-        is_new_there = server.task in (*_BOOTING, ARRIVING)
+        is_new_there = _at_task_of(server, claim).task in (*_BOOTING, ARRIVING)
         power: Power = "absent" if is_new_there else server.power
         return self.failed(tx, server, claim, power, "Its host was fenced.")
 
@@ -389,12 +397,19 @@ def in_error(tx: Transaction, server: Server, message: str) -> Server:
     return replace(_at_rest(_with_fault(tx, server, message)), status="ERROR")
 
 
-def _check_may_leave(host: Host, server: Server, action: str) -> None:
-    if host.real_guests:
-        raise Conflict(
-            f"Instance {server.id} has its disk on its host and cannot {action}: a move to "
-            "another host would lose the disk. Nothing was done."
-        )
+def _why_it_cannot_leave(tx: Transaction, host: Host, server: Server) -> str | None:
+    if host.real_guests and not (host.hypervisor and host.hypervisor.address):
+        return "its agent cannot send disks, so a move would lose the disk. Nothing was done."
+    if not host.real_guests and (image := tx.get(Image, server.image_id)) and image.location:
+        return "the fake driver never ran its image. Nothing was done. Evacuate it instead."
+    return None
+
+
+def _at_task_of(server: Server, claim: Claim) -> Server:
+    """The task that a wait for an image stands in for."""
+    if server.task == AWAITING_IMAGE and claim.guest is not None:
+        return replace(server, task=claim.guest.task)
+    return server
 
 
 def _erase_password(tx: Transaction, server: Server) -> None:
@@ -417,8 +432,14 @@ def _at_rest(server: Server) -> Server:
     return replace(server, status=status, task=None, failed_hosts=(), host_was_named=False)
 
 
-def _need(server: Server, flavor: ServerFlavor, named_host: str | None) -> Need:
-    return Need(flavor, server.group, named_host, server.id, server.failed_hosts)
+def _boot_need(tx: Transaction, server: Server, named_host: str | None) -> Need:
+    runs_on = drivers.for_boot(tx, server)
+    return Need(server.flavor, server.group, named_host, server.id, server.failed_hosts, runs_on)
+
+
+def _move_need(server: Server, source: Host, flavor: ServerFlavor, named_host: str | None) -> Need:
+    runs_on = drivers.for_move(server, source)
+    return Need(flavor, server.group, named_host, server.id, server.failed_hosts, runs_on)
 
 
 def _instruct(

@@ -44,6 +44,8 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
     generation: int
     power: Power
     error: Annotated[str, msgspec.Meta(max_length=MAX_ERROR_LENGTH)] | None = None
+    # The image that the guest's disk was made from, if that is not the instruction's.
+    other_image_id: Annotated[str, msgspec.Meta(max_length=255)] | None = None
 
 
 class Exchange(msgspec.Struct, frozen=True, array_like=True):

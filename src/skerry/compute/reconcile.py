@@ -69,8 +69,9 @@ class Reconciler:
             elif guest is not None:
                 self._adopt(tx, host, guest)
         left, record = list(rest), claims.host_named(tx, host)
-        if not left and (not record.up or record.reconciled_restore < tx.restored_at):
-            tx.put(replace(record, up=True, reconciled_restore=tx.restored_at))
+        is_up = record.trouble is None
+        if not left and (record.up != is_up or record.reconciled_restore < tx.restored_at):
+            tx.put(replace(record, up=is_up, reconciled_restore=tx.restored_at))
         return due, left
 
     def _check(self, tx: Transaction, claim: Claim, guest: Guest | None) -> bool:
@@ -185,7 +186,7 @@ class Reconciler:
                 seen,
                 "Its guest was resized or rebuilt after the backup that this site was restored "
                 "from, or just as its host was fenced. It still runs. A hard reboot returns it to "
-                "the flavor shown.",
+                "the flavor shown, and keeps its disk.",
             )
         else:
             seen = replace(seen, status=STATUS_AT_REST[guest.power])

@@ -3,7 +3,7 @@
 from collections.abc import Awaitable
 from typing import TypeVar
 
-from skerry.compute import actions, demands, keys
+from skerry.compute import actions, demands, drivers, keys
 from skerry.compute.actions import About, Act, Actions, no_such_server
 from skerry.compute.admin_calls import AdminGate, known_site
 from skerry.compute.affinity import Affinity
@@ -236,7 +236,8 @@ class Compute:
             rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1, *made)
         fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)
         launch = Launch(caller.token, request_id, order, flavor, rule, fingerprint)
-        return replace(launch, public_key=key, image_minimum=minimum)
+        runs_on = drivers.for_real_guest(order.wants_address) if image.location else ""
+        return replace(launch, public_key=key, image_minimum=minimum, runs_on=runs_on)
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
         look_up = self._directory.flavors.get(caller, flavor_id)

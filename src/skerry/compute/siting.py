@@ -125,4 +125,6 @@ class Siting:
 
 
 def _question(launch: Launch, project_id: str) -> canvass.Question:
-    return canvass.Question(project_id, launch.flavor, launch.group, launch.order.min_count)
+    return canvass.Question(
+        project_id, launch.flavor, launch.group, launch.order.min_count, launch.runs_on
+    )

@@ -72,7 +72,8 @@ def enrol(
             if machine.role == "agent" and plan.settings.driver == "libvirt":
                 socket = real_guests.socket_in(folder.libvirt(machine.site))
                 socket = directory / os.path.relpath(socket, directory)
-                settings |= {"driver": "libvirt", "libvirt": LibvirtSettings(socket=socket)}
+                libvirt = LibvirtSettings(socket=socket, unplugged=True)
+                settings |= {"driver": "libvirt", "libvirt": libvirt}
             elif machine.role == "agent":
                 settings["faults"] = Faults(boot_ms=plan.settings.boot_ms)
             elif plan.relays:

@@ -13,6 +13,7 @@ echo "$boots" | dd of=/dev/vda bs=512 seek=65536 conv=fsync 2>/dev/null
 
 echo "memory: $(awk '/MemTotal/ {print int($2 / 1024)}' /proc/meminfo) MB"
 echo "interfaces: $(cat /sys/class/net/eth*/address 2>/dev/null)"
+echo "displays: $(cat /sys/bus/pci/devices/*/class | grep -c 0x0300)"
 for name in meta_data.json network_data.json user_data; do
     echo "$name: $(cat "/config/openstack/latest/$name" 2>/dev/null)"
 done

@@ -72,8 +72,8 @@ def start_libvirt(directory: Path) -> subprocess.Popen[bytes]:
             *("setpriv", "--pdeathsig", "KILL"),
             *("unshare", f"--map-user={SESSION_USER}", f"--map-group={SESSION_USER}"),
             *("--pid", "--mount-proc", "--kill-child"),
-            # The shell stays, to reap guests that have ended.
-            *("sh", "-c", f"{LIBVIRTD} & wait"),
+            # The shell reaps guests that have ended, and restarts the daemon as a host's unit does.
+            *("sh", "-c", f"while :; do {LIBVIRTD}; [ $? -gt 128 ] || exit; done"),
         ],
         cwd=directory,
         env={"PATH": os.environ["PATH"], "XDG_RUNTIME_DIR": f"{home}/run"}

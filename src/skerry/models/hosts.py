@@ -34,6 +34,18 @@ class Ratios(msgspec.Struct, frozen=True, array_like=True, gc=False):
         )
 
 
+class Hypervisor(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the agent of a host with real guests says of its machine."""
+
+    has_kvm: bool
+    # Whether a guest with an address gets a NIC.
+    has_network: bool
+    # Why it cannot run guests now. The host is down meanwhile.
+    trouble: str | None = None
+    # Where the site's other hosts fetch its disks and images.
+    address: str | None = None
+
+
 @model("host", home="site", key=("name",))
 class Host(Record, kw_only=True, frozen=True):
     name: str
@@ -55,8 +67,10 @@ class Host(Record, kw_only=True, frozen=True):
     fenced: bool = False
     # The metadata of its aggregates, as (key, value) pairs.
     traits: tuple[tuple[str, str], ...] = ()
-    # Its guests have consoles, and disks that cannot leave it.
+    # Its guests have consoles and disks.
     real_guests: bool = False
+    # None with the fake driver, and until a release that reports it has run there.
+    hypervisor: Hypervisor | None = None
 
     @property
     def id(self) -> str:
@@ -65,6 +79,14 @@ class Host(Record, kw_only=True, frozen=True):
     @property
     def free(self) -> Shape:
         return self.capacity - self.used
+
+    @property
+    def driver(self) -> str:
+        return "libvirt" if self.real_guests else "fake"
+
+    @property
+    def trouble(self) -> str | None:
+        return self.hypervisor.trouble if self.hypervisor else None
 
     @property
     def takes_guests(self) -> bool:

@@ -48,15 +48,23 @@ class Domains:
 
     @property
     def connection(self) -> libvirt.virConnect:
-        if self._connection is None or not self._connection.isAlive():
+        """Only a call shows that the daemon has restarted since the last one."""
+        try:
+            if self._connection is not None:
+                self._connection.getLibVersion()
+        except libvirt.libvirtError:
+            self._connection = None
+        connection = self._connection
+        if connection is None:
             # A socket's path may have only 107 bytes.
             directory = os.open(self._settings.socket.parent, os.O_PATH)
             try:
                 socket = f"/proc/self/fd/{directory}/{self._settings.socket.name}"
-                self._connection = libvirt.open(f"qemu+unix:///session?socket={socket}")
+                connection = libvirt.open(f"qemu+unix:///session?socket={socket}")
             finally:
                 os.close(directory)
-        return self._connection
+            self._connection = connection
+        return connection
 
     def can_run(self, kind: str, scratch: Path) -> bool:
         """Whether a tiny guest of that kind, "kvm" or "qemu", runs to its end."""
@@ -86,6 +94,8 @@ class Domains:
             if domain.hasManagedSaveImage():
                 return "suspended"
             return None if reason == libvirt.VIR_DOMAIN_SHUTOFF_UNKNOWN else "stopped"
+        if state == libvirt.VIR_DOMAIN_PMSUSPENDED:
+            return "suspended"
         if state == libvirt.VIR_DOMAIN_PAUSED and reason != libvirt.VIR_DOMAIN_PAUSED_SHUTTING_DOWN:
             return "paused"
         return "running"
@@ -117,6 +127,8 @@ class Domains:
         elif self.power(host, guest.server_id) != guest.power:
             if not domain.isActive():
                 domain.create()
+            elif domain.state()[0] == libvirt.VIR_DOMAIN_PMSUSPENDED:
+                domain.pMWakeup()
             if guest.power == "suspended":
                 domain.managedSave()
             elif guest.power == "paused":
@@ -160,6 +172,15 @@ class Domains:
                   <mac address="{mac_of(guest.address)}"/>
                   <model type="virtio"/>
                 </interface>"""
+        elif self._settings.unplugged and guest.address:
+            # libvirt has no kind of interface that leads nowhere.
+            nic = f"virtio-net-pci,mac={mac_of(guest.address)},addr=0x10"
+            identity += f"""
+                <q:commandline xmlns:q="http://libvirt.org/schemas/domain/qemu/1.0">
+                  <q:arg value="-device"/><q:arg value="{nic}"/>
+                </q:commandline>"""
+        # Nobody sees it, but GRUB in Debian's images hangs without one.
+        devices += '<video><model type="vga"/></video>'
         shape = guest.shape
         return _domain_xml(
             self.kind, identity, shape.vcpus, shape.ram_mb, devices, files.console_log

@@ -21,6 +21,19 @@ from skerry.runtime.disk import sync_directory
 
 QEMU_IMG_TIMEOUT_S = 300
 BEFORE_RESIZE = "before-resize-"
+# How files begin that are often registered as raw, which is the clients' default.
+NOT_RAW = {
+    b"QFI\xfb": "qcow2",
+    b"KDMV": "VMDK",
+    b"vhdxfile": "VHDX",
+    b"conectix": "VHD",
+    b"<<< ": "VDI",
+    b"\x1f\x8b\x08": "gzip",
+    b"\xfd7zXZ": "xz",
+    b"\x28\xb5\x2f\xfd": "zstd",
+    b"BZh": "bzip2",
+    b"PK\x03\x04": "zip",
+}
 
 
 class GuestFiles:
@@ -52,6 +65,8 @@ class GuestFiles:
         base = self.directory / f"image-{image.name}"
         with contextlib.suppress(FileExistsError):
             os.link(image, base)
+        if image_format == "raw":
+            _check_is_raw(base)
         found = _info(base, image_format)
         specific = found.get("format-specific", {}).get("data", {})
         if "backing-filename" in found or "data-file" in specific:
@@ -67,6 +82,11 @@ class GuestFiles:
         """Replace the old disks with the drafts. The guest must be off."""
         self._install(_draft_of(self.config_drive))
         self._install(_draft_of(self.disk))
+
+    def tidy(self) -> None:
+        """Drop any drafts, and let go of every image that the disk is not made from."""
+        for path in (self.disk, self.config_drive):
+            _draft_of(path).unlink(missing_ok=True)
         in_use = _info(self.disk)["backing-filename"]
         for base in self.directory.glob("image-*"):
             if base.name != in_use:
@@ -120,6 +140,14 @@ class GuestFiles:
 
 def _draft_of(path: Path) -> Path:
     return path.with_name(f"{path.name}.new")
+
+
+def _check_is_raw(image: Path) -> None:
+    with image.open("rb") as file:
+        start = file.read(16)
+    for magic, kind in NOT_RAW.items():
+        if start.startswith(magic):
+            raise GuestFailure(f"The image is registered as raw, but it is a {kind} file.")
 
 
 def _info(path: Path, image_format: str = "qcow2") -> Any:

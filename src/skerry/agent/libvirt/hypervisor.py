@@ -8,6 +8,7 @@ has no record is removed at the next start. A guest has one job at a time, which
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -24,7 +25,7 @@ from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.compute.lifecycle import ARRIVING, STEPS
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
-from skerry.models.hosts import Guest, GuestOptions, Ratios
+from skerry.models.hosts import Guest, GuestOptions, Hypervisor, Ratios
 from skerry.models.servers import Power, Shape
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Unavailable
@@ -33,11 +34,14 @@ T = TypeVar("T")
 Key = tuple[str, str]
 
 LOOK_EVERY_S = 1.0
+# A daemon that takes longer than this over a trivial call counts as dead.
+ANSWER_WITHIN_S = 10.0
 # Extra specs that would tune a guest or limit it.
 UNSUPPORTED_SPECS = ("hw:", "hw_", "quota:")
 _REBUILD, _RESIZE, _REVERT = (STEPS[verb].task for verb in ("rebuild", "resize", "revert"))
 _SHUTS_DOWN = (STEPS["stop"].task, STEPS["reboot"].task, _RESIZE, _REVERT)
-_RESTARTS = (*_SHUTS_DOWN, STEPS["hard_reboot"].task, _REBUILD)
+_HARD_REBOOT = STEPS["hard_reboot"].task
+_RESTARTS = (*_SHUTS_DOWN, _HARD_REBOOT, _REBUILD)
 
 log = logging.getLogger(__name__)
 
@@ -46,9 +50,12 @@ class LibvirtHypervisor:
     def __init__(
         self, runtime: Runtime, hosts: list[HostSpec], directory: Path, settings: LibvirtSettings
     ) -> None:
-        self.hosts = [replace(host, real_guests=True) for host in hosts]
+        self._specs = hosts
+        self._trouble: str | None = None
         self._runtime, self._directory, self._settings = runtime, directory, settings
         self._domains = Domains(settings)
+        # A connection and a thread of their own, so that slow jobs cannot pass for a dead daemon.
+        self._spare_line, self._pinger = Domains(settings), ThreadPoolExecutor(1)
         self._cache = ImageCache(runtime, directory / "images", settings.cache_mb << 20)
         self._physical = {host.name: host.shape for host in hosts}
         self._ratios = Ratios()
@@ -57,6 +64,11 @@ class LibvirtHypervisor:
         self._jobs: dict[Key, tuple[Shape, asyncio.Task[str | None]]] = {}
         self._abandoned: set[Key] = set()
         self._has_news = False
+
+    @property
+    def hosts(self) -> list[HostSpec]:
+        machine = Hypervisor(self._domains.kind == "kvm", self._settings.has_network, self._trouble)
+        return [replace(spec, real_guests=True, hypervisor=machine) for spec in self._specs]
 
     async def open(self) -> None:
         try:
@@ -87,7 +99,12 @@ class LibvirtHypervisor:
             return b""
         return await self._call(self._files((host, server_id)).read_console)
 
-    async def settle(self, host: str, server_id: str) -> None:
+    async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:
+        cuts_power = then is not None and (then.power == "absent" or then.task == _HARD_REBOOT)
+        await asyncio.sleep(0)  # For a job whose caller has just been cancelled to hear of that.
+        if cuts_power and (host, server_id) in self._abandoned:
+            with suppress(GuestFailure):
+                await self._call(self._domains.cut_power, host, server_id)
         while job := self._jobs.get((host, server_id)):
             await asyncio.wait([job[1]])
 
@@ -106,10 +123,16 @@ class LibvirtHypervisor:
         assert blueprint is not None
         _check_supported(wanted, blueprint)
         found, image = self._guests.get(key), None
+        if found is None and wanted.address and not self._settings.has_network:
+            raise GuestFailure(
+                "The host has no `bridge`, so the guest's address would have no NIC."
+            )
+        await self._await_daemon(may_give_up=found is None)
         if found is None or (wanted.task == _REBUILD and found.generation != wanted.generation):
             if blueprint.image is None:
                 raise GuestFailure(f"Image {wanted.image_id} is deleted, or has no location.")
             image = await self._cache.fetch(blueprint.image)
+            await self._await_daemon(may_give_up=found is None)
         await self.settle(*key)
         self._check_room(key, wanted)
 
@@ -127,16 +150,37 @@ class LibvirtHypervisor:
     async def watch(self) -> None:
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            for key in list(self._guests):
+            for key in list(self._guests) if await self._daemon_answers() else ():
                 if key in self._guests and key not in self._jobs:
                     try:
-                        await self._run(key, Shape(), self._look(key))
-                    except GuestFailure as failure:
-                        log.warning("cannot look at %s: %s", key[1], failure)
+                        async with asyncio.timeout(ANSWER_WITHIN_S):
+                            await self._run(key, Shape(), self._look(key))
+                    except (GuestFailure, TimeoutError) as failure:
+                        log.warning("cannot look at %s: %r", key[1], failure)
                         break
             if self._has_news:
                 self._has_news = False
                 return
+
+    async def _daemon_answers(self) -> bool:
+        loop, trouble = asyncio.get_running_loop(), None
+        try:
+            async with asyncio.timeout(ANSWER_WITHIN_S):
+                await loop.run_in_executor(self._pinger, lambda: self._spare_line.connection)
+        except (libvirt.libvirtError, OSError) as error:
+            trouble = "Its libvirt daemon does not answer"
+            if self._trouble is None:
+                log.warning("libvirt does not answer: %r", error)
+        self._has_news |= trouble != self._trouble
+        self._trouble = trouble
+        return trouble is None
+
+    async def _await_daemon(self, may_give_up: bool) -> None:
+        """A new guest can go to another host. Any other step waits, as for a host that is down."""
+        while not await self._daemon_answers():
+            if may_give_up:
+                raise GuestFailure("The host's libvirt daemon does not answer.")
+            await asyncio.sleep(LOOK_EVERY_S)
 
     async def _run(self, key: Key, room: Shape, work: Coroutine[Any, Any, None]) -> None:
         """Run a job to its end, even if the caller is cancelled."""
@@ -170,8 +214,7 @@ class LibvirtHypervisor:
         self, key: Key, wanted: Guest, image: Path, blueprint: Blueprint, setup: Setup | None
     ) -> None:
         assert blueprint.image is not None
-        has_nic = self._settings.bridge is not None
-        drive = await self._call(config_drive, wanted, blueprint, setup, has_nic)
+        drive = await self._call(config_drive, wanted, blueprint, setup, self._settings.has_network)
         sizes = image, blueprint.image.disk_format, wanted.shape.disk_gb
         await self._call(self._files(key).draft_disks, *sizes, drive)
 
@@ -192,6 +235,10 @@ class LibvirtHypervisor:
                 await self._call(files.undo_growth if wanted.task == _REVERT else files.keep_growth)
         if has_new_disks:
             await self._call(files.install_disks)
+            if found:
+                # The old disk is gone, whether or not the guest starts.
+                await self._record(key, replace(wanted, power="stopped"))
+                await self._call(files.tidy)
         await self._call(self._domains.set_power, key[0], wanted, files)
         await self._record(key, wanted)
 
@@ -207,6 +254,8 @@ class LibvirtHypervisor:
     async def _restore(self, key: Key, failed: Guest) -> None:
         """Return to the record after a failure, or else record how the guest was left."""
         guest, files = self._guests[key], self._files(key)
+        with suppress(GuestFailure):
+            await self._call(files.tidy)
         with suppress(GuestFailure):
             if await self._call(files.has_grown, failed.generation):
                 await self._call(self._domains.cut_power, *key)

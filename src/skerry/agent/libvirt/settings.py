@@ -12,6 +12,17 @@ class LibvirtSettings(
     # Of a session daemon that runs as the agent's user.
     socket: Path
     bridge: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._-]{1,15}$")] | None = None
+    # Gives guests a NIC that leads nowhere, in place of one on a bridge. It is off because nobody
+    # can reach their addresses. Turn it on for a lab or a trial (journal/real-guests.md).
+    unplugged: bool = False
     cache_mb: Annotated[int, Meta(gt=0)] = 20_480
     # How long a guest has to obey its power button, before its power is cut.
     shutdown_s: Annotated[int, Meta(ge=0, le=3600)] = 60
+
+    def __post_init__(self) -> None:
+        if self.bridge and self.unplugged:
+            raise ValueError("Give `bridge` or `unplugged`, but not both")
+
+    @property
+    def has_network(self) -> bool:
+        return self.unplugged or self.bridge is not None

@@ -1,0 +1,41 @@
+"""Which kind of host a guest needs, so that no real image or disk meets the fake driver."""
+
+from typing import Literal
+
+from skerry.mapper import Reader
+from skerry.models.directory import Image
+from skerry.models.hosts import Host
+from skerry.models.servers import Server
+
+# The empty one is any host.
+RunsOn = Literal["", "fake", "real", "networked"]
+
+DESCRIPTIONS: dict[RunsOn, str] = {
+    "fake": "the fake driver",
+    "real": "the libvirt driver",
+    "networked": "the libvirt driver and a `bridge`",
+}
+
+
+def can_run(host: Host, runs_on: RunsOn) -> bool:
+    if not runs_on:
+        return True
+    if runs_on == "networked" and host.hypervisor and not host.hypervisor.has_network:
+        return False
+    return host.real_guests != (runs_on == "fake")
+
+
+def for_real_guest(has_address: bool) -> RunsOn:
+    return "networked" if has_address else "real"
+
+
+def for_boot(reader: Reader, server: Server) -> RunsOn:
+    """An image that is deleted, or has yet to arrive, is taken for real wherever it may be."""
+    image = reader.get(Image, server.image_id)
+    is_real = image.location if image else any(host.real_guests for host in reader.query(Host))
+    return for_real_guest(server.address is not None) if is_real else ""
+
+
+def for_move(server: Server, source: Host) -> RunsOn:
+    """Only a host of the source's own kind can take its disk."""
+    return for_real_guest(server.address is not None) if source.real_guests else "fake"
