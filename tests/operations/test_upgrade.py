@@ -18,7 +18,7 @@ from tests.lab.real_fleet import RealFleet
 from tests.lab.waiting import eventually
 from tests.operations.desk import SKERRY, Desk
 
-RELEASE = "d613cf1"
+RELEASE = "f9e2a47"
 PRESENT = Path(skerry.__file__).parents[1]
 SITES = [f"site-{number:03}" for number in range(1, 5)]
 CORES = 24
@@ -73,7 +73,12 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, inst
         for site in SITES:
             eventually(lambda: tenant.launch(site).status == 202)  # noqa: B023
     first = desk.fleet.admin.at(desk.fleet.api(SITES[0]))
-    assert first.send("GET", f"/fleet/v1/groups/{SITES[0]}/if-cut").status == 404
+
+    def is_upgraded():
+        forecast = first.send("GET", f"/fleet/v1/groups/{SITES[0]}/if-cut").expect(200).json
+        return forecast["projects"][0].get("could_launch") is not None
+
+    assert not is_upgraded()
     read = Counter()
 
     def read_limits():
@@ -95,7 +100,7 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, inst
 
     desk.under_load(upgrade)
     print("launches:", launches_by_status(desk), "GET /limits:", read)
-    first.send("GET", f"/fleet/v1/groups/{SITES[0]}/if-cut").expect(200)
+    assert is_upgraded()
     with ThreadPoolExecutor() as pool:
         launched = list(pool.map(fill, tenants.values(), tenants))
     assert launched == [CORES - len(SITES)] * len(SITES)
