@@ -16,9 +16,11 @@ from hypothesis import strategies as st
 
 from skerry.api import server
 from skerry.api.messages import MAX_BODY_BYTES, Response
+from skerry.api.request_reader import RequestReader
 from skerry.node.install.web_certificates import WebAuthority, new_web_key
 
 GET = b"GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\n"
+CHUNKED = b"PUT /c HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"
 
 
 def echo(request, respond):
@@ -55,21 +57,21 @@ def exchange(*pieces, hang_up=True):
 
 
 def test_pipelined_requests_are_answered_in_order_whatever_their_framing():
-    sized = b"POST /b HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi"
-    chunked = b"PUT /c HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n1\r\ny\r\n0\r\n\r\n"
+    sized = b"POST /b HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\nhi"
+    chunked = CHUNKED + b"1\r\nx\r\n1\r\ny\r\n0\r\n\r\n"
     answer = exchange(*(bytes([byte]) for byte in GET), sized + chunked)
     places = [answer.index(text) for text in (b"[GET /a b=c ]", b"[POST /b  hi]", b"[PUT /c  xy]")]
     assert places == sorted(places)
 
 
 def test_a_head_request_gets_no_body_and_a_header_value_stays_on_its_line():
-    answer = exchange(b"HEAD /a HTTP/1.1\r\n\r\n")
+    answer = exchange(b"HEAD /a HTTP/1.1\r\nHost: x\r\n\r\n")
     assert answer.startswith(b"HTTP/1.1 200") and answer.endswith(b"\r\n\r\n")
     assert b"\r\nInjected" not in answer
 
 
 def test_an_offer_to_upgrade_is_declined_and_the_request_served():
-    offer = b"GET /a HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n"
+    offer = b"GET /a HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n"
     assert exchange(offer).startswith(b"HTTP/1.1 200")
 
 
@@ -77,14 +79,26 @@ def test_an_offer_to_upgrade_is_declined_and_the_request_served():
     ("sent", "status"),
     [
         (b"\x16\x03\x01 not http", b"400"),
-        (b"POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n", b"400"),
-        (b"POST / HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % (MAX_BODY_BYTES + 1), b"413"),
+        (b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: -1\r\n\r\n", b"400"),
         (
-            b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n200000\r\n" + bytes(2 << 20),
+            b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n" % (MAX_BODY_BYTES + 1),
+            b"413",
+        ),
+        (
+            CHUNKED + b"200000\r\n" + bytes(2 << 20),
             b"413",
         ),
         (b"GET / HTTP/1.1\r\nA: " + b"a" * 100_000, b"431"),
         (b"GET / HTTP/1.1\r\nA: " + b"a" * 100_000 + b"\r\n\r\n", b"431"),
+        (b"GET / HTTP/1.1\r\n" + b"".join(b"%d: a\r\n" % n for n in range(202)), b"431"),
+        (b"GET / HTTP/1.1\r\n\r\n", b"400"),
+        (b"GET / HTTP/1.1\r\nHost: x\r\nHost: x\r\n\r\n", b"400"),
+        (b"GET / HTTP/1.0\r\nHost: x/y\r\n\r\n", b"400"),
+        (b"GET / HTTP/2.0\r\nHost: x\r\n\r\n", b"505"),
+        (b"CONNECT x:80 HTTP/1.1\r\nHost: x\r\n\r\n", b"501"),
+        (CHUNKED.replace(b"chunked", b"gzip, chunked"), b"501"),
+        (CHUNKED.replace(b"chunked", b"gzip"), b"400"),
+        (CHUNKED.replace(b"1.1", b"1.0"), b"400"),
     ],
     ids=lambda value: repr(value[:12]),
 )
@@ -120,7 +134,7 @@ def test_idle_connections_cannot_lock_a_client_out(monkeypatch):
 @given(st.integers(0, len(GET)), st.binary(min_size=1, max_size=8))
 def test_a_damaged_request_is_served_or_refused(place, noise):
     answer = exchange(GET[:place] + noise + GET[place:])
-    assert answer == b"" or answer.split()[1] in (b"200", b"400")
+    assert answer == b"" or answer.split()[1] in (b"200", b"400", b"505")
 
 
 def test_a_drain_answers_what_has_begun_closes_the_idle_and_refuses_the_new():
@@ -227,7 +241,7 @@ def test_an_empty_line_after_a_body_is_no_unfinished_request(monkeypatch):
 
     async def client(connect):
         reader, writer = await connect()
-        writer.write(b"POST /b HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi")
+        writer.write(b"POST /b HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\nhi")
         await reader.readuntil(b"hi]")
         writer.write(b"\r\n")
         await asyncio.sleep(0.2)
@@ -237,3 +251,44 @@ def test_an_empty_line_after_a_body_is_no_unfinished_request(monkeypatch):
         return line
 
     assert talk(client).startswith(b"HTTP/1.1 200")
+
+
+def test_http_1_0_is_told_that_its_connection_stays_open_only_if_it_asked():
+    kept, plain = b"GET /a HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n", b"GET /b HTTP/1.0\r\n\r\n"
+    answer = exchange(kept, plain, hang_up=False)
+    assert re.findall(rb"\r\nConnection: (.*)\r\n", answer) == [b"keep-alive", b"close"]
+
+
+@pytest.mark.parametrize("step", [1, 1000])
+def test_a_body_that_comes_with_an_offer_to_upgrade_is_read_and_the_connection_goes_on(step):
+    offer = b"Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AA\r\n"
+    sent = b"POST /b HTTP/1.1\r\nHost: x\r\n%bContent-Length: 2\r\n\r\nhi" % offer
+    sent += CHUNKED[:-2] + offer + b"\r\n1\r\nx\r\n0\r\n\r\n" + GET
+    answer = exchange(*(sent[at : at + step] for at in range(0, len(sent), step)))
+    assert re.findall(rb"\[.*?\]", answer) == [b"[POST /b  hi]", b"[PUT /c  x]", b"[GET /a b=c ]"]
+
+
+@pytest.mark.parametrize(("version", "ahead"), [(b"1.1", b""), (b"1.1", GET), (b"1.0", b"")])
+def test_a_client_is_asked_for_its_body_in_its_turn_unless_it_speaks_http_1_0(version, ahead):
+    head = b"POST /b HTTP/%b\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
+
+    async def client(connect):
+        reader, writer = await connect()
+        writer.write(ahead + head % version)
+        before = await (reader.readuntil(b"Continue") if version == b"1.1" else asyncio.sleep(0.05))
+        writer.write(b"hi")
+        after = await reader.readuntil(b"hi]")
+        writer.close()
+        return re.findall(rb"HTTP/1.1 (\d+)", (before or b"") + after)
+
+    assert talk(client) == [b"200"] * bool(ahead) + [b"100"] * (version == b"1.1") + [b"200"]
+
+
+def test_repeated_header_lines_are_one_list():
+    reader = RequestReader("")
+    reader.feed(GET[:-2] + b"Version: compute 2.60\r\nversion: \xa0volume 3.0 \r\n\r\n")
+    assert reader.arrivals[0].request.headers["version"] == "compute 2.60, \xa0volume 3.0"
+
+
+def test_a_refused_head_request_gets_no_body():
+    assert exchange(b"HEAD /a HTTP/1.1\r\n\r\n").endswith(b"\r\n\r\n")

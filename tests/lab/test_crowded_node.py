@@ -23,7 +23,7 @@ def test_peers_and_agents_reconnect_to_a_leader_whose_api_is_full(make_real_flee
     with ExitStack() as crowd:
         for _ in range(MAX_CONNECTIONS + 500):
             client = crowd.enter_context(socket.create_connection((address.hostname, address.port)))
-            client.sendall(b"GET /healthz HTTP/1.1\r\n\r\n")
+            client.sendall(b"GET /healthz HTTP/1.1\r\nHost: crowd\r\n\r\n")
         eventually(lambda: MAX_CONNECTIONS * 0.9 < process.num_fds() < MAX_CONNECTIONS + 100)
 
         follower = next(n for n in ("site-001/node-1", "site-001/node-2") if n != leader)

@@ -11,9 +11,9 @@ RETRY_AFTER_S = 1
 class HttpRefusal(errors.Refused):
     """A refusal that only HTTP has a word for, such as 405, 406 or 501."""
 
-    def __init__(self, status: int, message: str) -> None:
+    def __init__(self, status: int, message: str, headers: dict[str, str] | None = None) -> None:
         super().__init__(message)
-        self.status = status
+        self.status, self.headers = status, headers or {}
 
 
 _STATUSES: dict[type, int] = {
@@ -46,7 +46,9 @@ _NOVA_FAULTS = {
 
 def error_response(error: errors.SkerryError, path: str) -> Response:
     if isinstance(error, HttpRefusal):
-        return fault_response(error.status, error.message, path)
+        response = fault_response(error.status, error.message, path)
+        response.headers |= error.headers
+        return response
     status = next(_STATUSES[kind] for kind in type(error).__mro__ if kind in _STATUSES)
     return fault_response(status, error.message, path)
 

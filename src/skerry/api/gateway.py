@@ -67,6 +67,12 @@ class Gateway:
         digits = f"{self._random_bits(120):030x}"
         return f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"
 
+    def project_of(self, headers: dict[str, str]) -> str:
+        try:
+            return self._tokens.check(headers.get("x-auth-token", "")).project_id
+        except SkerryError:
+            return ""
+
     def serve(self, request: Request, respond: Respond, began_at: float) -> None:
         """A refusal or a glance is answered from callbacks, as a task would cost more than they."""
         visit = _Visit(request, respond, began_at)
@@ -150,6 +156,8 @@ class Gateway:
             self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
         except Exception as error:
             self._runtime.report_bug(error, f"recording {request.id}")
+        if response.status == 401:
+            response.headers["WWW-Authenticate"] = f'Keystone uri="{request.base_url}/identity"'
         response.headers |= request.reply_headers
         response.headers["X-OpenStack-Request-Id"] = request.id
         try:

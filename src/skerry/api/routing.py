@@ -99,7 +99,8 @@ class Routes:
         if not route:
             if not branch.routes:
                 raise NotFound(f"There is nothing at {path[:200]}.")
-            raise HttpRefusal(405, f"This path takes {', '.join(branch.routes)}, not {method}.")
+            allowed = ", ".join(sorted({*branch.routes, *["HEAD"] * ("GET" in branch.routes)}))
+            raise HttpRefusal(405, f"This path takes {allowed}, not {method}.", {"Allow": allowed})
         if "%" in path:
             try:
                 values = [unquote(value, errors="strict") for value in values]

@@ -1,40 +1,49 @@
-"""Puts the gateway on a socket: HTTP/1.1 parsed by httptools, with every size and wait bounded."""
+"""Puts the gateway on a socket: HTTP/1.1, with every size and wait bounded."""
 
 import asyncio
-import re
 import resource
 import socket
 import ssl
 import time
-from collections import deque
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from email.utils import formatdate
 from functools import lru_cache
 from http import HTTPStatus
-from typing import Any, cast
+from typing import cast
 
-import httptools
-
-from skerry.api.errors import fault_response
-from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
+from skerry.api.errors import HttpRefusal, fault_response
+from skerry.api.holdings import Holdings
+from skerry.api.messages import Request, Respond, Response
+from skerry.api.request_reader import CLOSES, Arrival, RequestReader
+from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.listener import Listener
 
 # It responds exactly once, either before it returns or later.
 Handle = Callable[[Request, Respond], None]
+# Whose request has these headers; empty for a stranger's.
+ProjectOf = Callable[[dict[str, str]], str]
 
-MAX_HEAD_BYTES = 64 << 10
-MAX_PIPELINED = 16
+# The number of connections bounds what smaller requests take, and most requests are smaller.
+UNCOUNTED_BYTES = 8 << 10
+PIECE_BYTES = 64 << 10
+# The kernel would otherwise keep megabytes for each client that does not read.
+KERNEL_UNSENT_BYTES = 128 << 10
 MAX_CONNECTIONS = 4096
 HANDSHAKES_A_TURN = 2
 REQUEST_TIMEOUT_S = 10.0
+STALL_TIMEOUT_S = 30.0
 IDLE_TIMEOUT_S = 300.0
 SWEEP_EVERY_S = 5.0
 DRAIN_TIMEOUT_S = 6.0
 DRAIN_SILENCE_S = 1.5
 DRAIN_STEP_S = 0.25
-_SCHEME_AND_HOST = re.compile(r"https?://[^/?]*", re.IGNORECASE)
+_HOLDS_TOO_MUCH = (
+    "This node holds too many unread replies or unanswered requests for this project. "
+    "Nothing was done. Try again shortly."
+)
 _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus}
 
 
@@ -49,11 +58,18 @@ async def serve_http(
 class HttpServer:
     """`tls` may be replaced, and then holds for each new connection."""
 
-    def __init__(self, handle: Handle, base_url: str, tls: ssl.SSLContext | None = None) -> None:
+    def __init__(
+        self,
+        handle: Handle,
+        base_url: str,
+        tls: ssl.SSLContext | None = None,
+        project_of: ProjectOf = lambda _: "",
+    ) -> None:
         self.handle, self.tls, self._base_url = handle, tls, base_url
         # It is offered each new connection, and returns True if another process has taken it.
         self.give_away: Callable[[socket.socket], bool] = lambda _: False
-        self._connections, self._handshakes = _Connections(), HandshakeQueue(HANDSHAKES_A_TURN)
+        self._connections = _Connections(project_of)
+        self._handshakes = HandshakeQueue(HANDSHAKES_A_TURN)
         self._listener: Listener | None = None
         self._adopting: set[asyncio.Task[None]] = set()
 
@@ -87,6 +103,7 @@ class HttpServer:
     async def _welcome(self, plain: socket.socket) -> None:
         with suppress(OSError), plain:
             if not self.give_away(plain) and (not self.tls or await self._handshakes.wait(plain)):
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
                 await self._connections.loop.connect_accepted_socket(
                     lambda: _Connection(self.handle, self._base_url, self._connections),
                     socket.socket(fileno=plain.detach()),
@@ -115,11 +132,12 @@ class HttpServer:
 
 
 class _Connections:
-    """One timer for all connections, since a timer for each would cost more than a request."""
+    """What all connections share. That includes a timer, as one costs more than a request."""
 
-    def __init__(self) -> None:
+    def __init__(self, project_of: ProjectOf) -> None:
         self.loop = asyncio.get_running_loop()
         self.open: set[_Connection] = set()
+        self.holdings, self.project_of = Holdings(), project_of
         self.is_draining = False
         self.told_at = self.to_shed = 0.0
         self.active = self.counts_made = 0
@@ -131,12 +149,17 @@ class _Connections:
     def add(self, connection: "_Connection") -> None:
         self.open.add(connection)
         if len(self.open) > self._most:
-            # Idle connections make way, so that holding many cannot lock others out.
-            idle = sorted(
-                (c for c in self.open if not c.is_answering), key=lambda c: c.waiting_since
-            )
-            for oldest in idle[: self._most // 16]:
-                oldest.drop()
+            self._make_way()
+
+    def _make_way(self) -> None:
+        """The projects with the most connections lose some, the longest idle first."""
+        seen: Counter[str] = Counter()
+        ranks = {}
+        for connection in sorted(self.open, key=_Connection.worth, reverse=True):
+            seen[project_id := connection.project_id] += 1
+            ranks[connection] = seen[project_id]
+        for connection in sorted(ranks, key=ranks.__getitem__)[-(self._most // 16 or 1) :]:
+            connection.drop()
 
     def _sweep(self) -> None:
         now = self.loop.time()
@@ -145,38 +168,46 @@ class _Connections:
         self.loop.call_later(SWEEP_EVERY_S, self._sweep)
 
 
-class _Refusal(Exception):
-    def __init__(self, status: int, message: str) -> None:
-        self.status, self.message = status, message
-
-
 class _Connection(asyncio.Protocol):
+    """It answers one request at a time, and reads no more while another waits behind that one."""
+
     def __init__(self, handle: Handle, base_url: str, connections: _Connections) -> None:
-        self.is_answering = False
-        self.waiting_since = connections.loop.time()
-        self._handle, self._base_url, self._connections = handle, base_url, connections
-        self._parser = httptools.HttpRequestParser(cast(Any, self))
-        # Each entry is a request or its refusal, and whether the connection outlives it.
-        self._queue: deque[tuple[Request | Response, bool]] = deque()
-        self._current: tuple[Request | Response, bool] | None = None
-        self._is_reading, self._has_hung_up = True, False
-        self._is_writable, self._counted_in = True, -1
-        self._bytes, self._has_begun, self._has_head = 0, False, False
-        self._url, self._body = b"", bytearray()
-        self._headers: dict[str, str] = {}
+        self._handle, self._connections = handle, connections
+        self._reader = RequestReader(base_url)
+        self._waiting_since = connections.loop.time()
+        # At most one of these is set: a request is with the gateway, or its reply is leaving.
+        self._serving: Arrival | None = None
+        self._sending: Arrival | None = None
+        self._reply, self._sent = b"", 0
+        self._is_writable, self._is_paused, self._has_hung_up = True, False, False
+        self._caller: Caller | None = None
+        self._holder, self._held = "", 0
+        self._counted_in = -1
+
+    @property
+    def project_id(self) -> str:
+        caller = (self._serving and self._serving.request.authenticated) or self._caller
+        return caller.project_id if caller else ""
+
+    def worth(self) -> tuple[bool, float]:
+        return self._serving is not None, self._waiting_since
 
     def expire(self, now: float) -> None:
-        waited_s = now - self.waiting_since
-        if not self.is_answering and self._bytes and self._is_reading:
+        waited_s, reader = now - self._waiting_since, self._reader
+        if reader.size and reader.is_open and not (self._serving or self._sending):
             if waited_s > REQUEST_TIMEOUT_S:
-                self._refuse(408, f"A request must arrive within {REQUEST_TIMEOUT_S:g} s.")
+                message = f"A request must arrive within {REQUEST_TIMEOUT_S:g} s."
+                reader.refuse(HttpRefusal(408, message))
                 self._answer_next()
-        elif waited_s > (IDLE_TIMEOUT_S if self._is_reading else 2 * REQUEST_TIMEOUT_S):
+        elif waited_s > (
+            STALL_TIMEOUT_S if self._sending or not reader.is_open else IDLE_TIMEOUT_S
+        ):
             self.drop()
 
     def close_if_idle(self) -> None:
-        is_receiving = self._bytes and self._is_reading
-        if not (self.is_answering or is_receiving or self._transport.get_write_buffer_size()):
+        is_receiving = self._reader.size and self._reader.is_open
+        is_sending = self._sending or self._transport.get_write_buffer_size()
+        if not (self._serving or is_receiving or is_sending):
             self._connections.open.discard(self)
             self._transport.close()
 
@@ -186,142 +217,139 @@ class _Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(high=1)
         self._connections.add(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._connections.open.discard(self)
-        self._queue.clear()
-        del self._parser  # It refers back to this, and cycles cost the collector's pauses.
+        self._reader.close()
+        self._sending, self._reply = None, b""
+        self._hold()
 
     def eof_received(self) -> bool:
         # A client may close its half and still wait for the answer.
-        self._is_reading, self._has_hung_up = False, True
-        return self.is_answering and not self._transport.get_extra_info("sslcontext")
+        self._reader.is_open, self._has_hung_up = False, True
+        is_answering = bool(self._serving or self._sending)
+        return is_answering and not self._transport.get_extra_info("sslcontext")
 
     def pause_writing(self) -> None:
         self._is_writable = False
 
     def resume_writing(self) -> None:
-        self._is_writable = True
-        if self._current is None:
-            self._answer_next()
+        self._is_writable, self._waiting_since = True, self._connections.loop.time()
+        # A transport may call this from within a write.
+        self._connections.loop.call_soon(self._send_on)
 
     def data_received(self, data: bytes) -> None:
-        if not self._is_reading:
+        reader = self._reader
+        if not reader.is_open:
             return
-        if not self._bytes:
-            self.waiting_since = self._connections.loop.time()
-        self._bytes += len(data)
-        try:
-            self._parser.feed_data(data)
-        except httptools.HttpParserUpgrade:
-            self._is_reading = False
-        except httptools.HttpParserError as error:
-            if isinstance(refusal := error.__context__, _Refusal):
-                self._refuse(refusal.status, refusal.message)
-            else:
-                self._refuse(400, f"Malformed HTTP request: {error}.")
-        else:
-            if self._bytes > MAX_HEAD_BYTES + (2 * MAX_BODY_BYTES if self._has_head else 0):
-                self._refuse(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
-            elif not self._has_begun:
-                self._bytes = 0  # Empty lines between requests begin none (RFC 9112, 2.2).
-        if self._queue and not self.is_answering:
+        is_answering = self._serving or self._sending
+        if not (reader.size or is_answering):
+            self._waiting_since = self._connections.loop.time()
+        is_large = reader.size + len(data) > UNCOUNTED_BYTES
+        reader.feed(data)
+        if is_large and not self._hold():
+            # Those that wait have not begun, so one refusal speaks for them all.
+            reader.arrivals.clear()
+            reader.refuse(HttpRefusal(429, _HOLDS_TOO_MUCH))
+            self._hold()
+        if is_answering or len(reader.arrivals) > 1:
+            self._is_paused = True
+            self._transport.pause_reading()
+        if not is_answering:
             self._answer_next()
 
-    def on_message_begin(self) -> None:
-        self._has_begun = True
-
-    def on_url(self, part: bytes) -> None:
-        self._url += part
-
-    def on_header(self, name: bytes, value: bytes) -> None:
-        if not self._has_head:
-            self._headers[name.decode("latin-1").lower()] = value.decode("latin-1").strip()
-
-    def on_headers_complete(self) -> None:
-        self._has_head = True
-        headers = self._headers
-        if self._bytes > MAX_HEAD_BYTES:
-            size = len(self._url) + sum(map(len, headers)) + sum(map(len, headers.values()))
-            if size > MAX_HEAD_BYTES:
-                raise _Refusal(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
-        if "content-length" in headers:
-            _check_body_size(int(headers["content-length"]))
-        if "expect" in headers and not self.is_answering:
-            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-
-    def on_body(self, part: bytes) -> None:
-        _check_body_size(len(self._body) + len(part))
-        self._body += part
-
-    def on_message_complete(self) -> None:
-        # The parser stops at the head of an offer to upgrade, so it never reads such a body.
-        offers_upgrade = self._parser.should_upgrade()
-        if offers_upgrade and self._headers.keys() & {"content-length", "transfer-encoding"}:
-            raise _Refusal(400, "This API speaks HTTP/1.1. Send the request without Upgrade.")
-        if len(self._queue) >= MAX_PIPELINED:
-            raise _Refusal(429, f"At most {MAX_PIPELINED} requests may wait on one connection.")
-        path, _, query = self._target().partition("?")
-        method = self._parser.get_method().decode()
-        request = Request(method, path, query, self._headers, bytes(self._body), self._base_url)
-        self._queue.append((request, self._parser.should_keep_alive() and not offers_upgrade))
-        self._bytes, self._has_head, self._url, self._headers = 0, False, b"", {}
-        self._has_begun = False
-        self._body.clear()
-
-    def _target(self) -> str:
-        """The path and query, also of a target in absolute form (RFC 9112, 3.2.2)."""
-        target = self._url.decode(errors="replace")
-        if not target.startswith("/") and (origin := _SCHEME_AND_HOST.match(target)):
-            return "/" + target[origin.end() :].removeprefix("/")
-        return target
-
-    def _refuse(self, status: int, message: str) -> None:
-        self._is_reading = False
-        refusal = fault_response(status, message, self._target())
-        self._queue.append((refusal, False))
+    def _hold(self) -> bool:
+        """Bring the count of its bytes up to date. False if its project has no room for them."""
+        reader, holdings = self._reader, self._connections.holdings
+        arrivals = [*filter(None, (self._serving, self._sending)), *reader.arrivals]
+        holdings.add(self._holder, -self._held)
+        self._held = reader.size + sum(arrival.size for arrival in arrivals) + len(self._reply)
+        if not self._held:
+            return True
+        headers = arrivals[0].request.headers if arrivals else reader.headers
+        self._holder = self._connections.project_of(headers)
+        has_room = holdings.has_room(self._holder, self._held)
+        holdings.add(self._holder, self._held)
+        return has_room
 
     def _answer_next(self) -> None:
-        self.is_answering = bool(self._queue)
-        if self._queue:
-            item, _ = self._current = self._queue.popleft()
-            if isinstance(item, Request):
-                self._handle(item, self._respond)
+        reader = self._reader
+        if reader.arrivals:
+            self._serving = arrival = reader.arrivals.popleft()
+            if arrival.refusal:
+                self._respond(arrival.refusal)
             else:
-                self._respond(item)
+                self._handle(arrival.request, self._respond)
+            return
+        if reader.wants_continue:
+            reader.wants_continue = False
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        self._read_again()
+
+    def _read_again(self) -> None:
+        if self._is_paused:
+            self._is_paused, self._waiting_since = False, self._connections.loop.time()
+            self._transport.resume_reading()
 
     def _respond(self, response: Response) -> None:
-        assert self._current is not None
-        (item, keep_alive), transport = self._current, self._transport
-        self._current, self.is_answering = None, False
-        if transport.is_closing():
+        arrival, connections, reader = self._serving, self._connections, self._reader
+        assert arrival is not None
+        request, self._serving = arrival.request, None
+        self._caller = request.authenticated or self._caller
+        if self._transport.is_closing():
+            self._hold()
             return
-        connections = self._connections
-        if (connections.is_draining or connections.to_shed) and not (self._queue or self._bytes):
-            keep_alive, connections.told_at = False, connections.loop.time()
+        is_unwanted = connections.is_draining or connections.to_shed
+        if is_unwanted and not (reader.arrivals or reader.size):
+            arrival.persistence, connections.told_at = CLOSES, connections.loop.time()
             connections.to_shed = max(connections.to_shed - 1, 0)
         elif self._counted_in != connections.counts_made:
             self._counted_in = connections.counts_made
             connections.active += 1
-        is_request = isinstance(item, Request)
-        is_head = isinstance(item, Request) and item.method == "HEAD"
-        transport.write(_head(response, keep_alive) + (b"" if is_head else response.body))
-        if not (is_request or self._has_hung_up) and transport.can_write_eof():
+        self._sending, self._sent = arrival, 0
+        self._reply = _as_bytes(response, arrival)
+        # A change has been made by now, but a read may still be refused.
+        is_large_read = len(self._reply) > UNCOUNTED_BYTES and request.method == "GET"
+        if is_large_read and connections.holdings.total and not self._hold():
+            self._reply = _as_bytes(_no_room_to_answer(request), arrival)
+        self._send_on()
+
+    def _send_on(self) -> None:
+        """A piece at a time, or TLS would copy it all into buffers that nobody counts."""
+        arrival, transport, reply = self._sending, self._transport, self._reply
+        if arrival is None:
+            return
+        while self._is_writable and self._sent < len(reply) and not transport.is_closing():
+            start, self._sent = self._sent, self._sent + PIECE_BYTES
+            transport.write(reply[start : self._sent])
+        if transport.is_closing():
+            return
+        if not self._is_writable:
+            was_held = self._held >= len(reply)
+            if not (self._hold() or was_held):
+                self.drop()
+            return
+        self._sending, self._reply, reader = None, b"", self._reader
+        if self._held:
+            self._hold()
+        if arrival.refusal and not self._has_hung_up and transport.can_write_eof():
             # Closing with input unread would reset the connection and lose the refusal.
             transport.write_eof()
-        elif not keep_alive or not (self._is_reading or self._queue):
-            self._queue.clear()
+            self._read_again()
+        elif arrival.persistence is CLOSES or not (reader.is_open or reader.arrivals):
+            reader.arrivals.clear()
+            reader.is_open = False
             transport.close()
-        elif not self._is_writable:
-            self.is_answering = True
-        elif self._queue:
+        else:
             self._answer_next()
 
 
-def _check_body_size(size: int) -> None:
-    if size > MAX_BODY_BYTES:
-        raise _Refusal(413, f"A request body may have at most {MAX_BODY_BYTES} bytes.")
+def _no_room_to_answer(request: Request) -> Response:
+    refusal = fault_response(429, _HOLDS_TOO_MUCH, request.path)
+    refusal.headers["X-OpenStack-Request-Id"] = request.id
+    return refusal
 
 
 @lru_cache(maxsize=1)
@@ -329,7 +357,7 @@ def _date_line(second: int) -> str:
     return f"Date: {formatdate(second, usegmt=True)}\r\n"
 
 
-def _head(response: Response, keep_alive: bool) -> bytes:
+def _as_bytes(response: Response, arrival: Arrival) -> bytes:
     status, headers = response.status, response.headers
     head = _STATUS_LINES[status] + _date_line(int(time.time()))
     for name, value in headers.items():
@@ -337,4 +365,5 @@ def _head(response: Response, keep_alive: bool) -> bytes:
         head += f"{name}: {value if value.isprintable() else ascii(value)}\r\n"
     if status != 204:
         head += f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n"
-    return (head + ("\r\n" if keep_alive else "Connection: close\r\n\r\n")).encode()
+    body = b"" if arrival.request.method == "HEAD" else response.body
+    return f"{head}{arrival.persistence}\r\n".encode() + body

@@ -5,7 +5,7 @@ import ssl
 from contextlib import suppress
 from urllib.parse import urlsplit
 
-from skerry.api.server import MAX_PIPELINED
+from skerry.api.request_reader import MAX_PIPELINED
 
 CONNECTIONS = 4
 # Each is refused at once, so the crowd changes nothing and needs no token.

@@ -184,7 +184,7 @@ async def _node(
 
 def _serve_api(node: SiteNode, api: Api, log_level: str, caretaker: NodeCaretaker) -> None:
     context = caretaker.https.context if caretaker.https else None
-    caretaker.api = server = HttpServer(node.api.handle, api.url, context)
+    caretaker.api = server = HttpServer(node.api.handle, api.url, context, node.api.project_of)
     caretaker.workers = pool = Pool(node, ProcessSpawner(api.url, log_level), server)
 
     def give_away(client: socket.socket) -> bool:

@@ -115,7 +115,8 @@ def after(effect: str) -> Iterator[None]:
 
 
 def _requested_version(headers: dict[str, str]) -> int:
-    text = headers.get("x-openstack-nova-api-version", "2.1")
+    """Of several, the last counts."""
+    text = headers.get("x-openstack-nova-api-version", "2.1").rpartition(",")[2].strip()
     if services := headers.get("openstack-api-version"):
         for entry in services.split(","):
             service, _, version = entry.strip().partition(" ")

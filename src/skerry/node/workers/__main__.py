@@ -50,7 +50,7 @@ async def _serve(
     _, pipe = await loop.connect_accepted_socket(SocketPipe, line)
     log_as("worker", log_level)
     worker = Worker(real_runtime(), pipe, time.process_time, lambda: os._exit(0))
-    server = HttpServer(worker.handle, base_url)
+    server = HttpServer(worker.handle, base_url, None, lambda sent: worker.api.project_of(sent))
     # A service manager signals all of a node's processes at once.
     loop.add_signal_handler(signal.SIGTERM, worker.leave)
     loop.add_signal_handler(signal.SIGINT, worker.leave)

@@ -1,0 +1,176 @@
+"""Turns the bytes of one connection into requests, by the rules of RFC 9112."""
+
+import re
+from collections import deque
+from contextlib import suppress
+from typing import Any, cast
+
+import httptools
+import msgspec
+
+from skerry.api.errors import HttpRefusal, error_response
+from skerry.api.messages import MAX_BODY_BYTES, Request, Response
+
+MAX_HEAD_BYTES = 64 << 10
+MAX_HEADERS = 200
+MAX_PIPELINED = 16
+
+# What a reply's head says of its connection. HTTP/1.0 closes one unless it is told otherwise.
+STAYS_OPEN, KEPT_ALIVE, CLOSES = "", "Connection: keep-alive\r\n", "Connection: close\r\n"
+
+_SCHEME_AND_HOST = re.compile(r"https?://[^/?]*", re.IGNORECASE)
+# RFC 3986, 3.2.2. Two Host lines are joined by a comma and a space, and so do not match.
+_HOST = re.compile(r"(\[[\w.:%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
+
+
+class Arrival(msgspec.Struct, gc=False):
+    request: Request
+    size: int
+    persistence: str
+    # It is answered with this, and nothing after it is read.
+    refusal: Response | None = None
+
+
+class RequestReader:
+    def __init__(self, base_url: str) -> None:
+        self.arrivals: deque[Arrival] = deque()
+        self.is_open = True
+        # Of the request that is still arriving.
+        self.size, self.wants_continue = 0, False
+        self.headers: dict[str, str] = {}
+        self._base_url, self._host = base_url, ""
+        self._parser = httptools.HttpRequestParser(cast(Any, self))
+        self._has_begun = self._has_head = False
+        self._url, self._body = b"", bytearray()
+
+    def feed(self, data: bytes) -> None:
+        self.size += len(data)
+        try:
+            while data := self._parse(data):
+                self._parser = httptools.HttpRequestParser(cast(Any, self))
+        except httptools.HttpParserError as error:
+            if isinstance(refusal := error.__context__, HttpRefusal):
+                return self.refuse(refusal)
+            return self.refuse(HttpRefusal(400, f"Malformed HTTP request: {error}."))
+        if self.size > MAX_HEAD_BYTES + (2 * MAX_BODY_BYTES if self._has_head else 0):
+            self.refuse(_head_too_large())
+        elif not self._has_begun:
+            self.size = 0  # Empty lines between requests begin none (2.2).
+
+    def refuse(self, refusal: HttpRefusal) -> None:
+        """Answer the request that is arriving with this, and read no more."""
+        method = self._parser.get_method().decode() if self._url else ""
+        request = Request(method, self._target())
+        self.arrivals.append(Arrival(request, 0, CLOSES, error_response(refusal, request.path)))
+        self.is_open = False
+        self._start_afresh()
+
+    def close(self) -> None:
+        self.arrivals.clear()
+        self.is_open = False
+        self._start_afresh()
+        with suppress(AttributeError):
+            del self._parser  # It refers back to this, and cycles cost the collector's pauses.
+
+    def _parse(self, data: bytes) -> bytes:
+        """Returns what a new parser must read.
+
+        The parser stops at the head of an offer to upgrade. Skerry declines those, so the request
+        is read again without the offer (RFC 9110, 7.8).
+        """
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserUpgrade as stop:
+            del self.headers["upgrade"]
+            method, version = self._parser.get_method(), self._parser.get_http_version().encode()
+            lines = "".join(f"{name}: {value}\r\n" for name, value in self.headers.items())
+            head = b"%b %b HTTP/%b\r\n%b\r\n" % (method, self._url, version, lines.encode("latin1"))
+            self._has_head, self._url, self.headers = False, b"", {}
+            return head + data[stop.args[0] :]
+        return b""
+
+    def on_message_begin(self) -> None:
+        self._has_begun = True
+
+    def on_url(self, part: bytes) -> None:
+        self._url += part
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if not self._has_head:
+            headers, key = self.headers, name.lower().decode("latin-1")
+            text = value.strip(b" \t").decode("latin-1")
+            # Repeated lines are one list (RFC 9110, 5.3).
+            headers[key] = f"{headers[key]}, {text}" if key in headers else text
+            if len(headers) > MAX_HEADERS:
+                raise HttpRefusal(431, f"A request may have at most {MAX_HEADERS} headers.")
+
+    def on_headers_complete(self) -> None:
+        self._has_head = True
+        headers, version = self.headers, self._parser.get_http_version()
+        if self.size > MAX_HEAD_BYTES:
+            size = len(self._url) + sum(map(len, headers)) + sum(map(len, headers.values()))
+            if size > MAX_HEAD_BYTES:
+                raise _head_too_large()
+        if version not in ("1.1", "1.0"):
+            raise HttpRefusal(505, f"This API speaks HTTP/1.1, not {version}.")
+        if self._parser.get_method() == b"CONNECT":
+            raise HttpRefusal(501, "This API is no proxy.")
+        if (host := headers.get("host")) != self._host and (host is not None or version == "1.1"):
+            if host is None or not _HOST.fullmatch(host):
+                raise HttpRefusal(400, "A request needs one Host header, with a host and its port.")
+            self._host = host
+        if "content-length" in headers:
+            _check_body_size(int(headers["content-length"]))
+        if (coding := headers.get("transfer-encoding")) is not None:
+            _check_coding(coding, version)
+        if "expect" in headers and version == "1.1":
+            self.wants_continue = "100-continue" in headers["expect"].lower()
+
+    def on_body(self, part: bytes) -> None:
+        _check_body_size(len(self._body) + len(part))
+        self._body += part
+
+    def on_message_complete(self) -> None:
+        parser = self._parser
+        if parser.should_upgrade():
+            return
+        if len(self.arrivals) >= MAX_PIPELINED:
+            raise HttpRefusal(429, f"At most {MAX_PIPELINED} requests may wait on one connection.")
+        path, _, query = self._target().partition("?")
+        method, body = parser.get_method().decode(), bytes(self._body)
+        request = Request(method, path, query, self.headers, body, self._base_url)
+        persistence = STAYS_OPEN if parser.get_http_version() == "1.1" else KEPT_ALIVE
+        if not parser.should_keep_alive():
+            persistence = CLOSES
+        self.arrivals.append(Arrival(request, max(self.size, len(body)), persistence))
+        self._start_afresh()
+
+    def _start_afresh(self) -> None:
+        self.size, self._url, self.headers = 0, b"", {}
+        self._has_begun = self._has_head = self.wants_continue = False
+        self._body.clear()
+
+    def _target(self) -> str:
+        """The path and query, also of a target in absolute form (3.2.2)."""
+        target = self._url.decode(errors="replace")
+        if not target.startswith("/") and (origin := _SCHEME_AND_HOST.match(target)):
+            return "/" + target[origin.end() :].removeprefix("/")
+        return target
+
+
+def _head_too_large() -> HttpRefusal:
+    return HttpRefusal(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
+
+
+def _check_body_size(size: int) -> None:
+    if size > MAX_BODY_BYTES:
+        raise HttpRefusal(413, f"A request body may have at most {MAX_BODY_BYTES} bytes.")
+
+
+def _check_coding(coding: str, version: str) -> None:
+    """As 6.1 and 6.3 ask."""
+    *others, last = coding.lower().split(",")
+    if version == "1.0" or last.strip() != "chunked":
+        raise HttpRefusal(400, "Transfer-Encoding needs HTTP/1.1, and must end with chunked.")
+    if others:
+        raise HttpRefusal(501, "The only Transfer-Encoding that this API reads is chunked.")
