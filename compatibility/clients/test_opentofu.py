@@ -1,11 +1,12 @@
 import json
 import shutil
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
 
-NO_CHANGES, CHANGES = 0, 2
+NO_CHANGES, FAILED, CHANGES = 0, 1, 2
 
 
 @pytest.fixture
@@ -17,8 +18,8 @@ def tofu(lab, environment, tmp_path):
     (tmp_path / "shop.tf").write_text(plan.replace("PROVIDER", str(provider.relative_to(plugins))))
     image = next(lab.connect("demo", "site-001").image.images()).name
 
-    def run(*arguments, flavor="", exits=0):
-        variables = {"OS_CLOUD": "demo@site-001", "TF_VAR_image": image, "TF_VAR_flavor": flavor}
+    def run(*arguments, flavor="", site="site-001", exits=0):
+        variables = {"OS_CLOUD": f"demo@{site}", "TF_VAR_image": image, "TF_VAR_flavor": flavor}
         done = subprocess.run(
             ["tofu", *arguments, "-no-color"],
             cwd=tmp_path,
@@ -29,7 +30,7 @@ def tofu(lab, environment, tmp_path):
             timeout=240,
         )
         assert done.returncode == exits, done.stdout + done.stderr
-        return done.stdout
+        return done.stderr if exits == FAILED else done.stdout
 
     run("init", f"-plugin-dir={plugins}")
     return run
@@ -50,3 +51,21 @@ def test_a_server_is_created_resized_and_destroyed_with_no_drift(lab, tofu, two_
     (server_id,) = ids
     tofu("destroy", "-auto-approve", flavor=flavor.name)
     assert compute.find_server(server_id) is None
+
+
+def test_a_plan_can_leave_out_a_server_at_a_cut_site(lab, tofu, two_flavors, wait_until_listed):
+    run = partial(tofu, flavor=two_flavors[0].name)
+    shop, key = "openstack_compute_instance_v2.shop", "openstack_compute_keypair_v2.key"
+    run("apply", "-auto-approve")
+    wait_until_listed("site-001", "tofu-shop", "ACTIVE")
+    state = run("state", "pull")
+    with lab.cut("site-002"):
+        wait_until_listed("site-001", "tofu-shop", "UNKNOWN")
+        assert "UNKNOWN" in run("plan", exits=FAILED)
+        assert run("state", "pull") == state
+        for way_around in (f"-exclude={shop}", f"-target={key}", "-refresh=false"):
+            run("plan", "-detailed-exitcode", way_around, exits=NO_CHANGES)
+        run("plan", "-detailed-exitcode", site="site-002", exits=NO_CHANGES)
+    wait_until_listed("site-001", "tofu-shop", "ACTIVE")
+    run("plan", "-detailed-exitcode", exits=NO_CHANGES)
+    run("destroy", "-auto-approve")

@@ -14,6 +14,7 @@ from skerry.models.servers import Server, ServerFlavor, new_id
 
 BASE = "http://127.0.0.1:8774"
 ROOT = BASE + "/compute/v2.1"
+DEFAULT = '[{"name":"default"}]'
 ROWS, ROUNDS = 100, 2000
 
 
@@ -45,6 +46,10 @@ def page() -> list[Server]:
 
 def stamp(ms: int) -> str:
     return datetime.fromtimestamp(ms // 1000, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def exact_stamp(ms: int) -> str:
+    return f"{stamp(ms)[:-1]}.{ms % 1000:03}000"
 
 
 def as_dict(server: Server) -> dict[str, object]:
@@ -81,12 +86,12 @@ def as_dict(server: Server) -> dict[str, object]:
         "OS-EXT-STS:vm_state": server.vm_state,
         "OS-EXT-STS:task_state": server.task,
         "OS-EXT-STS:power_state": server.power_state,
-        "OS-SRV-USG:launched_at": stamp(server.launched_at or 0),
+        "OS-SRV-USG:launched_at": exact_stamp(server.launched_at or 0),
         "OS-SRV-USG:terminated_at": None,
         "os-extended-volumes:volumes_attached": [],
         "key_name": server.key_name,
         "config_drive": "",
-        "security_groups": [],
+        "security_groups": [{"name": "default"}],
         "locked": server.locked,
         "description": server.description,
         "tags": server.tags,
@@ -97,7 +102,7 @@ def as_dict(server: Server) -> dict[str, object]:
 
 def as_text(server: Server) -> str:
     """A template at its best: one microversion, and only the branches that this page takes."""
-    flavor = server.flavor
+    flavor, launched = server.flavor, server.launched_at or 0
     return (
         f'{{"id":"{server.id}","name":{quoted(server.name)},"status":"{server.status}",'
         f'"tenant_id":"{server.project_id}","user_id":"{server.user_id}",'
@@ -118,11 +123,11 @@ def as_text(server: Server) -> str:
         f'"OS-EXT-STS:vm_state":"{server.vm_state}",'
         f'"OS-EXT-STS:task_state":{quoted(server.task) if server.task else "null"},'
         f'"OS-EXT-STS:power_state":{server.power_state},'
-        f'"OS-SRV-USG:launched_at":"{table_stamp(server.launched_at or 0)}",'
+        f'"OS-SRV-USG:launched_at":"{table_stamp(launched)[:-1]}.{launched % 1000:03}000",'
         f'"OS-SRV-USG:terminated_at":null,"os-extended-volumes:volumes_attached":[],'
         f'"key_name":{quoted(server.key_name) if server.key_name else "null"},'
         f'"config_drive":"{"True" if server.config_drive else ""}",'
-        f'"security_groups":{"?" if server.security_groups else "[]"},'
+        f'"security_groups":{"[]" if server.left_default_group else DEFAULT},'
         f'"locked":{"true" if server.locked_by else "false"},'
         f'"description":{quoted(server.description) if server.description else "null"},'
         f'"tags":{"?" if server.tags else "[]"},"trusted_image_certificates":null,'
@@ -138,7 +143,7 @@ def table_stamp(ms: int) -> str:
     return DAYS[ms // 86_400_000] + SECONDS[ms // 1000 % 86_400]
 
 
-def main() -> None:
+def main(rounds: int = ROUNDS) -> None:
     servers, encode = page(), msgspec.json.Encoder().encode
     view, old_view = ServerView(BASE, 79, is_admin=False), ServerView(BASE, 1, is_admin=False)
     ways: dict[str, Callable[[], bytes]] = {
@@ -151,13 +156,13 @@ def main() -> None:
     assert all(json.loads(way()) == expected for way in ways.values())
     ways["structs, at 2.1"] = lambda: encode([old_view.detail(s) for s in servers])
     timings: dict[str, list[float]] = {name: [] for name in ways}
-    for _ in range(ROUNDS):
+    for _ in range(rounds):
         for name, way in ways.items():
             start = time.perf_counter()
             way()
             timings[name].append((time.perf_counter() - start) / ROWS * 1e6)
     for name, way in ways.items():
-        median = sorted(timings[name])[ROUNDS // 2]
+        median = sorted(timings[name])[rounds // 2]
         print(f"{name:18} {median:5.2f} µs a row, {len(way()) // ROWS} bytes")
 
 

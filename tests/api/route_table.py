@@ -132,6 +132,8 @@ CASES = [
     _action("member", 202, "server", "lock", {"locked_reason": "why"}),
     _action("member", 202, "server", "unlock"),
     _action("member", 202, "server", "forceDelete"),
+    _action("member", 202, "server", "addSecurityGroup", {"name": "default"}),
+    _action("member", 202, "server", "removeSecurityGroup", {"name": "default"}),
     _action("member", 501, "server", "shelve"),
     _action("admin", 202, "server", "migrate", {"host": None}),
     _action("admin", 400, "server", "evacuate", {"host": None}),

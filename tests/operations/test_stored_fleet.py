@@ -93,6 +93,15 @@ def with_launch_time_like(stored, view):
     return view
 
 
+def as_shown_today(stored):
+    """Up to 0.4.0, a server that named no security group showed none, and lists went by name."""
+    if stored.get("server", {}).get("security_groups") == []:
+        stored["server"]["security_groups"] = [{"name": "default"}]
+    for accounts in ("projects", "users"):
+        stored.get(accounts, []).sort(key=lambda row: row["id"])
+    return stored
+
+
 def test_the_present_format_has_a_stored_data_set():
     formats = set()
     for path in STORED.glob("release-*.zip"):
@@ -147,7 +156,8 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
         fleet = open_fleet(world, archive, from_backup)
 
     admin = fleet.anonymous.login("admin", PASSWORD, "admin")
-    for url, view in facts["views"].items():
+    for url, stored in facts["views"].items():
+        view = as_shown_today(stored)
         assert cut_to(view, with_launch_time_like(view, admin.get(url).expect(200).json)) == view
     for site in fleet.sites:
         assert fleet.operator.run(HostAdmin(fleet.operator.program).cross_check(None, site)) == []

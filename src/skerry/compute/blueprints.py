@@ -37,6 +37,7 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
             metadata=server.metadata,
             key_name=server.key_name,
             launch_index=server.launch_index,
+            first_name=server.first_name,
             has_more_disks=bool(flavor.ephemeral_gb or flavor.swap_mb),
         )
 

@@ -16,6 +16,7 @@ _REPLACEABLE = (
     "disk_config",
     "metadata",
     "tags",
+    "left_default_group",
 )
 
 
@@ -25,6 +26,10 @@ def touches_metadata(edit: Edit) -> bool:
 
 def edited(server: Server, edit: Edit) -> Server:
     given = {name: value for name in _REPLACEABLE if (value := getattr(edit, name)) is not UNSET}
+    if edit.name not in (UNSET, server.name):
+        given["first_name"] = server.first_name or server.name
+    if edit.left_default_group and server.left_default_group:
+        raise NotFound(f"Server {server.id} is not in the default security group.")
     server = replace(server, **given)
     metadata = server.metadata | edit.merge_metadata
     if edit.remove_metadata is not None and metadata.pop(edit.remove_metadata, None) is None:

@@ -89,6 +89,7 @@ class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
     metadata: dict[str, str] = {}
     key_name: str | None = None
     launch_index: int = 0
+    first_name: str | None = None
     has_more_disks: bool = False
 
 

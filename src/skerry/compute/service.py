@@ -232,6 +232,11 @@ class Compute:
             group = await _named_in_request(
                 self._directory.server_groups.get(caller, order.group_id)
             )
+            if group.project_id != caller.project_id:
+                raise Invalid(
+                    f"Server group {group.id} belongs to another project, and a group's members "
+                    "are of its own. Nothing was done."
+                )
             made = home_of(self._homes.topology, group.id).number, group.sequence
             rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1, *made)
         fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)

@@ -27,6 +27,7 @@ Status = Literal[
 Power = Literal["running", "stopped", "paused", "suspended", "absent"]
 
 _ID = re.compile(r"[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-([89ab][0-9a-f]{3})-[0-9a-f]{12}")
+_NOT_IN_HOSTNAME = re.compile(r"[^a-z0-9]+")
 _NOVA_POWER_STATES = {"absent": 0, "running": 1, "paused": 3, "stopped": 4, "suspended": 7}
 _NOVA_VM_STATES = {
     "BUILD": "building",
@@ -50,6 +51,11 @@ def site_number_of(server_id: str) -> int | None:
     """None for text that no site can have issued, such as a name."""
     match = _ID.fullmatch(server_id)
     return int(match[1], 16) - 0x8000 if match else None
+
+
+def hostname_of(server_id: str, first_name: str) -> str:
+    """As in Nova, a rename does not change it."""
+    return _NOT_IN_HOSTNAME.sub("-", first_name.lower())[:63].strip("-") or f"server-{server_id}"
 
 
 class Shape(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -171,6 +177,7 @@ class Server(Record, kw_only=True, frozen=True):
     description: str | None = None
     metadata: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
     tags: tuple[str, ...] = ()
+    # As its request named them. Only a node of 0.4.0 reads this.
     security_groups: tuple[str, ...] = ()
     locked_by: Literal["owner", "admin"] | None = None
     locked_reason: str | None = None
@@ -185,6 +192,10 @@ class Server(Record, kw_only=True, frozen=True):
     image_minimum: Shape | None = None
     # Its guest was found larger than its flavor, and has obeyed no instruction since.
     found_size: Size | None = None
+    # The name that it was made with, once it has had another.
+    first_name: str | None = None
+    # It was taken out of the default security group, which is the only one.
+    left_default_group: bool = False
 
     @property
     def locked(self) -> bool:

@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
+from tests.api.things import NETWORK
 
 ATTR = "OS-EXT-SRV-ATTR:"
 
@@ -73,3 +74,43 @@ def test_a_batch_makes_no_name_too_long(fleet, count, longest):
     fleet.tenant.launch(name="a" * (longest + 1), max_count=count).expect(400)
     fleet.tenant.launch(name="a" * longest, max_count=count).expect(202)
     assert max(len(row["name"]) for row in listed(fleet.tenant, "")) == 255
+
+
+def test_a_server_is_in_the_default_group_until_it_is_taken_out(fleet):
+    tenant, default = fleet.tenant, {"name": "default"}
+    made = tenant.launch(site="site-002", networks="auto").expect(202).server
+    assert made["security_groups"] == [default]
+    (group,) = tenant.get(f"{NETWORK}/security-groups").json["security_groups"]
+
+    def is_member():
+        fleet.world.run_for(2)
+        under = tenant.get(f"{COMPUTE}/servers/{made['id']}/os-security-groups").json
+        (port,) = tenant.get(f"{NETWORK}/ports").json["ports"]
+        rows = tenant.show(made["id"]).server, *listed(tenant, "")
+        ids = [each["id"] for each in under["security_groups"]]
+        assert ids == port["security_groups"] and ids in ([], [group["id"]])
+        assert [row["security_groups"] for row in rows] == [[default] * len(ids)] * 2
+        return bool(ids)
+
+    assert is_member()
+    tenant.act(made["id"], "removeSecurityGroup", {"name": "web"}).expect(404)
+    tenant.act(made["id"], "removeSecurityGroup", {"name": group["id"]}).expect(202)
+    tenant.act(made["id"], "removeSecurityGroup", default).expect(404)
+    assert not is_member()
+    fleet.admin.act(made["id"], "addSecurityGroup", {"name": group["id"]}).expect(202)
+    assert is_member()
+
+
+def test_a_hostname_outlasts_renames_and_rebuilds(fleet):
+    tenant, server_id = fleet.tenant, fleet.tenant.boot(name="Web 1")
+    for name in ("db", "mail"):
+        tenant.put(f"{COMPUTE}/servers/{server_id}", {"server": {"name": name}}).expect(200)
+    tenant.act(server_id, "rebuild", {"imageRef": IMAGE_ID, "name": "cache"}).expect(202)
+    shown = fleet.admin.show(server_id).server
+    assert (shown["name"], shown[ATTR + "hostname"]) == ("cache", "web-1")
+
+
+def test_no_server_joins_a_group_that_could_not_list_it(fleet):
+    body = {"server_group": {"name": "apart", "policy": "anti-affinity"}}
+    group_id = fleet.tenant.post(f"{COMPUTE}/os-server-groups", body).json["server_group"]["id"]
+    assert b"another project" in fleet.admin.launch(group=group_id).expect(400).body

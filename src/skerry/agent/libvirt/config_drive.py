@@ -3,7 +3,6 @@
 import base64
 import io
 import json
-import re
 from ipaddress import IPv4Address, IPv4Network
 from typing import Any
 
@@ -11,6 +10,7 @@ import pycdlib
 
 from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import Guest
+from skerry.models.servers import hostname_of
 
 
 def mac_of(address: str) -> str:
@@ -39,11 +39,10 @@ def config_drive(guest: Guest, blueprint: Blueprint, setup: Setup | None, has_ni
 
 
 def _meta_data(guest: Guest, blueprint: Blueprint, setup: Setup) -> dict[str, Any]:
-    hostname = re.sub("[^a-z0-9]+", "-", blueprint.name.lower())[:63].strip("-")
     found: dict[str, Any] = {
         "uuid": guest.server_id,
         "name": blueprint.name,
-        "hostname": hostname or f"server-{guest.server_id}",
+        "hostname": hostname_of(guest.server_id, blueprint.first_name or blueprint.name),
         "project_id": guest.project_id,
         "availability_zone": blueprint.site,
         "launch_index": blueprint.launch_index,

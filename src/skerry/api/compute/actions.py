@@ -32,10 +32,11 @@ from skerry.api.compute.servers import (
     view_for,
 )
 from skerry.api.messages import Response, json_response
+from skerry.api.network.model import names_default_group, no_such_group
 from skerry.api.routing import Access
 from skerry.compute import orders
 from skerry.models.servers import Server
-from skerry.runtime.errors import Conflict, Invalid
+from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
 
 T = TypeVar("T")
 
@@ -82,6 +83,10 @@ class _ResetState(Fields):
 
 class _ConsoleOutput(Fields):
     length: Numeral | None = None
+
+
+class _SecurityGroup(Fields):
+    name: Key
 
 
 class _Nothing(Fields):
@@ -187,7 +192,7 @@ UNSUPPORTED_ACTIONS = {
         "crash dumps": "trigger_crash_dump",
         "consoles": "os-getVNCConsole os-getSPICEConsole os-getSerialConsole os-getRDPConsole",
         "changing a server's network": "addFloatingIp removeFloatingIp addFixedIp removeFixedIp "
-        "addSecurityGroup removeSecurityGroup resetNetwork injectNetworkInfo",
+        "resetNetwork injectNetworkInfo",
     }.items()
     for name in names.split()
 }
@@ -204,6 +209,8 @@ async def run_action(call: Call) -> Response:
     ((name, argument),) = body.items()
     if name == "os-getConsoleOutput":
         return await _console_output(call, argument)
+    if name in ("addSecurityGroup", "removeSecurityGroup"):
+        return await _change_group(call, argument, is_leaving=name.startswith("remove"))
     if name not in ACTIONS:
         raise await _refusal(call, name)
     if name in ADMIN_ACTIONS:
@@ -222,6 +229,17 @@ async def _console_output(call: Call, argument: Raw) -> Response:
     lines = _UNPRINTABLE.sub("", log.decode(errors="replace")).splitlines(keepends=True)
     first = 0 if count < 0 else max(0, len(lines) - count)
     return json_response({"output": "".join(lines[first:])})
+
+
+async def _change_group(call: Call, argument: Raw, is_leaving: bool) -> Response:
+    """Only a label. Ansible takes a server out of `default` when its task names no group."""
+    name, server = _read(argument, _SecurityGroup).name, await fetch(call)
+    if not names_default_group(name, server.project_id):
+        raise NotFound(no_such_group(name))
+    server = await act(call, orders.Edit(left_default_group=is_leaving))
+    if server.left_default_group != is_leaving:
+        raise Unavailable(f"{server.site} is not upgraded yet, and left the group as it was.")
+    return Response(202)
 
 
 async def _refusal(call: Call, name: str) -> Exception:

@@ -23,9 +23,10 @@ from skerry.api.compute.fields import (
     reference,
 )
 from skerry.api.compute.hypervisors import find_host
+from skerry.api.compute.server_view import IN_DEFAULT_GROUP
 from skerry.api.compute.servers import view_for
 from skerry.api.messages import Response, json_response
-from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id, site_of_network
+from skerry.api.network import model
 from skerry.api.routing import Access
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
@@ -124,7 +125,12 @@ async def create(call: Call) -> Response:
         return json_response({"reservation_id": launched.reservation_id}, 202)
     server_id = launched.server_ids[0]
     links = view_for(call).links(server_id)
-    server = {"id": server_id, "links": links, "OS-DCF:diskConfig": order.disk_config}
+    server = {
+        "id": server_id,
+        "links": links,
+        "OS-DCF:diskConfig": order.disk_config,
+        "security_groups": IN_DEFAULT_GROUP,
+    }
     return json_response({"server": server}, 202, {"Location": links[0].href})
 
 
@@ -194,7 +200,7 @@ def _network(call: Call, networks: list[_Network], site: str | None) -> tuple[st
     network = networks[0]
     if len(networks) > 1 or network.port or not network.uuid:
         raise Invalid("A server joins one network, its site's, named by uuid and not by a port.")
-    owner = site_of_network(call.services.homes.topology, network.uuid)
+    owner = model.site_of_network(call.services.homes.topology, network.uuid)
     if owner is None:
         raise Invalid(f"Network {network.uuid} does not exist.")
     if site not in (None, owner.name):
@@ -221,14 +227,10 @@ def _image(sent: _NewServer) -> str:
 def _security_groups(call: Call, groups: tuple[_SecurityGroup, ...]) -> tuple[str, ...]:
     if not groups:
         return ()
-    default = DEFAULT_SECURITY_GROUP["name"]
     for group in groups:
-        if group.name not in (default, security_group_id(call.request.caller.project_id)):
-            raise Invalid(
-                f"Security group {group.name} does not exist. Skerry filters no traffic, "
-                f"so the only group is {default!r}, which allows everything."
-            )
-    return (default,)
+        if not model.names_default_group(group.name, call.request.caller.project_id):
+            raise Invalid(model.no_such_group(group.name))
+    return (model.DEFAULT_SECURITY_GROUP["name"],)
 
 
 def _idempotency_key(call: Call) -> str | None:

@@ -5,7 +5,6 @@ structs rather than dicts, and what many rows share is encoded once (see journal
 """
 
 import hashlib
-import re
 from datetime import UTC, datetime
 from functools import lru_cache
 from typing import Any
@@ -17,7 +16,7 @@ from msgspec import UNSET, Raw, Struct, UnsetType, field
 from skerry.api.compute.calls import ROOT
 from skerry.api.compute.fields import show_exact_time, show_time
 from skerry.listing.query import Freshness
-from skerry.models.servers import Server, ServerFlavor
+from skerry.models.servers import Server, ServerFlavor, hostname_of
 
 MAX_SHARED_PARTS = 512
 MAX_HOST_IDS = 1024
@@ -26,9 +25,9 @@ ANY_ENDPOINT = "\x01"
 
 _SERVERS, _FLAVORS, _IMAGES = f"{ROOT}/servers/", f"{ROOT}/flavors/", "/image/v2/images/"
 _LINK_TAIL = '"}]'
+IN_DEFAULT_GROUP = Raw(b'[{"name":"default"}]')
 _NO_ITEMS = Raw(b"[]")
 _NO_MEMBERS = Raw(b"{}")
-_NOT_IN_HOSTNAME = re.compile(r"[^a-z0-9]+")
 _WITH_PROGRESS = frozenset(("ACTIVE", "BUILD", "REBUILD", "RESIZE", "VERIFY_RESIZE"))
 _moment = datetime.fromtimestamp
 
@@ -89,7 +88,7 @@ class Detail(Struct, gc=False):
     volumes: Raw | UnsetType = field(default=UNSET, name="os-extended-volumes:volumes_attached")
     key_name: str | UnsetType | None = UNSET
     config_drive: str | UnsetType = UNSET
-    security_groups: list[dict[str, str]] | Raw | UnsetType = UNSET
+    security_groups: Raw | UnsetType = UNSET
     locked: bool | UnsetType = UNSET
     description: str | UnsetType | None = UNSET
     tags: tuple[str, ...] | UnsetType = UNSET
@@ -139,8 +138,7 @@ class ServerView:
         row.volumes = _NO_ITEMS
         row.key_name = server.key_name
         row.config_drive = "True" if server.config_drive else ""
-        groups = server.security_groups
-        row.security_groups = [{"name": name} for name in groups] if groups else _NO_ITEMS
+        row.security_groups = _NO_ITEMS if server.left_default_group else IN_DEFAULT_GROUP
         if self._is_admin:
             self._add_placement(row, server)
         return row
@@ -206,9 +204,7 @@ class ServerView:
         row.host = row.node = server.host
         row.instance_name = server.id
         if self._version >= 3:
-            row.hostname = (
-                _NOT_IN_HOSTNAME.sub("-", server.name.lower())[:63].strip("-") or "server"
-            )
+            row.hostname = hostname_of(server.id, server.first_name or server.name)
             row.reservation_id = server.reservation_id
             row.launch_index = server.launch_index
             # A guest boots from its disk, with no separate kernel.

@@ -174,7 +174,7 @@ async def list_security_groups(call: Call) -> Response:
         "tenant_id": server.project_id,
         "rules": [],
     }
-    return json_response({"security_groups": [group for _ in server.security_groups]})
+    return json_response({"security_groups": [] if server.left_default_group else [group]})
 
 
 async def list_volumes(call: Call) -> Response:

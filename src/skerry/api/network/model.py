@@ -21,6 +21,17 @@ def security_group_id(project_id: str) -> str:
     return str(uuid.uuid5(uuid.NAMESPACE_OID, f"default security group of {project_id}"))
 
 
+def names_default_group(name_or_id: str, project_id: str) -> bool:
+    return name_or_id in (DEFAULT_SECURITY_GROUP["name"], security_group_id(project_id))
+
+
+def no_such_group(name_or_id: str) -> str:
+    return (
+        f"Security group {name_or_id} does not exist. Skerry filters no traffic, so the only "
+        "group is 'default', which allows everything."
+    )
+
+
 def owned_by(project_id: str) -> dict[str, str]:
     return {"project_id": project_id, "tenant_id": project_id}
 

@@ -141,7 +141,7 @@ class _Search:
             "device_id": server.id,
             "status": "ACTIVE" if server.power == "running" else "DOWN",
             "fixed_ips": [{"subnet_id": model.subnet_id(site), "ip_address": server.address}],
-            "security_groups": [group_id for _ in server.security_groups],
+            "security_groups": [] if server.left_default_group else [group_id],
             "tags": [],
             **_SAME_FOR_ALL,
             **_at(site),
