@@ -75,3 +75,19 @@ def test_listings_hold_nothing_of_another_project(fleet, callers):
                 assert not [
                     secret for secret in secrets if secret in body and secret not in query
                 ], case
+
+
+@pytest.mark.parametrize(
+    "case", [c for c in CASES if c.method == "POST" and c.role != "anyone"], ids=str
+)
+def test_an_idempotency_key_is_honoured_or_refused_and_never_ignored(fleet, callers, case):
+    things = Things(fleet, fleet.tenant, str(next(LABELS)))
+    path, body, headers = things.fill([case.path, case.body, case.headers])
+    caller = callers[case.role].using(case.microversion)
+    keyed = (headers or {}) | {"idempotency-key": f"key-{next(LABELS)}"}
+    first = caller.request("POST", path, body, keyed)
+    if case.path.endswith("/servers"):
+        assert caller.request("POST", path, body, keyed).id == first.expect(202).id
+    else:
+        assert b"Idempotency-Key" in first.expect(400).body
+        caller.request("POST", path, body, headers).expect(expected_status(case, case.role))

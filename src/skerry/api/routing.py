@@ -61,8 +61,14 @@ class Routes:
         access: Access,
         checks_query: bool = False,
         glance: Glance | None = None,
+        takes_key: bool = False,
     ) -> None:
-        """A change with a query string is refused, unless its handler checks that as reads do."""
+        """A change with a query string is refused, unless its handler checks that as reads do.
+
+        So is a POST with an idempotency key, unless its handler makes a repeat safe.
+        """
+        if method == "POST" and access is not Access.PUBLIC and not takes_key:
+            handler = _refusing_keys(handler)
         checks_query = checks_query or method == "GET" or access is Access.PUBLIC
         branch = parent = self._root
         names = []
@@ -107,6 +113,18 @@ class Routes:
             except UnicodeDecodeError:
                 raise Invalid("The path is not valid UTF-8.") from None
         return route, dict(zip(route.names, values, strict=True))
+
+
+def _refusing_keys(handler: Handler) -> Handler:
+    async def handle(request: Request) -> Response:
+        if "idempotency-key" in request.headers:
+            raise Invalid(
+                "Only a create of servers takes an Idempotency-Key, so a repeat of this request "
+                "would not be recognised. Nothing was done. Send it without that header."
+            )
+        return await handler(request)
+
+    return handle
 
 
 def _segments(path: str) -> list[str]:

@@ -102,7 +102,15 @@ class ComputeRoutes:
             return serve(Call(request, version, services))
 
         handle, look = partial(negotiate, handler), glance and partial(negotiate, glance)
-        self._routes.add(method, ROOT + path, handle, access, checks_query=True, glance=look)
+        self._routes.add(
+            method,
+            ROOT + path,
+            handle,
+            access,
+            checks_query=True,
+            glance=look,
+            takes_key=path == "/servers",
+        )
 
 
 @contextmanager
