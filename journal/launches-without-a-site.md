@@ -1,5 +1,7 @@
 # Launches that name no site
 
+How a key binds a body, and when it is forgotten, are superseded by [Keys belong to a site](keys-belong-to-a-site.md).
+
 ## The problem
 
 Such a launch may have to try several sites, and must make at most one server. Without a key that is easy: move on
