@@ -19,7 +19,7 @@ import os
 import re
 import subprocess
 import sys
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from importlib import import_module
@@ -38,9 +38,8 @@ from tests.api.things import SITE
 
 ROLES = ("leader", "followers", "workers", "agents")
 LIVES_PER_S = 2000
-LIFE_S = 0.1
 TENANTS = 20
-# Each tenant's servers that outlive the run, and fill its page.
+# Each tenant's servers, which fill its page. It deletes the oldest, so no cache has that one.
 BASE = 100
 # How many of each come with a life at the fleet's peak.
 LOADS = {"life": 0, "status": 9, "page": 1}
@@ -101,7 +100,12 @@ class Site:
         self._tenants = [fleet.new_tenant(f"tenant-{n}", **limits) for n in range(TENANTS)]
         self._doors = workers or fleet.followers(SITE)
         self._chance, self._keys, self._is_plain = world.random_for("load"), count(), is_plain
-        self._base = {t: t.launch(1, SITE, min_count=BASE).expect(202).id for t in self._tenants}
+        self._servers = {tenant: self._stock(tenant) for tenant in self._tenants}
+
+    def _stock(self, tenant):
+        tenant.launch(2, SITE, min_count=BASE, networks="auto").expect(202)
+        rows = tenant.list(f"availability_zone={SITE}").expect(200).json["servers"]
+        return deque(row["id"] for row in rows)
 
     def run(self, lives, load):
         """Checks every answer."""
@@ -109,25 +113,25 @@ class Site:
 
         def anyone():
             tenant = chance.choice(self._tenants)
-            return tenant.through(chance.choice(self._doors)), self._base[tenant]
+            return tenant.through(chance.choice(self._doors)), self._servers[tenant]
 
         def launch():
-            (client, _), number = anyone(), next(self._keys)
+            (client, servers), number = anyone(), next(self._keys)
             key = None if self._is_plain or number % 2 else f"{number:036}"
             made = client.begin_launch(chance.choice((1, 2, 4)), SITE, key, networks="auto")
-            calls.append((made, 202))
-            world.after(LIFE_S, lambda: calls.append((client.begin_destroy(made.result().id), 204)))
+            made.then(lambda done: servers.append(done.result().id))
+            calls.extend([(made, 202), (client.begin_destroy(servers.popleft()), 204)])
 
         def read():
-            client, server_id = anyone()
-            path = server_id if load == "status" else f"detail?limit={BASE}"
+            client, servers = anyone()
+            path = servers[-1] if load == "status" else f"detail?limit={BASE}"
             calls.append((client.begin("GET", f"{COMPUTE}/servers/{path}"), 200))
 
         seconds, reads = lives / LIVES_PER_S, lives * LOADS[load]
         for send, times in ((launch, lives), (read, reads)):
             for number in range(times):
                 world.after(seconds * number / times, send)
-        world.run_for(seconds + LIFE_S + 0.3)
+        world.run_for(seconds + 0.4)
         assert len(calls) == 2 * lives + reads
         return sum(len(call.result().expect(status).body) for call, status in calls)
 
