@@ -22,7 +22,7 @@
         description: The shop's till
         metadata: {role: till, 地域: 北}
         tags: [edge]
-        security_groups: [default]
+        security_groups: "{{ groups_named.split() or omit }}"
         # With the default, the module reports a change whenever a server has no floating address.
         auto_ip: false
 

@@ -11,9 +11,9 @@ from openstack.exceptions import HttpException
 def play(environment):
     """Runs day.yml through a site, and returns its counts of changed and failed tasks."""
 
-    def run(site, state="present", zone="site-003"):
+    def run(site, state="present", zone="site-003", groups="default"):
         command = ["ansible-playbook", "-i", "localhost,", "-c", "local"]
-        command += ["-e", f"cloud=demo@{site} state={state} zone={zone}"]
+        command += ["-e", f"cloud=demo@{site} state={state} zone={zone} groups_named={groups}"]
         command += ["-e", f"ansible_python_interpreter={sys.executable}"]
         done = subprocess.run(
             [*command, Path(__file__).with_name("day.yml")],
@@ -56,3 +56,13 @@ def test_a_play_with_no_zone_at_a_cut_site_makes_no_twin(lab, play, wait_until_l
         assert list(there.servers(availability_zone="site-001", name="^shop$")) == []
     wait_until_listed("site-001", "shop", "SHUTOFF")
     assert play("site-002", "absent") == {"changed": 2, "failed": 0}
+
+
+def test_a_server_made_with_no_security_group_is_in_default(play):
+    assert play("site-003", groups="") == {"changed": 3, "failed": 0}
+    assert play("site-003") == {"changed": 0, "failed": 0}
+    # The module reads an omitted list as an empty one, and takes the server out of the group.
+    assert play("site-003", groups="") == {"changed": 1, "failed": 0}
+    assert play("site-003", groups="") == {"changed": 0, "failed": 0}
+    assert play("site-003") == {"changed": 1, "failed": 0}
+    assert play("site-003", "absent") == {"changed": 2, "failed": 0}

@@ -1,6 +1,7 @@
 import json
 import shlex
 import subprocess
+from functools import partial
 
 import pytest
 
@@ -84,6 +85,22 @@ def test_a_tenants_day(openstack, tmp_path, wait_until):
 )
 def test_other_commands(openstack, who, line, expected):
     assert expected in openstack(line, f"{who}@site-001")
+
+
+def test_a_list_is_the_same_with_a_limit(lab, openstack):
+    admin = partial(openstack, cloud="admin@site-001")
+    compute = lab.connect("admin", "site-001").compute
+    for name in ("paged-1", "paged-2", "paged-3"):
+        compute.create_keypair(name=name)
+        compute.create_server_group(name=name, policy="affinity")
+    admin(f"{CREATE} --min 3 --max 3 paged")
+    for kind in ("server", "server group", "keypair", "flavor", "image", "project", "user"):
+        whole, paged = (
+            admin(f"{kind} list {limit} -f value -c Name") for limit in ("", "--limit 1")
+        )
+        assert paged == whole and whole.count("\n") > 1, kind
+    assert admin("server group list --limit 1 --offset 1 -f value -c Name") == "paged-2\npaged-1\n"
+    assert admin("server list --long -f json")[0]["Host Status"] == "UP"
 
 
 def test_a_cut_site_manages_its_own_servers_and_others_see_them_as_unknown(

@@ -77,7 +77,7 @@ FILTERS = {
 def crowd():
     """Four of everything, which differ in every field, and in another order for each."""
     with World(seed=1) as world:
-        fleet = Fleet(world, Layout(sites=1)).start()
+        fleet = Fleet(world, Layout()).start()
         admin, tenant = fleet.admin, fleet.tenant
         for at, name in enumerate(("beta", "None", "delta", "alpha")):
             one, two, three = ((at * step + step) % 5 for step in (2, 3, 4))
@@ -128,6 +128,9 @@ def lists_of(fleet):
         "projects": Listing(admin, f"{IDENTITY}/projects?", "projects"),
         "own projects": Listing(admin, f"{IDENTITY}/users/{tenant.user_id}/projects?", "projects"),
         "users": Listing(admin, f"{IDENTITY}/users?", "users"),
+        "hypervisors": Listing(admin, f"{COMPUTE}/os-hypervisors?", "hypervisors"),
+        "numbered": Listing(admin.using("2.33"), f"{COMPUTE}/os-hypervisors?", "hypervisors"),
+        "networks": Listing(tenant, f"{NETWORK}/networks?", "networks"),
         "domains": Listing(admin, f"{IDENTITY}/domains?", "domains"),
     }
 
@@ -255,6 +258,11 @@ def test_groups_that_are_cut_short_unasked_link_to_the_rest(crowd, monkeypatch):
     monkeypatch.setattr(server_groups, "MAX_PAGE_ROWS", 2)
     (link,) = crowd.tenant.get(groups.url).json["server_groups_links"]
     assert groups.narrowed(urlsplit(link["href"]).query).markers() == every[2:]
+
+
+def test_a_flavors_own_link_names_it(crowd):
+    row = next(row for row in lists_of(crowd)["flavors"].rows() if " " in row["id"])
+    crowd.admin.launch(flavorRef=row["links"][0]["href"]).expect(202)
 
 
 def test_a_deleted_flavor_keeps_its_place(fleet):

@@ -3,6 +3,7 @@
 import ipaddress
 from datetime import UTC, datetime, timedelta
 from typing import Annotated, Any, Literal, TypeVar
+from urllib.parse import unquote
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
@@ -92,7 +93,8 @@ def ip_address(text: str, version: int) -> str:
 
 def reference(ref: Numeral) -> str:
     """The id in a flavorRef or imageRef, which may be a whole URL."""
-    return str(ref).rpartition("/")[2]
+    url, _, last = str(ref).rpartition("/")
+    return unquote(last) if url else last
 
 
 def parse_time_ms(text: str, name: str) -> int:
