@@ -175,7 +175,10 @@ def flood(name):
     for n in range(round(seconds / LAUNCH_GAP_S)):
         world.after(n * LAUNCH_GAP_S, lambda: launches.append(neighbour.begin_launch(1, SITE)))
     gc.get_referents(*gc.get_objects())  # The fork's pages are copied now, and not while timed.
+    for node in nodes:
+        node.loop.charges = node.runtime.charges
     BusyLoop.is_timed = True
+    BusyLoop.start_sampling()
     world.run_for(seconds + 12)
     return Result(
         name,

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.api import admission
+from skerry.runtime import admission
 
 
 @pytest.mark.parametrize("seed", range(1, 6))

@@ -7,7 +7,6 @@ from typing import Any
 
 import msgspec
 
-from skerry.api.admission import Admission, Turn
 from skerry.api.errors import error_response, fault_response
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
 from skerry.api.recorder import Recorder
@@ -16,6 +15,7 @@ from skerry.directory import Tokens
 from skerry.directory.tokens import UnknownSigner
 from skerry.mapper import Homes
 from skerry.monitoring.service import Monitoring
+from skerry.runtime.charges import Ticket, ticket
 from skerry.runtime.errands import TIMEOUT_S, Errand, errand
 from skerry.runtime.errors import (
     Forbidden,
@@ -30,8 +30,6 @@ from skerry.runtime.workers import Workers
 # A handler that is still running this long after its deadline is cancelled.
 GRACE_S = 1.0
 DEADLINE_STEP_S = 0.05
-# Reading or writing this much JSON takes about as long as a whole launch.
-BYTES_OF_ONE_WORK = 32 << 10
 _PUBLIC, _TOKEN = Access.PUBLIC, Access.TOKEN
 
 
@@ -40,7 +38,7 @@ class _Visit(msgspec.Struct):
     respond: Respond
     began_at: float
     route: Route | None = None
-    turn: Turn | None = None
+    turn: Ticket | None = None
 
 
 class Gateway:
@@ -54,8 +52,9 @@ class Gateway:
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
         # A worker's writes queue again at its node, so its own turns guard only its own loop.
-        mark = (lambda _: asyncio.sleep(0)) if homes.is_worker else homes.sync
-        self.admission = Admission(runtime, mark)
+        self._admission = homes.rpc.admission
+        if not homes.is_worker:
+            self._admission.mark = homes.sync
         self._recorder = Recorder(runtime, tokens, monitoring)
         self._workers = Workers(lambda work: runtime.spawn(work, "serve requests"))
 
@@ -81,7 +80,7 @@ class Gateway:
                 raise TooLarge(f"A request body may have at most {MAX_BODY_BYTES} bytes.")
             route, request.params = self.routes.match(request.method, request.path)
             visit.route = route
-            visit.turn = turn = self._admit(request, route)
+            visit.turn = turn = self._admit(request, route, began_at)
             if route.glance and not turn.granted and (answer := route.glance(request)):
                 return self._after_sync(partial(self._answer_glance, visit, answer), TIMEOUT_S)
         except UnknownSigner:
@@ -90,7 +89,7 @@ class Gateway:
             return self._finish(visit, self._response_to(error, request))
         self._workers.run(self._serve(visit))
 
-    def _admit(self, request: Request, route: Route) -> Turn:
+    def _admit(self, request: Request, route: Route, began_at: float) -> Ticket:
         # Each public route queues alone, so that a storm of logins fails no health check.
         project_id, access = route.pattern, route.access
         if access is not _PUBLIC:
@@ -103,16 +102,21 @@ class Gateway:
             project_id = caller.project_id
         if request.query and not route.checks_query:
             request.take_only()
-        return self.admission.enter(project_id, request.method == "DELETE")
+        turn = Ticket(project_id, request.method == "DELETE", began_at)
+        # Refusing a health check would only move the load.
+        self._admission.enter(turn, access is _PUBLIC)
+        return turn
 
     def _answer_glance(
         self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None
     ) -> None:
+        previous = ticket.set(visit.turn)
         try:
             response = self._response_to(failure, visit.request) if failure else answer()
         except Exception as error:
             response = self._response_to(error, visit.request)
         self._finish(visit, response)
+        ticket.reset(previous)
 
     async def _serve(self, visit: _Visit) -> None:
         request, route, task = visit.request, visit.route, asyncio.current_task()
@@ -123,8 +127,10 @@ class Gateway:
             if not self._is_watching:
                 self._cancel_late_requests()
             if visit.turn is None:
+                ticket.set(None)
                 await self._tokens.authenticate(request.headers["x-auth-token"])
-                visit.turn = self._admit(request, route)
+                visit.turn = self._admit(request, route, self._now())
+            ticket.set(visit.turn)
             if visit.turn.granted:
                 await visit.turn.granted
             response = await route.handler(request)
@@ -150,8 +156,7 @@ class Gateway:
     def _finish(self, visit: _Visit, response: Response) -> None:
         request = visit.request
         if visit.turn:
-            size = len(request.body) + len(response.body)
-            self.admission.leave(visit.turn, request.work + size // BYTES_OF_ONE_WORK)
+            self._admission.leave(visit.turn)
         try:
             self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
         except Exception as error:

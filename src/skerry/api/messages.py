@@ -34,8 +34,6 @@ class Request(msgspec.Struct, dict=True):
     authenticated: Caller | None = None
     # Sent with the response, whether that is the handler's or an error.
     reply_headers: dict[str, str] = {}
-    # How many plain requests it is worth, apart from what its size and its answer's size show.
-    work: int = 1
 
     @property
     def caller(self) -> Caller:

@@ -11,7 +11,7 @@ import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any, Generic, TypeVar
+from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
 
@@ -19,6 +19,7 @@ from skerry.net.link import MAX_FRAME_BYTES, Link
 from skerry.net.link_clock import LinkClock, Seconds, Term
 from skerry.net.topology import Identity
 from skerry.runtime import Clock
+from skerry.runtime.charges import ticket
 from skerry.runtime.errors import (
     OutcomeUnknown,
     Overloaded,
@@ -30,6 +31,8 @@ from skerry.runtime.errors import (
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
+
+Payer = tuple[Annotated[str, msgspec.Meta(max_length=255)], bool]
 
 CALL, REPLY, ERROR, MESSAGE, PROBE, ALIVE, CLOCK = range(7)
 MAX_BACKLOG_BYTES = 32 << 20
@@ -77,6 +80,8 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     twin: int = 0
     # The neighbour for whom the sender passes this call on.
     origin: Identity | None = None
+    # The project that the call is charged to, and whether it serves a delete.
+    payer: Payer | None = None
 
 
 encode = msgspec.msgpack.Encoder().encode
@@ -102,6 +107,7 @@ class Call(Generic[Reply]):
         self.deadline = math.inf
         self.is_sent = self.is_urgent = False
         self.origin: Identity | None = None
+        self.ticket = ticket.get()
         self.channels: tuple[Channel, ...] = ()
         self.refusals = 0
         self.answer: asyncio.Future[Reply] = loop.create_future()
@@ -178,7 +184,8 @@ class Channel:
     def call(self, call: Call[Any], twin: int = 0) -> None:
         now = self._clock.monotonic()
         term = None if call.deadline == math.inf else self._link_clock.term_for(call.deadline, now)
-        frame = encode((CALL, call.id, call.name, call.request, term, twin, call.origin))
+        payer = call.ticket and (call.ticket.project_id, call.ticket.is_delete)
+        frame = encode((CALL, call.id, call.name, call.request, term, twin, call.origin, payer))
         if len(frame) > MAX_FRAME_BYTES:
             return call.fail(TooLarge(f"A request of {len(frame)} bytes is too large to send."))
         if self.link.backlog_bytes > MAX_BACKLOG_BYTES:

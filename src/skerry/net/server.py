@@ -21,6 +21,8 @@ from skerry.net.channel import (
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.net.twins import Twins
 from skerry.runtime import Runtime
+from skerry.runtime.admission import Admission
+from skerry.runtime.charges import Ticket, ticket
 from skerry.runtime.errands import Errand, errand
 from skerry.runtime.errors import (
     Elsewhere,
@@ -60,6 +62,7 @@ class Server:
         self._calls: dict[str, _Handler] = {}
         self._messages: dict[str, _Handler] = {}
         self._twins = Twins()
+        self.admission, self._paced = Admission(runtime), runtime.charges.paced
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
 
     def own_group(self, peer: Identity) -> bool:
@@ -108,6 +111,7 @@ class Server:
             return
         call.is_sent = True
         errand.set(Errand(call.deadline))
+        ticket.set(call.ticket)
         try:
             handler = self._handler(self.identity, call.method.name)
             request = call.request
@@ -122,8 +126,8 @@ class Server:
             if envelope.twin and self._twins.is_second(channel, envelope):
                 return
             channel.serving += 1
-            handler = self._calls.get(envelope.method)
-            if handler and handler.is_prompt:
+            handler, payer = self._calls.get(envelope.method), envelope.payer
+            if handler and handler.is_prompt and not (payer and payer[0] in self._paced):
                 self._serve_promptly(channel, envelope, deadline)
             else:
                 self._workers.run(self._serve(channel, envelope, deadline))
@@ -146,6 +150,7 @@ class Server:
 
     async def _serve(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
         errand.set(Errand(deadline))
+        ticket.set(self._ticket_for(envelope))
         try:
             self._admit(channel, deadline)
             caller = self._caller(channel.peer, envelope.origin)
@@ -157,7 +162,7 @@ class Server:
             channel.serving -= 1
 
     def _serve_promptly(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
-        previous = errand.set(Errand(deadline))
+        previous = errand.set(Errand(deadline)), ticket.set(self._ticket_for(envelope))
         try:
             self._admit(channel, deadline)
             handler = self._handler(channel.peer, envelope.method)
@@ -165,8 +170,13 @@ class Server:
         except Exception as error:
             reply = asyncio.get_running_loop().create_future()
             reply.set_exception(self._for_caller(error, envelope.method))
-        errand.reset(previous)
+        errand.reset(previous[0])
+        ticket.reset(previous[1])
         reply.add_done_callback(partial(self._send_reply, channel, envelope))
+
+    def _ticket_for(self, envelope: Envelope) -> Ticket | None:
+        payer = envelope.payer
+        return payer and Ticket(*payer, self.runtime.clock.monotonic())
 
     def _send_reply(self, channel: Channel, envelope: Envelope, reply: asyncio.Future[Any]) -> None:
         channel.serving -= 1
@@ -183,9 +193,18 @@ class Server:
         if channel.serving > MAX_CALLS_PER_CONNECTION:
             raise Overloaded(f"{self.name} has too many calls from {channel.peer.name}.")
 
-    def _answer(self, peer: Identity, name: str, body: Raw) -> Awaitable[Any]:
-        handler = self._handler(peer, name)
-        return self._run(handler, peer, _request_in(body, handler.method))
+    async def _answer(self, peer: Identity, name: str, body: Raw) -> Any:
+        """A call for another node's client takes turns with the requests of this node's own."""
+        handler, turn = self._handler(peer, name), ticket.get()
+        if not (turn and handler.method.may_shed):
+            return await self._run(handler, peer, _request_in(body, handler.method))
+        self.admission.enter(turn, is_spared=True)  # A strained node has shed its share by now.
+        try:
+            if turn.granted:
+                await turn.granted
+            return await self._run(handler, peer, _request_in(body, handler.method))
+        finally:
+            self.admission.leave(turn)
 
     def _handler(self, peer: Identity, name: str) -> _Handler:
         handler = self._calls.get(name)

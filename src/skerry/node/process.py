@@ -54,6 +54,7 @@ from skerry.node.wiring import SiteNode, start_node
 from skerry.node.workers.pool import Pool
 from skerry.node.workers.processes import ProcessSpawner, WorkerProcess
 from skerry.runtime import Runtime, real_runtime
+from skerry.runtime.charges import start_sampling
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
 from skerry.runtime.errors import Invalid
 
@@ -178,6 +179,7 @@ async def _node(
         AgentMailbox(node.homes)
         if config.api is not None:
             _serve_api(node, config.api, config.log_level, caretaker)
+    start_sampling(runtime.charges)
     yield caretaker
     await caretaker.prepare_to_leave()
 

@@ -14,6 +14,7 @@ from random import Random
 from time import CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW
 from typing import Any, Protocol, TypeVar
 
+from skerry.runtime.charges import Charges
 from skerry.runtime.long_work import LongWork
 from skerry.runtime.strain import Strain
 
@@ -48,6 +49,10 @@ class Runtime:
     @cached_property
     def long_work(self) -> LongWork:
         return LongWork(self.clock.monotonic)
+
+    @cached_property
+    def charges(self) -> Charges:
+        return Charges(self.clock.monotonic, self.counts)
 
     def spawn(self, work: Coroutine[Any, Any, T], name: str) -> asyncio.Task[T]:
         """Run background work. Its failure ends the process, which is safer than going on."""

@@ -8,6 +8,7 @@ the first caller hears only once the deadline has passed.
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from contextvars import copy_context
 from typing import Annotated, Generic, NamedTuple, TypeVar
 
 import msgspec
@@ -256,9 +257,13 @@ class RoutingStore:
     def _submit(
         self, transactions: Transactions, caller: Identity, request: WriteRequest, deadline: float
     ) -> asyncio.Future[Outcome]:
-        run = self._find(self._writes, request.name, caller)
+        # It may run later, from a timer, and is still charged to its own project.
+        run, within = self._find(self._writes, request.name, caller), copy_context().run
         return transactions.submit(
-            lambda tx: run(tx, caller, request.argument), deadline, request.id, request.stamp_ms
+            lambda tx: within(run, tx, caller, request.argument),
+            deadline,
+            request.id,
+            request.stamp_ms,
         )
 
     async def _forward(

@@ -7,9 +7,9 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.api import admission
 from skerry.net.rpc import Rpc
 from skerry.node.workers.relay import RelayedRpc
+from skerry.runtime import admission
 from tests.monitoring.test_audit import search
 from tests.monitoring.test_metrics import scrape
 

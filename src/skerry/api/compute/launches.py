@@ -111,7 +111,6 @@ async def create(call: Call) -> Response:
     order = _order(call, body.server, body.hints or body.hints_alias)
     if order.host and not order.site:
         order = replace(order, site=await _site_of_host(call, order.host))
-    request.work = order.max_count
     now, times = call.services.homes.runtime.clock.monotonic, Spent()
     began_at, previous = now(), spent.set(times)
     try:

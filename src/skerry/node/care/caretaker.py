@@ -26,6 +26,7 @@ from skerry.node.private_files import rename_durably, write_private
 from skerry.node.wiring import Node
 from skerry.node.workers.pool import Pool
 from skerry.node.workers.processes import VERSION
+from skerry.runtime.charges import stop_sampling
 from skerry.runtime.errors import Conflict, Invalid, SkerryError
 
 # Long enough for the order's answer to leave.
@@ -137,6 +138,7 @@ class Caretaker:
             await self.prepare_to_leave()
             log.info("restarting")
             logging.shutdown()
+            stop_sampling()
             os.execv(self._command[0], self._command)
 
         self._is_leaving = True

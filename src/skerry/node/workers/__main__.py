@@ -20,6 +20,7 @@ from skerry.node.tuning import tune_memory
 from skerry.node.workers.processes import NO_NEWS, VERSION, SocketPipe
 from skerry.node.workers.worker import Worker
 from skerry.runtime import real_runtime
+from skerry.runtime.charges import start_sampling
 
 # When the machine is short of cores or memory, its replica comes first.
 NICENESS = 2
@@ -49,7 +50,8 @@ async def _serve(
     loop = asyncio.get_running_loop()
     _, pipe = await loop.connect_accepted_socket(SocketPipe, line)
     log_as("worker", log_level)
-    worker = Worker(real_runtime(), pipe, time.process_time, lambda: os._exit(0))
+    runtime = real_runtime()
+    worker = Worker(runtime, pipe, time.process_time, lambda: os._exit(0))
     server = HttpServer(worker.handle, base_url, None, lambda sent: worker.api.project_of(sent))
     # A service manager signals all of a node's processes at once.
     loop.add_signal_handler(signal.SIGTERM, worker.leave)
@@ -70,6 +72,7 @@ async def _serve(
     def before_serving(node: str) -> None:
         log_as(f"{node}/worker-{os.getpid()}", log_level)
         gc.freeze()
+        start_sampling(runtime.charges)
         clients.setblocking(False)
         loop.add_reader(clients, take_clients)
 

@@ -9,6 +9,7 @@ from skerry.api.messages import Response
 from skerry.listing.forwarded import Note
 from skerry.monitoring.audit.shelves import Series
 from skerry.monitoring.metrics import Counted
+from skerry.net.channel import Payer
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import PackedError
 from skerry.store.lending import Piece
@@ -39,21 +40,13 @@ class Question(_Message):
     ends_at: float
     deadline: float
     request_id: str
-
-
-class Ticket(Struct, array_like=True, gc=False):
-    """What the node's admission needs to know of a client's request."""
-
-    project_id: str
-    is_delete: bool
-    work: int
+    payer: Payer | None
 
 
 class Write(Question):
     group: str
     name: str
     argument: bytes
-    ticket: Ticket | None
 
 
 class Read(Question):

@@ -16,9 +16,11 @@ from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.node.workers import messages
 from skerry.node.workers.line import Line, encode
-from skerry.node.workers.messages import Answer, Ticket
+from skerry.node.workers.messages import Answer
 from skerry.node.workers.replica import BorrowedReplica
 from skerry.runtime import Clock, Runtime
+from skerry.runtime.admission import Admission
+from skerry.runtime.charges import ticket
 from skerry.runtime.errands import errand
 from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
 
@@ -46,7 +48,8 @@ class Questions:
         self._number += 1
         task, ends_at = errand.get(), self._now() + timeout_s
         deadline = task.deadline if deadline is None else deadline
-        self._line.send(kind(self._number, ends_at, deadline, task.request_id, *details))
+        payer = (turn := ticket.get()) and (turn.project_id, turn.is_delete)
+        self._line.send(kind(self._number, ends_at, deadline, task.request_id, payer, *details))
         answer: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
         self._open[self._number] = answer, min(ends_at, deadline) + LAST_WORD_S, if_unanswered
         return answer
@@ -71,19 +74,13 @@ def _leave_to_the_node(*_: Any, **__: Any) -> None:
 
 
 class RelayedStore:
-    def __init__(
-        self,
-        replica: BorrowedReplica,
-        questions: Questions,
-        ticket_of: Callable[[str], Ticket | None],
-    ) -> None:
-        self.replica, self._ask, self._ticket_of = replica, questions.ask, ticket_of
+    def __init__(self, replica: BorrowedReplica, questions: Questions) -> None:
+        self.replica, self._ask = replica, questions.ask
 
     serve_write = serve_read = _leave_to_the_node
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
-        details = group, name, argument, self._ticket_of(errand.get().request_id)
-        return await self._ask(messages.Write, timeout_s, OutcomeUnknown, *details)
+        return await self._ask(messages.Write, timeout_s, OutcomeUnknown, group, name, argument)
 
     async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         return await self._ask(messages.Read, timeout_s, Unavailable, group, name, argument)
@@ -97,7 +94,7 @@ class RelayedRpc(Rpc):
     ) -> None:
         self.runtime, self.identity, self.topology = runtime, identity, topology
         self.name, self.site, self.group = identity.name, identity.site, group_of(identity.name)
-        self._ask = questions.ask
+        self._ask, self.admission = questions.ask, Admission(runtime)
 
     serve = serve_promptly = receive = on_disconnect = _leave_to_the_node
 

@@ -14,6 +14,7 @@ from skerry.net.rpc import Method
 from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
 from skerry.node.workers.line import Line, Pipe, encode
+from skerry.runtime.charges import Ticket, ticket
 from skerry.runtime.errands import Errand, errand
 from skerry.runtime.errors import (
     OutcomeUnknown,
@@ -57,6 +58,7 @@ class Seat:
         self.silent_reviews = 0
         self._node, self._runtime, self._replica = node, homes.runtime, lender.replica
         self._now, self._lender, self._place = homes.runtime.clock.monotonic, lender, Place()
+        self._admission, self._paced = homes.rpc.admission, homes.runtime.charges.paced
         self._tasks, self._on_note, self._on_end = tasks, on_note, on_end
         self._reported_at, self._unshared_cpu_s = self._now(), 0.0
         self._roll_call = 0
@@ -123,7 +125,13 @@ class Seat:
 
     async def _answer(self, asked: messages.Question) -> None:
         errand.set(Errand(min(asked.deadline, asked.ends_at), asked.request_id))
+        ticket.set(turn := asked.payer and Ticket(*asked.payer, self._now()))
         try:
+            # All processes' requests queue as one, or a tenant would gain a share with each worker.
+            if turn and (isinstance(asked, messages.Write) or turn.project_id in self._paced):
+                self._admission.enter(turn)
+                if turn.granted:
+                    await turn.granted
             answer = messages.Answer(asked.number, await self._do(asked))
         except SkerryError as error:
             answer = messages.Answer(asked.number, b"", PackedError.of(error.with_traceback(None)))
@@ -131,6 +139,8 @@ class Seat:
             self._runtime.report_bug(error, "serving a worker")
             unknown = OutcomeUnknown("The node failed while serving the request.")
             answer = messages.Answer(asked.number, b"", PackedError.of(unknown))
+        if turn:
+            self._admission.leave(turn)
         self.line.send(answer)
 
     async def _do(self, asked: messages.Question) -> bytes:
@@ -139,7 +149,7 @@ class Seat:
         rpc = self._node.homes.rpc
         reply: Awaitable[msgspec.Raw]
         if isinstance(asked, messages.Write):
-            return await self._write(asked)
+            return await self._node.store.write(asked.group, asked.name, asked.argument, left_s)
         if isinstance(asked, messages.Read):
             return await self._node.store.read(asked.group, asked.name, asked.argument, left_s)
         if isinstance(asked, messages.Call):
@@ -150,19 +160,6 @@ class Seat:
             how = asked.hedge_after_s, asked.members, asked.has_effects
             reply = rpc.call_group(asked.group, _unread(*asked.method), asked.request, left_s, *how)
         return encode(await reply)
-
-    async def _write(self, asked: messages.Write) -> bytes:
-        """All processes' writes queue as one, or a tenant would gain a share with each worker."""
-        admission, ticket = self._node.api.admission, asked.ticket
-        turn = ticket and admission.enter(ticket.project_id, ticket.is_delete)
-        try:
-            if turn and turn.granted:
-                await turn.granted
-            left_s = asked.ends_at - self._now()
-            return await self._node.store.write(asked.group, asked.name, asked.argument, left_s)
-        finally:
-            if ticket and turn:
-                admission.leave(turn, ticket.work)
 
     def _take_report(self, report: messages.Report) -> None:
         self._node.monitoring.meter.merge(report.counted)

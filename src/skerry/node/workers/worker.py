@@ -23,7 +23,6 @@ from skerry.net.topology import Topology
 from skerry.node.wiring import start_worker_services
 from skerry.node.workers import messages
 from skerry.node.workers.line import Line, Pipe
-from skerry.node.workers.messages import Ticket
 from skerry.node.workers.relay import Questions, RelayedRpc, RelayedStore
 from skerry.node.workers.replica import BorrowedReplica
 from skerry.runtime import Runtime
@@ -72,7 +71,6 @@ class Worker:
         self._welcome: asyncio.Future[messages.Welcome] = asyncio.get_running_loop().create_future()
         self._door: Door | None = None
         self._early: list[messages.ToWorker] = []
-        self._changing: dict[str, Request] = {}
         self._passed_on: dict[int, tuple[float, Request, Respond]] = {}
         self._have_noted: set[str] = set()
         self._passed_count = self._roll_call = 0
@@ -87,7 +85,7 @@ class Worker:
         self._replica.after_level(partial(settle, loaded), LOAD_TIMEOUT_S)
         await loaded
         rpc = RelayedRpc(self._runtime, welcome.identity, Topology(welcome.groups), self._questions)
-        store = RelayedStore(self._replica, self._questions, self._ticket_of)
+        store = RelayedStore(self._replica, self._questions)
         self.services, self.api = start_worker_services(Homes(rpc, store, is_worker=True))
         self.services.listing.forwarded.on_added = self._share_note
         self.services.monitoring.trail.hand_on = self._share_entry
@@ -123,14 +121,11 @@ class Worker:
     ) -> None:
         if failure:
             return respond(_refusal(failure, request))
-        if request.method != "GET":
-            self._changing[request.id] = request
         self.api.serve(request, partial(self._finish, request, respond, began_at), began_at)
 
     def _finish(
         self, request: Request, respond: Respond, began_at: float, response: Response
     ) -> None:
-        self._changing.pop(request.id, None)
         if request.id in self._have_noted:
             # The client's next call may reach another process, so the node must have the note.
             self._have_noted.remove(request.id)
@@ -145,11 +140,6 @@ class Worker:
         self._passed_on[self._passed_count] = now + TIMEOUT_S + GRACE_S, request, respond
         sent = r.method, r.path, r.query, r.headers, r.body, r.base_url, r.id
         self._line.send(messages.Handle(self._passed_count, now, sent))
-
-    def _ticket_of(self, request_id: str) -> Ticket | None:
-        if (request := self._changing.get(request_id)) and (caller := request.authenticated):
-            return Ticket(caller.project_id, request.method == "DELETE", request.work)
-        return None
 
     def _share_note(self, note: Note) -> None:
         self._line.send(messages.Noted(note))

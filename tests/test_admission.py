@@ -1,9 +1,13 @@
 import asyncio
 from typing import NamedTuple
 
-from skerry.api import admission as limits
-from skerry.api.admission import Admission
+import pytest
+
 from skerry.net.topology import Identity
+from skerry.runtime import admission as limits
+from skerry.runtime import charges
+from skerry.runtime.admission import Admission
+from skerry.runtime.charges import Ticket
 from skerry.runtime.errors import Overloaded, Unavailable
 
 WORK_S = 0.001
@@ -23,7 +27,8 @@ class Site:
     def __init__(self, world):
         self.world, self.free_at, self.longest_queue_s, self.leaderless_until = world, 0.0, 0.0, 0.0
         self.process = world.add(Identity("operator", "", "node")).start()
-        self.admission = Admission(self.process.runtime, self.mark)
+        self.admission = Admission(self.process.runtime)
+        self.admission.mark, self.charges = self.mark, self.process.runtime.charges
 
     def serve(self, requests):
         """Each is (seconds from now, project, kind)."""
@@ -36,15 +41,19 @@ class Site:
     async def request(self, delay_s, project_id, kind):
         await asyncio.sleep(delay_s)
         sent = self.world.now
+        turn = Ticket(project_id, kind == "delete", self.process.runtime.clock.monotonic())
         try:
-            turn = self.admission.enter(project_id, kind == "delete")
+            self.admission.enter(turn, kind == "health")
             if turn.granted:
                 await turn.granted
         except Overloaded:
             return Fate(kind, delay_s, self.world.now - sent, False)
-        work = HEAVY if kind == "heavy" else 1
-        await (asyncio.sleep(5) if kind == "far" else self.work(work * WORK_S))
-        self.admission.leave(turn, work)
+        if kind == "far":
+            await asyncio.sleep(5)
+        else:
+            await self.work(cost_s := WORK_S * (HEAVY if kind == "heavy" else 1))
+            self.charges.charge(turn, cost_s)
+        self.admission.leave(turn)
         return Fate(kind, delay_s, self.world.now - sent, True)
 
     async def work(self, cost_s):
@@ -85,7 +94,7 @@ def test_a_flood_is_shed_and_hardly_delays_another_project(world):
     assert all(fate.is_served for fate in others)
     assert not all(fate.is_served for fate in fates)
     worst_s = max(fate.took_s for fate in others if fate.sent > 1.1 * limits.STANDING_S)
-    assert worst_s <= (limits.MAX_TURNS_A_FLOOD + 2) * WORK_S
+    assert worst_s <= 3 * WORK_S + 1e-6
 
 
 def test_a_few_heavy_requests_are_a_flood_too_and_another_project_waits_for_one_at_most(world):
@@ -97,14 +106,51 @@ def test_a_few_heavy_requests_are_a_flood_too_and_another_project_waits_for_one_
 
 def test_a_project_gets_all_its_turns_back_once_its_requests_are_light_again(world):
     site = Site(world)
-    site.serve(steady(10, 2, "heavy"))
-    site.serve(steady(100, 1, "launch"))
+    site.serve(steady(40, 2, "heavy"))
+    assert "one" in site.charges.paced
+    site.serve(steady(100, 5, "launch"))
     turns = site.process.run(entered(site.admission, limits.MAX_TURNS_A_PROJECT))
     assert not any(turn.granted for turn in turns)
 
 
 async def entered(admission, count):
-    return [admission.enter("one") for _ in range(count)]
+    turns = [Ticket("one", False, 0.0) for _ in range(count)]
+    for turn in turns:
+        admission.enter(turn)
+    return turns
+
+
+@pytest.mark.parametrize(("per_s", "others_per_s"), [(600, 50), (900, 0), (300, 600)])
+def test_a_large_project_is_not_slowed_while_the_node_has_room_or_within_its_fair_share(
+    world, per_s, others_per_s
+):
+    others = steady(others_per_s, 5, "other", "abcdef")
+    fates = Site(world).serve(steady(per_s, 5, "launch") + others)
+    assert all(fate.is_served and fate.took_s < 5 * WORK_S for fate in fates)
+
+
+@pytest.mark.parametrize(("others_per_s", "least_per_s"), [(0, 900), (100, 550), (500, 300)])
+def test_a_flood_gets_the_room_that_others_leave(world, others_per_s, least_per_s):
+    others = steady(others_per_s, 4, "other", "abcdef")
+    fates = Site(world).serve(steady(2000, 4, "flood") + others)
+    assert all(fate.is_served for fate in fates if fate.kind == "other")
+    settled = [fate for fate in fates if fate.kind == "flood" and 2 <= fate.sent < 3]
+    assert sum(fate.is_served for fate in settled) > least_per_s
+    assert max(fate.took_s for fate in settled) < 3 * limits.SHORT_WAIT_S
+
+
+def test_a_burst_beside_another_projects_flood_is_served_in_full(world):
+    fates = Site(world).serve(steady(2000, 4, "flood") + [(2.5, "other", "launch")] * 300)
+    assert all(fate.is_served for fate in fates if fate.kind == "launch")
+
+
+def test_work_under_a_ticket_that_is_long_over_is_nobodys(world):
+    site = Site(world)
+    stale = Ticket("one", False, site.process.runtime.clock.monotonic() - charges.TICKET_LIFE_S)
+    for _ in range(200):
+        world.run_for(0.005)
+        site.charges.charge(stale, 0.005)
+    assert not site.charges.paced
 
 
 def test_an_overloaded_site_sheds_launches_and_not_the_deletes_that_make_room(world):

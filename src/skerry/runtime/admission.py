@@ -1,0 +1,195 @@
+"""Takes requests in turns, fairly between projects, and sheds what the node has no time for.
+
+One queue serves a node's own clients, its workers' writes, and calls from other sites.
+
+Only a few requests hold a turn at once, so the queues behind this node (its event loop, and its
+leader's) stay short whoever floods it. A request that waits for something far away costs the site
+nothing, and must not keep its turn. A clock cannot tell it from one that is stuck in those queues,
+so a marker is sent through them: once that is back, whatever began before it has had its work done.
+
+Turns count requests. A project whose requests take most of the processor is also held to the pace
+that `charges.py` sets for it.
+
+A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
+longer than SHORT_WAIT_S is then refused, until nothing has been for as long again.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Awaitable, Callable
+from contextvars import Context
+
+from skerry.runtime import Runtime
+from skerry.runtime.charges import Ticket
+from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
+
+MAX_TURNS = 48
+MAX_TURNS_A_PROJECT = 24
+# A project may take only as many places as are still free, so others always find some.
+MAX_WAITING = 2048
+MAX_WAIT_S = 3.0
+SHORT_WAIT_S = 0.05
+STANDING_S = 1.0
+# Most requests end sooner than this, and then no marker is needed.
+MARK_AFTER_S = 0.005
+# A marker that takes this long has met an election or a stalled leader, not a queue.
+STALL_S = 0.25
+
+
+class _Queue:
+    """Deletes go first: a site that shed them as readily as launches would fill up."""
+
+    __slots__ = ("deletes", "others", "since")
+
+    def __init__(self, since: float) -> None:
+        self.since = since
+        self.deletes: deque[Ticket] = deque()
+        self.others: deque[Ticket] = deque()
+
+    def __len__(self) -> int:
+        return len(self.deletes) + len(self.others)
+
+
+class Admission:
+    def __init__(self, runtime: Runtime) -> None:
+        # Given a timeout, it makes one round trip through the queues behind this process.
+        self.mark: Callable[[float], Awaitable[object]] = lambda _: asyncio.sleep(0)
+        self._runtime, self._now = runtime, runtime.clock.monotonic
+        self._strain, self._charges = runtime.strain, runtime.charges
+        self._paced, self._seen = runtime.charges.paced, runtime.charges.seen
+        self._running: dict[Ticket, None] = {}
+        self._running_of: dict[str, int] = {}
+        self._waiting: dict[str, _Queue] = {}
+        self._waiting_count = 0
+        self._busy_since, self._shed_at = math.inf, -math.inf
+        self._is_marking = self._has_timer = False
+
+    def enter(self, ticket: Ticket, is_spared: bool = False) -> None:
+        """A node that is short of CPU refuses a share of requests at once, but no spared one."""
+        strain, project_id = self._strain, ticket.project_id
+        if strain.shed_share and not (is_spared or ticket.is_delete) and strain.should_shed():
+            raise self._overloaded()
+        self._seen[project_id] = None
+        queue = self._waiting.get(project_id)
+        if queue is None:
+            running = self._running_of.get(project_id, 0)
+            has_turn = running < MAX_TURNS_A_PROJECT and len(self._running) < MAX_TURNS
+            if has_turn and (project_id not in self._paced or self._is_due(project_id)):
+                self._running[ticket], self._running_of[project_id] = None, running + 1
+                return
+            queue = _Queue(self._now())
+        if len(queue.deletes if ticket.is_delete else queue) >= MAX_WAITING - self._waiting_count:
+            raise self._overloaded()
+        ticket.granted = asyncio.get_running_loop().create_future()
+        (queue.deletes if ticket.is_delete else queue.others).append(ticket)
+        self._waiting[project_id] = queue
+        self._waiting_count += 1
+        self._busy_since = min(self._busy_since, self._now())
+        if not self._is_marking:
+            self._is_marking = True
+            self._runtime.spawn(self._mark_while_busy(), "mark turns")
+
+    def leave(self, ticket: Ticket) -> None:
+        if ticket in self._running:
+            del self._running[ticket]
+            if (count := self._running_of.pop(ticket.project_id)) > 1:
+                self._running_of[ticket.project_id] = count - 1
+            if self._waiting:
+                self._grant()
+
+    async def _mark_while_busy(self) -> None:
+        while self._waiting:
+            ahead = list(self._running)
+            await asyncio.sleep(MARK_AFTER_S)
+            if any(ticket in self._running for ticket in ahead):
+                await self._pass_marker()
+            else:
+                ahead.clear()
+            self._shed()
+            for ticket in ahead:
+                self.leave(ticket)
+            self._grant()
+        self._is_marking = False
+
+    async def _pass_marker(self) -> None:
+        began = self._now()
+        try:
+            await self.mark(STALL_S)
+        except Unavailable:
+            # Clients should see a change of leader as a pause, so its backlog counts as a burst.
+            if self._waiting and (now := self._now()) - began >= STALL_S:
+                self._busy_since = now
+                for queue in self._waiting.values():
+                    queue.since = now
+        except SkerryError:
+            pass
+
+    def _shed(self) -> None:
+        now = self._now()
+        # Shedding can empty the queue, which must not pass for the end of the overload.
+        is_overloaded = now - self._busy_since > STANDING_S or now - self._shed_at < STANDING_S
+        for project_id, queue in list(self._waiting.items()):
+            shed = self._shed_from(queue.deletes, now - MAX_WAIT_S)
+            shed |= self._shed_from(queue.others, now - MAX_WAIT_S)
+            if project_id in self._paced:
+                # A few clients that each await their answer are only slowed.
+                if is_overloaded or now - queue.since > STANDING_S:
+                    self._shed_from(queue.others, now - SHORT_WAIT_S, MAX_TURNS_A_PROJECT)
+            elif shed | (is_overloaded and self._shed_from(queue.others, now - SHORT_WAIT_S)):
+                self._shed_at = now
+            if not queue:
+                del self._waiting[project_id]
+
+    def _shed_from(self, tickets: deque[Ticket], before: float, keep: int = 0) -> bool:
+        count = len(tickets)
+        while len(tickets) > keep and tickets[0].since < before:
+            if granted := self._take(tickets):
+                granted.set_exception(self._overloaded())
+        return len(tickets) < count
+
+    def _grant(self) -> None:
+        while (project_id := self._next_project()) is not None:
+            # Putting the project back last makes the order a round robin.
+            queue = self._waiting.pop(project_id)
+            tickets = queue.deletes or queue.others
+            ticket = tickets[0]
+            if granted := self._take(tickets):
+                self._running[ticket] = None
+                self._running_of[project_id] = self._running_of.get(project_id, 0) + 1
+                granted.set_result(None)
+            if queue:
+                self._waiting[project_id] = queue
+        # A paced project's queue stands by design, and says nothing of the node.
+        if self._waiting.keys() <= self._paced.keys():
+            self._busy_since = math.inf
+
+    def _take(self, tickets: deque[Ticket]) -> asyncio.Future[None] | None:
+        """The first one's future, unless its request has been cancelled."""
+        self._waiting_count -= 1
+        granted = tickets.popleft().granted
+        return None if granted is None or granted.done() else granted
+
+    def _next_project(self) -> str | None:
+        if len(self._running) < MAX_TURNS:
+            for project_id in self._waiting:
+                has_turn = self._running_of.get(project_id, 0) < MAX_TURNS_A_PROJECT
+                if has_turn and (project_id not in self._paced or self._is_due(project_id)):
+                    return project_id
+        return None
+
+    def _is_due(self, project_id: str) -> bool:
+        wait_s = self._charges.wait_s(project_id, self._now())
+        if wait_s and not self._has_timer:
+            self._has_timer = True
+            loop = asyncio.get_running_loop()
+            loop.call_later(max(wait_s, 0.001), self._ring, context=Context())
+        return not wait_s
+
+    def _ring(self) -> None:
+        self._has_timer = False
+        self._grant()
+
+    def _overloaded(self) -> Overloaded:
+        self._runtime.counts["requests_shed"] += 1
+        return Overloaded("This site is overloaded. Nothing was done. Try again shortly.")

@@ -1,0 +1,148 @@
+"""Charges each project for the processor time that it causes here, and paces one that takes most.
+
+Nothing is timed call by call. A request's ticket goes with whatever is done for it, in any task and
+on any node, and a few hundred times in each second of CPU the process looks whose work is running.
+So every route is covered, and a request pays only for carrying its ticket (journal/charges.md).
+"""
+
+import asyncio
+import math
+import signal
+import time
+from collections import Counter
+from collections.abc import Callable
+from contextvars import Context, ContextVar
+
+import msgspec
+
+SAMPLE_EVERY_S = 0.005
+REVIEW_EVERY_S = 0.025
+# How far back it looks, for shares of the core and for the cost of a request.
+SHARE_MEMORY_S, COST_MEMORY_S = 0.2, 1.0
+# Shares of the core. A process has room below the first, and for a lone project below the second.
+ROOM_SHARED, ROOM_ALONE = 0.7, 0.95
+# A project is never held below this share of the core, nor below this share of all projects' use.
+LEAST_SHARE, FAIR_SHARE = 0.1, 0.4
+# A project is alone once no other has been seen for this long.
+COMPANY_S = 2.0
+# A paced project may catch up by this much, since timers ring late.
+SLACK_S = 0.002
+# Its pacing ends once none of its requests has had to wait for this long.
+RELEASE_AFTER_S = 1.0
+# A timer that a request has set keeps its ticket, and may go on setting itself for ever.
+TICKET_LIFE_S = 10.0
+
+
+class Ticket(msgspec.Struct, eq=False):
+    project_id: str
+    is_delete: bool
+    since: float
+    # Set while it waits for its turn; then await it. It may fail with Overloaded.
+    granted: asyncio.Future[None] | None = None
+
+
+ticket: ContextVar[Ticket | None] = ContextVar("ticket", default=None)
+
+
+class Pace(msgspec.Struct):
+    waited_at: float
+    gap_s: float = 0.0
+    began_at: float = -math.inf
+    # Both fade, so their ratio is what a request has lately cost.
+    spent_s: float = 0.0
+    begun: float = 0.0
+
+
+class Charges:
+    def __init__(self, now: Callable[[], float], counts: Counter[str]) -> None:
+        self.paced: dict[str, Pace] = {}
+        # The projects that have asked since the last review. Samples would miss the modest ones.
+        self.seen: dict[str, None] = {}
+        self._latest_seen: list[tuple[str, float]] = []
+        self._now, self._counts, self._reviewed_at = now, counts, now()
+        self._busy = 0.0
+        self._shares: dict[str, float] = {}
+        # Since the last review. Work that no project caused is under None.
+        self._spent_s: dict[str | None, float] = {}
+
+    def charge(self, running: Ticket | None, cpu_s: float) -> None:
+        now = self._now()
+        payer = running.project_id if running and now - running.since < TICKET_LIFE_S else None
+        self._spent_s[payer] = self._spent_s.get(payer, 0.0) + cpu_s
+        self._review(now)
+
+    def wait_s(self, project_id: str, now: float) -> float:
+        """How long until a request of this project may begin. With 0, one is taken to begin."""
+        self._review(now)
+        if (pace := self.paced.get(project_id)) is None:
+            return 0.0
+        if (wait_s := pace.began_at + pace.gap_s - now) > 0:
+            pace.waited_at = now
+            return min(wait_s, REVIEW_EVERY_S)
+        pace.began_at = max(pace.began_at + pace.gap_s, now - SLACK_S)
+        pace.begun += 1
+        return 0.0
+
+    def _review(self, now: float) -> None:
+        if (span_s := now - self._reviewed_at) < REVIEW_EVERY_S:
+            return
+        spent_s, self._spent_s, self._reviewed_at = self._spent_s, {}, now
+        kept = math.exp(-span_s / SHARE_MEMORY_S)
+        weight = (1 - kept) / span_s
+        self._busy = self._busy * kept + weight * sum(spent_s.values())
+        shares = {name: share * kept for name, share in self._shares.items() if share > 1e-4}
+        for name, cpu_s in spent_s.items():
+            if name is not None:
+                shares[name] = shares.get(name, 0.0) + weight * cpu_s
+        self._note_company([*self.seen, *filter(None, spent_s)], now)
+        self._shares, everybodys = shares, sum(shares.values())
+        kept = math.exp(-span_s / COST_MEMORY_S)
+        for name, pace in list(self.paced.items()):
+            if now - pace.waited_at > RELEASE_AFTER_S:
+                del self.paced[name]
+                continue
+            pace.spent_s, pace.begun = pace.spent_s * kept + spent_s.get(name, 0), pace.begun * kept
+            allowed = self._allowed(name, everybodys)
+            pace.gap_s = pace.spent_s / max(pace.begun, 0.5) / allowed
+        if self._busy > ROOM_SHARED:
+            for name, share in shares.items():
+                is_new = share > LEAST_SHARE and name not in self.paced
+                if is_new and share > self._allowed(name, everybodys):
+                    self.paced[name] = Pace(now)
+                    self._counts["projects_paced"] += 1
+
+    def _note_company(self, names: list[str], now: float) -> None:
+        """Two are enough to tell whether any project is alone. Public routes pay under a path."""
+        self.seen.clear()
+        latest = {name: now for name in names if not name.startswith("/")}
+        before = [
+            (n, at) for n, at in self._latest_seen if n not in latest and now - at < COMPANY_S
+        ]
+        self._latest_seen = [*latest.items(), *before][:2]
+
+    def _allowed(self, project_id: str, everybodys: float) -> float:
+        """All the room that the rest of the process's work leaves."""
+        own = self._shares.get(project_id, 0.0)
+        is_alone = all(name == project_id for name, _ in self._latest_seen)
+        room = (ROOM_ALONE if is_alone else ROOM_SHARED) - (self._busy - own)
+        return max(room, LEAST_SHARE, (everybodys - own) * FAIR_SHARE / (1 - FAIR_SHARE))
+
+
+def start_sampling(charges: Charges) -> None:
+    """For a real process. The timer counts CPU time, so it never wakes one that is idle."""
+    loop, context, used_s = asyncio.get_running_loop(), Context(), time.thread_time()
+
+    def sample(*_: object) -> None:
+        nonlocal used_s
+        before_s, used_s = used_s, time.thread_time()
+        # This runs between any two bytecodes, so it must change nothing itself.
+        loop.call_soon_threadsafe(charges.charge, ticket.get(), used_s - before_s, context=context)
+
+    signal.signal(signal.SIGPROF, sample)
+    signal.siginterrupt(signal.SIGPROF, False)
+    signal.setitimer(signal.ITIMER_PROF, SAMPLE_EVERY_S, SAMPLE_EVERY_S)
+
+
+def stop_sampling() -> None:
+    """The timer would outlive an exec, and kill the new program."""
+    signal.setitimer(signal.ITIMER_PROF, 0)
