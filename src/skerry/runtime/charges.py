@@ -103,7 +103,9 @@ class Charges:
                 continue
             pace.spent_s, pace.begun = pace.spent_s * kept + spent_s.get(name, 0), pace.begun * kept
             allowed = self._allowed(name, everybodys)
-            pace.gap_s = pace.spent_s / max(pace.begun, 0.5) / allowed
+            # Its requests may have become cheaper, which the few that begin would be slow to show.
+            used = min(1.0, shares.get(name, 0.0) / allowed)
+            pace.gap_s = used * pace.spent_s / max(pace.begun, 0.5) / allowed
         if self._busy > ROOM_SHARED:
             for name, share in shares.items():
                 is_new = share > LEAST_SHARE and name not in self.paced
