@@ -149,6 +149,11 @@ class Homes:
             lambda writes: transaction(Transaction(writes, identity, self._kind)), within_s
         )
 
+    def before_leading(self, convert: Callable[[Transaction], None]) -> None:
+        """For records of an older release: no other transaction runs until this writes nothing."""
+        identity = self.rpc.identity
+        self.replica.before_leading(lambda w: convert(Transaction(w, identity, self._kind)))
+
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self.replica.while_leading(work)
 

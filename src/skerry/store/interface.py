@@ -186,6 +186,9 @@ class LocalReplica(Protocol):
         With `within_s` it runs just before the next transaction, or after that long.
         """
 
+    def before_leading(self, convert: Callable[[Writes], None]) -> None:
+        """A new leader commits `convert` again and again, and serves once it writes nothing."""
+
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Start `work` each time this replica starts to lead, and cancel it when that ends."""
 

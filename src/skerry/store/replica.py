@@ -23,10 +23,11 @@ from skerry.store.feeds import Notify
 from skerry.store.files import Loaded, ReplicaFiles
 from skerry.store.interface import AppliedView, Change, Status, Writes
 from skerry.store.leadership import Leadership
-from skerry.store.machine import Machine, decode_effect, encode_effect
+from skerry.store.machine import Effect, Machine, decode_effect, encode_effect
 from skerry.store.messages import LOSS_ACCEPTED, Message
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
+from skerry.store.tables import Transaction
 from skerry.store.timing import Timing
 from skerry.store.transactions import Request, Transactions
 from skerry.store.waiting import RESOLUTION_S, Alarm, Deadlines, fail, settle
@@ -61,6 +62,7 @@ class Replica:
         self.compaction = Compaction(runtime, rpc, self.raft, self.machine, files, self.wake)
         self.on_leader_change: list[Callable[[], None]] = []
         self._transactions: Transactions | None = None
+        self._conversions: list[Callable[[Writes], None]] = []
         self._duties: list[Callable[[], Coroutine[Any, Any, None]]] = []
         self._duty_tasks: list[asyncio.Task[None]] = []
         self._readers: deque[Reader] = deque()
@@ -211,6 +213,10 @@ class Replica:
             refused: asyncio.Future[T] = self._loop.create_future()
             fail(refused, error)
             return refused
+
+    def before_leading(self, convert: Callable[[Writes], None]) -> None:
+        assert self._transactions is None, "too late: this replica leads already"
+        self._conversions.append(convert)
 
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self._duties.append(work)
@@ -396,11 +402,24 @@ class Replica:
         if log.commit < log.last:
             return False
         lost_at = self.raft.state.incarnations.get(LOSS_ACCEPTED, 0)
-        if lost_at <= machine.tables.restored_at:
+        if lost_at > machine.tables.restored_at:
+            effect = machine.as_if_restored(log.last + 1, lost_at)
+        elif not (effect := self._convert_some()).writes:
             return True
-        leadership.propose(encode_effect(machine.as_if_restored(log.last + 1, lost_at)))
+        leadership.propose(encode_effect(effect))
         self.wake()
         return False
+
+    def _convert_some(self) -> Effect:
+        runtime, index = self._runtime, self.raft.log.last + 1
+        tx = Transaction(
+            self.machine.tables, index, int(runtime.clock.wall() * 1000), runtime.random
+        )
+        for convert in self._conversions:
+            convert(tx)
+        effect = Effect(dict(tx.writes))
+        tx.abort()
+        return effect
 
     def _stop_leading(self, transactions: Transactions) -> None:
         self._transactions = None

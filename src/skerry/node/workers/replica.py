@@ -72,6 +72,9 @@ class BorrowedReplica:
     def changes(self, prefix: bytes, after_revision: int) -> list[Change] | None:
         return self._machine.feeds.since(prefix, after_revision, self.view.revision)
 
+    def before_leading(self, convert: Callable[[Any], None]) -> None:
+        """A worker never leads."""
+
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """A worker never leads."""
 
