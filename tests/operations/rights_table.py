@@ -30,7 +30,6 @@ RIGHTS = {
     "raft": PEER,
     "store.forward": PEER,
     "quota.to_leader": PEER,
-    "quota.is_current": PEER,
     "directory.apply": PEER,
     "compute.advance_route": PEER,
     "monitoring.node": PEER,

@@ -141,7 +141,11 @@ def test_restored_ledger_does_not_grant_the_same_rights_twice(fleet, had_a_ledge
 
 @pytest.mark.parametrize(("saved", "later"), [(8, 24), (24, 8)])
 @pytest.mark.parametrize("is_answered", [True, False])
-def test_restored_ledger_enforces_exactly_its_backups_limit(fleet, saved, later, is_answered):
+@pytest.mark.parametrize("regions", [1, 2])
+def test_restored_ledger_enforces_exactly_the_last_limit_that_any_region_has(
+    make_fleet, regions, saved, later, is_answered
+):
+    fleet = make_fleet(sites=10, regions=regions, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
     tenant = fleet.new_tenant("rewound", cores=saved)
     region = ledger_of(tenant)
     settle_at(tenant, NEAR)
@@ -153,13 +157,14 @@ def test_restored_ledger_enforces_exactly_its_backups_limit(fleet, saved, later,
     restore(fleet, region, backup)
     fleet.heal()
     fleet.world.run_for(SETTLE_S + 8)
-    held = usage(tenant).used.cores
-    assert held + len(fill(tenant, FAR)) + len(fill(tenant, NEAR)) == saved
+    held, limit = usage(tenant).used.cores, saved if regions == 1 else later
+    assert held + len(fill(tenant, FAR)) + len(fill(tenant, NEAR)) == limit
     assert fleet.admin.set_limits(tenant.project_id, cores=30).status == 200
-    assert len(fill(tenant, FAR)) == 30 - saved
+    assert len(fill(tenant, FAR)) == 30 - limit
 
 
-def test_restored_limit_below_what_is_in_use_stops_launches_until_it_fits(fleet):
+def test_restored_limit_below_what_is_in_use_stops_launches_until_it_fits(make_fleet):
+    fleet = make_fleet(sites=10, regions=1, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
     tenant = fleet.new_tenant("over", cores=8)
     backup = back_up(fleet, region := ledger_of(tenant))
     fleet.admin.set_limits(tenant.project_id, cores=24).expect(200)
@@ -256,3 +261,29 @@ def test_deleted_project_leaves_no_row_once_its_servers_are_gone(fleet):
     fleet.admin.destroy(servers[3]).expect(204)
     fleet.world.run_for(15)
     assert rows_of(fleet, tenant.project_id) == []
+
+
+def test_a_transaction_that_would_overspend_is_dropped_and_the_replica_goes_on(fleet, monkeypatch):
+    tenant, leader = fleet.new_tenant("greedy", cores=4), fleet.leader(NEAR)
+    servers, bugs = fill(tenant, NEAR), []
+    with monkeypatch.context() as patch:
+        patch.setattr(leader.runtime, "report_bug", lambda error, _: bugs.append(str(error)))
+        patch.setattr(Rights, "idle", Size(9, 9, 99_999))
+        tenant.at(NEAR).launch(1, NEAR).expect(503)
+    assert "more than it holds" in bugs[0]
+    remove(tenant, servers[:1])
+    assert len(fill(tenant, NEAR)) == 1
+
+
+def test_a_stored_debt_stops_no_delete_and_is_taken_from_the_limit(fleet):
+    tenant, leader = fleet.new_tenant("indebted", cores=4), fleet.leader(NEAR)
+    servers = fill(tenant, NEAR)
+
+    def lose_rights(tx):
+        rights = tx.get(Rights, tenant.project_id)
+        tx.put(replace(rights, burnt=rights.burnt + Size(cores=3)))
+
+    leader.call(leader.program.homes.write_now, lose_rights)
+    remove(tenant, servers[:1])
+    fleet.world.run_for(SETTLE_S)
+    assert len(fill(tenant, FAR)) == 1

@@ -32,6 +32,15 @@ SEARCHES = {
     "the ledger is restored": Bounds(restores=(LEDGER,), mints=2, burns=1),
     "ledger restored and lowered": Bounds(restores=(LEDGER,), limits=(0,), delays=0),
     "site and ledger restored": Bounds(restores=("a", LEDGER), delays=0),
+    "a project is newer than the backup": Bounds(restores=(LEDGER,), is_young=True, mints=2),
+    "a deletion is undone": Bounds(restores=(LEDGER,), is_revived=True),
+    "undone, and a site is restored": Bounds(
+        restores=(LEDGER, "a"), is_revived=True, launches=0, delays=0
+    ),
+    "a reserve's site is restored": Bounds(limit=2, reserves="a", restores=("a",), delays=0),
+    "a reserve's ledger is restored": Bounds(
+        limit=2, reserves="a", restores=(LEDGER,), is_revived=True, launches=0, delays=0
+    ),
     "a retired site runs on": Bounds(retirements="a", recounts=2),
     "a go-between is retired": Bounds(
         "abc", pays=2, retirements="b", recounts=1, launches=0, delays=0

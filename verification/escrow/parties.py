@@ -7,15 +7,25 @@ from functools import cache
 from typing import NamedTuple
 
 from skerry.mapper import replace
+from skerry.models.directory import Project
 from skerry.models.quota import Appointment, Ledger, Rights
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Books, Ledgers, read_ledger
 from skerry.quota.notes import Ask, Count, Envelope, Notice, Pay, Recount, Statement
 from skerry.quota.policy import Policy
-from skerry.quota.rights import Purse, read_rights
+from skerry.quota.rights import Purse, last_restore, read_rights
 from skerry.quota.step import Site, Step
 from verification.escrow.search import Numbering
-from verification.escrow.stage import LEDGER, ONE, PROJECT, Store, atlas_of, runtime_of, topology_of
+from verification.escrow.stage import (
+    LEDGER,
+    ONE,
+    PROJECT,
+    RECORD,
+    Store,
+    atlas_of,
+    runtime_of,
+    topology_of,
+)
 
 # Above any era that a search reaches.
 RESTORE_JUMP = 100
@@ -32,9 +42,10 @@ class Party(NamedTuple):
     knows_its_use: bool = True
     retired: tuple = ()
     """Only the ledger hears of a retirement, so a retired site goes on trading."""
+    project: Project | None = RECORD
 
     def store(self):
-        return Store(self.rows, self.restored_at)
+        return Store(self.rows, self.restored_at, self.project)
 
 
 class Parties:
@@ -45,9 +56,8 @@ class Parties:
         self._runtime = runtime_of()
         self.step, self.view = cache(self._step), cache(self._view)
 
-    def start(self, limit, reserves):
+    def start(self, limit):
         ledger = Ledger(project_id=PROJECT, limit=ONE * limit, enforced=ONE * limit)
-        ledger = replace(ledger, reserves=dict.fromkeys(reserves, ONE))
         parties = [*map(Party, self.names[:-1]), Party(LEDGER, (ledger,))]
         return tuple(map(self.states.number, parties))
 
@@ -87,7 +97,8 @@ class Parties:
         self._party(party).receive(step, sender, Envelope(PROJECT, era, Appointment(), list(notes)))
 
     def _post(self, step, receiver, note, era):
-        step.mail.append((receiver, Envelope(PROJECT, era, Appointment(), [note]), False))
+        envelope = Envelope(PROJECT, era, Appointment(), [note], last_restore(step.tx, PROJECT))
+        step.mail.append((receiver, envelope, False))
 
     def _live_site(self, party):
         return next(name for name in self.names if name not in party.retired)
@@ -101,11 +112,17 @@ class Parties:
     def _restore(self, party, step, restored_at, guests, are_the_same):
         """From this backup, while so many guests run."""
         if party.name == LEDGER:
-            return party._replace(restored_at=restored_at)
+            project = replace(RECORD, restored_at=restored_at)
+            return party._replace(restored_at=restored_at, project=project)
         step.tx.restored_at = restored_at
         used = Purse(step.tx, PROJECT).rights.used.cores
         known = min(used, guests) if are_the_same else 0
-        return Party(party.name, (), restored_at, guests - known, used - known, False)
+        restored = Party(party.name, (), restored_at, guests - known, used - known, False)
+        return restored._replace(project=party.project)
+
+    def _learn(self, party, _step, project):
+        """Its directory gets this record, or drops the project."""
+        return party._replace(project=project)
 
     # A site's steps.
 
@@ -125,8 +142,9 @@ class Parties:
         """Paying the ledger is burning."""
         self._tell(party, step, LEDGER, Ask(payee, incarnation, ONE))
 
-    def _follow(self, party, step, era):
-        self._tell(party, step, LEDGER, era=era)
+    def _follow(self, party, step, era, restored_at):
+        envelope = Envelope(PROJECT, era, Appointment(), [], restored_at)
+        self._party(party).receive(step, LEDGER, envelope)
 
     def _repeat_totals(self, party, step):
         """Every note that a site can send without moving a right."""
@@ -156,6 +174,17 @@ class Parties:
         books = Books(step, self._atlas(party.retired), PROJECT)
         books.set_limit(ONE * limit)
         books.close()
+
+    def _set_reserve(self, party, step, site):
+        books = Books(step, self._atlas(party.retired), PROJECT)
+        books.set_reserve(site, ONE)
+        books.close()
+
+    def _lose_rows(self, party, step, limit):
+        """The backup is older than the project, which the other regions give back."""
+        for row in step.tx.rows():
+            step.tx.delete(row)
+        return party._replace(project=replace(party.project, limit=ONE * limit))
 
     def _retire(self, party, _step, retired):
         return party._replace(retired=retired)

@@ -4,15 +4,18 @@ Nobody advises here: any site may be told at any time to pay any incarnation of 
 covers a centre that moves, two centres, and a wrong one. Every note carries totals, so any that
 could be sent now may arrive now, as often as it likes, or never. Besides, `delays` notes at a time
 are held back, and may arrive at any later moment, any number of times.
+
+Each site's directory hears at any moment, or never, of the project's deletion and of a restore.
 """
 
 from collections import deque
 from functools import cache
 from typing import NamedTuple
 
+from skerry.mapper import replace
 from skerry.models.quota import Keeps, Pair
 from verification.escrow.parties import RESTORE_JUMP, Parties
-from verification.escrow.stage import ENDLESS, LEDGER, LOST, MADE, OVERSPENT, Broken
+from verification.escrow.stage import ENDLESS, LEDGER, LOST, MADE, OVERSPENT, RECORD, TAKEN, Broken
 
 MOST_NOTES = 300
 
@@ -21,6 +24,7 @@ class Bounds(NamedTuple):
     sites: str = "ab"
     limit: int = 1
     reserves: str = ""
+    """Each has one core, and holds it at the start."""
     delays: int = 1
     # How often each may happen.
     mints: int = 1
@@ -32,6 +36,9 @@ class Bounds(NamedTuple):
     limits: tuple = ()
     restores: tuple = ()
     retirements: str = ""
+    # The project is deleted and the ledger's restore undoes that, or is newer than its backup.
+    is_revived: bool = False
+    is_young: bool = False
 
     def model(self):
         return Model(self)
@@ -44,7 +51,9 @@ class Model:
         self._parties = parties = Parties(tuple(bounds.sites))
         self._step, self._view, self._states = parties.step, parties.view, parties.states
         self._ledger, self._bounds = len(bounds.sites), bounds
-        nodes = parties.start(bounds.limit, bounds.reserves)
+        nodes = parties.start(bounds.limit)
+        for site in bounds.reserves:
+            nodes = self._until_quiet(nodes, "set_reserve", site)
         self.start = nodes, (), bounds, self._backup(nodes, bounds), bounds.limit
         self._spend = cache(self._spend)
         self._check_now, self._settle = cache(self._check_now), cache(self._settle)
@@ -112,15 +121,27 @@ class Model:
             for site, node in zip(sites, nodes, strict=False)
             for incarnation in range(0, self._states[node].restored_at + 1, RESTORE_JUMP)
         ]
-        eras = dict.fromkeys(self._view(node).era for node in nodes)
+        records = [self._states[node].project for node in nodes]
+        eras = dict.fromkeys(
+            (self._view(node).era, record.restored_at)
+            for node, record in zip(nodes, records, strict=True)
+            if record
+        )
         for place, site in enumerate(sites):
             party, rights = self._states[nodes[place]], self._view(nodes[place])
-            yield place, ("state",), None
-            yield place, ("repeat_totals",), None
+            if party.project:
+                yield place, ("state",), None
+                yield place, ("repeat_totals",), None
+            else:
+                yield place, ("wake",), None
             yield ledger, ("notify", site), None
-            for era in eras:
+            if left.is_revived and party.project == RECORD:
+                yield place, ("learn", None), None
+            if records[-1].restored_at:
+                yield place, ("learn", _for_a_site(records[-1])), None
+            for era, restored_at in eras:
                 if era.number > rights.era.number:
-                    yield place, ("follow", era), None
+                    yield place, ("follow", era, restored_at), None
             if not party.knows_its_use:
                 yield place, ("find_guests",), None
             if party.phantoms:
@@ -150,6 +171,8 @@ class Model:
         if not left.restores:
             return None
         node = nodes[self._parties.names.index(left.restores[0])]
+        if left.is_young and left.restores[0] == LEDGER:
+            node = self._step(node, "lose_rows", left.limit)[0]
         return self._step(node, "restore", self._next_life(left), 0, False)[0]
 
     def _next_life(self, left):
@@ -161,6 +184,7 @@ class Model:
         guests = 0 if place == self._ledger else self._guests(nodes[place])
         for are_the_same in (True, False):
             node = self._step(backup, "restore", self._next_life(left), guests, are_the_same)[0]
+            node = backup if place == self._ledger else node
             # A restore leaves a group with the operator's map.
             node = self._step(node, "retire", self._states[nodes[-1]].retired)[0]
             yield (*nodes[:place], node, *nodes[place + 1 :])
@@ -184,13 +208,24 @@ class Model:
         guests, idle = sum(map(self._guests, live)), sum(self._view(n).idle.cores for n in live)
         if idle and guests + idle > promised:
             raise Broken(OVERSPENT, f"{guests} run and {idle} are idle, of {promised}")
+        kept = [int(self._states[node].name in self._bounds.reserves) for node in live]
+        held = [self._guests(node) + self._view(node).idle.cores for node in live]
+        may_grow = any(
+            self._view(n).idle and h > k for n, h, k in zip(live, held, kept, strict=True)
+        )
+        if may_grow and sum(map(max, held, kept)) > promised:
+            raise Broken(TAKEN, f"{held} are held and {kept} reserved, of {promised}")
         has_forgotten = ledger.incarnation < self._states[nodes[-1]].restored_at
         if guests + idle > ledger.out.cores and not has_forgotten:
             raise Broken(MADE, f"{guests} run and {idle} are idle, but {ledger.out.cores} are out")
 
     def _settle(self, nodes):
         """Faults stop, and a centre that misses rights asks for one recount."""
+        record = self._states[nodes[-1]].project
+        if not record.restored_at and not all(self._states[node].project for node in nodes):
+            return  # The restore that undoes the deletion is yet to come.
         for place in range(self._ledger):
+            nodes = self._after(nodes, place, "learn", _for_a_site(record))[0]
             nodes = self._after(nodes, place, "find_guests")[0]
         nodes = self._until_quiet(nodes, "wake")
         nodes = self._until_quiet(nodes, "recount")
@@ -204,14 +239,16 @@ class Model:
         if surplus or any(purse.inherited for purse in purses):
             evidence = f"a recount leaves {used} used, {idle} idle and {free} free"
             raise Broken(MADE if surplus > 0 else LOST, evidence, ledger, purses)
+        if any(purse.awaits_ledger for purse in purses) and ledger.era.keeps is Keeps.ALL:
+            raise Broken(TAKEN, "a reserve stays unfilled", ledger, purses)
         counted = [self._states[node] for node in live if self._view(node).era == ledger.era]
         if any(type(row) is Pair for party in counted for row in party.rows):
             raise Broken(LOST, "a pair outlives its recount")
 
-    def _until_quiet(self, nodes, action):
+    def _until_quiet(self, nodes, *action):
         """Only the notes that the code itself chooses to send, and none is lost."""
         retired = self._states[nodes[-1]].retired
-        steps = deque([(self._ledger, action)])
+        steps = deque([(self._ledger, *action)])
         for place, name in enumerate(self._parties.names[:-1]):
             steps += [(place, "wake")] * (name not in retired)
         for _ in range(MOST_NOTES):
@@ -220,3 +257,7 @@ class Model:
             nodes, mail = self._after(nodes, *steps.popleft())
             steps += [(receiver, "hear", note) for receiver, note in mail]
         raise Broken(ENDLESS, "notes go back and forth")
+
+
+def _for_a_site(record):
+    return replace(record, limit=None)

@@ -2,13 +2,12 @@
 
 import inspect
 import pkgutil
-import sys
 import textwrap
 from typing import NamedTuple
 
 from verification.escrow.refusals import Race
 from verification.escrow.rights import Bounds
-from verification.escrow.stage import ENDLESS, FALSE, LEDGER, LOST, MADE, OVERSPENT
+from verification.escrow.stage import ENDLESS, FALSE, LEDGER, LOST, MADE, OVERSPENT, TAKEN
 
 UNSAFE = OVERSPENT, MADE
 STUCK = LOST, ENDLESS
@@ -31,8 +30,12 @@ class Rule(NamedTuple):
         """For the rest of this process."""
         (owner, name), source, edited = self._place(), self.source(), {}
         assert source.count(self.text) == 1, f"{self.method} no longer says {self.text!r}"
-        exec(source.replace(self.text, self.without), vars(sys.modules[owner.__module__]), edited)
-        setattr(owner, name, edited[name])
+        exec(source.replace(self.text, self.without), vars(inspect.getmodule(owner)), edited)
+        if inspect.ismodule(owner):
+            # Others have imported the function by its name.
+            vars(owner)[name].__code__ = edited[name].__code__
+        else:
+            setattr(owner, name, edited[name])
 
     def _place(self):
         path, _, name = f"skerry.quota.{self.method}".rpartition(".")
@@ -45,6 +48,8 @@ RESTORE = Bounds(restores=("a",), delays=0)
 RESTORE_IDLE = Bounds(restores=("a",), launches=0)
 AMNESIA = Bounds(restores=(LEDGER,), mints=2, recounts=1, launches=0)
 RETIRE = Bounds(retirements="a", recounts=2, launches=0, delays=0)
+REFILL = Bounds(limit=2, reserves="a", mints=2, pays=0, limits=(0, 2), delays=0)
+REVIVE = Bounds(restores=(LEDGER,), is_revived=True, launches=0)
 RACE = Race(censuses=2, changes=1, elections=0)
 
 # fmt: off
@@ -74,7 +79,12 @@ RULES = [
     Rule("Over the limit, a delete burns what it frees", LOWER, UNSAFE,
          "rights.Purse.release", "self._drain()", "pass"),
     Rule("Over the limit, reserves go too", LOWER._replace(reserves="a"), STUCK,
-         "ledger.Books._enforce", "self._begin_era(Keeps.NOTHING)", "pass"),
+         "ledger.Books._enforce", "keeps if ledger.is_counting else Keeps.NOTHING", "keeps"),
+    Rule("A reserve is filled before anything else is minted", REFILL, (TAKEN,),
+         "ledger.Books._owed_to", "if account.traded_lately is None or", "if True or"),
+    Rule("Sites burn idle rights while a reserve lacks them",
+         REFILL._replace(limits=(0, 1)), (TAKEN,),
+         "ledger.Books._enforce", "if self._unminted.covers(self._owed) else", "if True else"),
     Rule("A restored site keeps no rights", RESTORE, UNSAFE,
          "rights.Purse.__init__", "_after_restores(tx, self._saved)",
          "replace(self._saved, incarnation=tx.restored_at) if "
@@ -106,6 +116,20 @@ RULES = [
          "rights.Purse.hear", "era != rights.era or ", ""),
     Rule("A restored ledger learns from the site what it minted", AMNESIA, UNSAFE,
          "ledger.Books._take_statement", "minted.at_least(statement.minted)", "minted"),
+    Rule("A project with no ledger row is new only if it has been through no restore",
+         AMNESIA._replace(is_young=True), UNSAFE,
+         "ledger.read_ledger", "not last_restore(reader, project_id)", "True"),
+    Rule("A site believes no total from before the region's restore", REVIVE, UNSAFE,
+         "rights.Purse._is_outdated", "return is_outdated", "return False"),
+    Rule("A site enters no era of a restore that it has not heard of", REVIVE, UNSAFE,
+         "holder._is_level", "if envelope.restored_at:", "if False:"),
+    Rule("A restored ledger keeps no totals from its backup", REVIVE, UNSAFE,
+         "ledger.Books.__init__", "for old in self._accounts():", "for old in ():"),
+    Rule("A restored ledger believes no statement from before", REVIVE, UNSAFE,
+         "ledger.Books._take_statement", "era.number < self._last_restore", "False"),
+    Rule("A restored ledger counts twice",
+         REVIVE._replace(restores=(LEDGER, "a"), delays=0), UNSAFE,
+         "ledger.Books._try_to_end_recount", "ledger.counted_era < self._tx.restored_at", "False"),
     Rule("A retired site is written off", RETIRE, STUCK,
          "ledger.Books._is_lost", "return site", "return False and site"),
     Rule("A retired payee makes the recount ask everybody",

@@ -4,7 +4,7 @@ from collections import Counter
 from random import Random
 from types import SimpleNamespace
 
-from skerry.models.directory import Project
+from skerry.models.directory import Project, Republication
 from skerry.models.size import Size
 from skerry.net.topology import Group, Topology
 from skerry.quota.atlas import Atlas
@@ -12,11 +12,13 @@ from skerry.runtime.strain import Strain
 
 PROJECT, LEDGER = "p", "ledger"
 ONE = Size(cores=1)
+RECORD = Project(id=PROJECT, name=PROJECT)
 
 OVERSPENT = "the limit is never passed"
 MADE = "no right is made"
 LOST = "no right is lost for good"
 ENDLESS = "a recount ends"
+TAKEN = "no launch takes another site's reserve"
 FALSE = "a 403 is true"
 
 
@@ -43,10 +45,13 @@ class Rows(list):
 class Store:
     """Plays a group's transactions."""
 
-    now_ms = 0
+    now_ms, is_restoring = 0, False
+    version = 0
+    """Of the project's record, in a walk."""
 
-    def __init__(self, rows=(), restored_at=0):
-        self._rows, self.has_project = {}, True
+    def __init__(self, rows=(), restored_at=0, project=RECORD):
+        """`project` is the record in this group's directory, if it has one."""
+        self._rows, self.project = {}, project
         self.restored_at, self.revision = restored_at, restored_at + 1
         for row in rows:
             self.put(row)
@@ -55,10 +60,14 @@ class Store:
         return tuple(row for _, row in sorted(self._rows.items()))
 
     def get(self, kind, *key):
+        if kind is Project:
+            return self.project
+        if kind is Republication:
+            return None if self.is_restoring else SimpleNamespace(is_done=True)
         return self._rows.get((kind.__name__, key))
 
     def row(self, kind, *_key):
-        return b"exists" if kind is Project and self.has_project else None
+        return b"exists" if kind is Project and self.project else None
 
     def query(self, kind):
         return Rows(row for row in self.rows() if type(row) is kind)

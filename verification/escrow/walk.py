@@ -1,8 +1,9 @@
 """A random walk over whole holders, centres and ledgers, at sizes that no search can reach.
 
 A storm loses, repeats and delays notes, cuts groups off and changes their leaders, while an
-operator changes limits and reserves, and adds, restores and retires sites. Then it stops. The fleet
-must fall silent, let one site use all of the limit, and keep no row once the project is deleted.
+operator changes limits and reserves, deletes the project, restores its region, and adds, restores
+and retires sites. Then it stops. The fleet must fall silent, let one site use all of the limit, and
+keep no row once the project is deleted.
 """
 
 import heapq
@@ -13,7 +14,7 @@ from random import Random
 
 from msgspec.structs import astuple
 
-from skerry.mapper import Postponed
+from skerry.mapper import Postponed, replace
 from skerry.models.quota import NOTHING, Ledger
 from skerry.models.size import Size
 from skerry.quota.holder import Holder
@@ -24,12 +25,23 @@ from skerry.quota.rights import read_rights
 from skerry.quota.step import Site, Step
 from skerry.runtime.errors import OverQuota, Refused
 from verification.escrow import stage
-from verification.escrow.stage import ENDLESS, FALSE, LEDGER, LOST, MADE, OVERSPENT, PROJECT, Broken
+from verification.escrow.stage import (
+    ENDLESS,
+    FALSE,
+    LEDGER,
+    LOST,
+    MADE,
+    OVERSPENT,
+    PROJECT,
+    TAKEN,
+    Broken,
+)
 
 SIZES = (Size(1, 1, 1), Size(1, 2, 1), Size(1, 4, 8), Size(0, 1, 2))
 ACTS = 400
 # Longer than a note is delayed, and then than a ledger takes to remind a site.
 CALM_S = 100.0
+MOST_RESTORING_S = 3.0
 MOST_STEPS = 300_000
 
 
@@ -40,14 +52,14 @@ class Node:
         self.walk, self.name, self.topology, self.store = walk, name, topology, stage.Store()
         self.atlas = stage.atlas_of(topology, lambda other: walk.is_cut(name, other))
         self.servers, self.hidden, self.phantoms, self.knows_its_use = [], [], [], True
-        self.backups = [((), [])]
+        self.backups = [((), [], None)]
         self.elect()
 
     def elect(self):
         walk, self._timer = self.walk, math.inf
         walk.launches = [launch for launch in walk.launches if launch.node is not self]
         site = Site(self.name, self.atlas, Policy(), walk.runtime, lambda: self.knows_its_use)
-        holder = Holder(site, lambda _, at: self.wake_by(at))
+        holder = Holder(site, lambda _, at: self.wake_by(at), lambda _, launch: launch.end())
         self.party = Ledgers(LEDGER, self.atlas) if self.name == LEDGER else holder
         self.wake_by(walk.now)
 
@@ -104,6 +116,10 @@ class Launch:
                 raise Broken(FALSE, refusal, self.peaks) from None
         else:
             self.node.servers.append(self.size)
+            self.walk.check_reserves(self.node, self.size)
+        self.end()
+
+    def end(self):
         self.done = True
         self.walk.launches.remove(self)
         self.walk.observe(self.node)
@@ -120,16 +136,19 @@ class Walk:
         names = (LEDGER, *self._sites)
         self.nodes = {name: Node(self, name, stage.topology_of(self._sites)) for name in names}
         self._highest = self._promised = limit = self._draw_limit()
-        self._most_out = NOTHING
+        self._most_out, self._kept = NOTHING, {}
         self.ledger = Ledger(project_id=PROJECT, limit=limit, enforced=limit)
         self.nodes[LEDGER].store.put(self.ledger)
-        self._back_up(self.nodes[LEDGER], forget=True)
+        self.nodes[LEDGER].store.project = replace(stage.RECORD, limit=limit)
+        self._back_up(self.nodes[LEDGER])
+        # Every version of the project's record that its region has logged. None is a deletion.
+        self._log = [stage.RECORD]
 
     def run(self):
         """Returns how many events it took."""
         common = [self._launch] * 12 + [self._delete] * 8
         rare = [self._set_limit, self._set_reserve, self._advise, self._cut_off, Node.elect]
-        rare += [self._back_up, self._restore, self._retire, self._join]
+        rare += [self._back_up, self._restore, self._retire, self._join, self._delete_for_a_while]
         acts = common + [act for act in rare for _ in range(self.random.randint(0, 2))]
         for _ in range(ACTS):
             self._run_for(self.random.expovariate(self.random.choice((2, 50))))
@@ -174,7 +193,9 @@ class Walk:
     # The promises.
 
     def observe(self, node):
-        if node.name == LEDGER:
+        home = self.nodes[LEDGER].store
+        is_open = home.project and not home.is_restoring
+        if node.name == LEDGER and is_open:
             self.ledger = ledger = read_ledger(node.store, PROJECT)
             if ledger.incarnation == node.store.restored_at:
                 self._most_out = self._most_out.at_least(ledger.out)
@@ -184,22 +205,38 @@ class Walk:
         for name in self._sites if node.name == LEDGER else (node.name,):
             rights = read_rights(self.nodes[name].store, PROJECT)
             self._idle[name] = rights.idle
+            is_held = rights.reserve == ledger.reserves.get(name) and not rights.awaits_ledger
+            if is_held and ledger.incarnation == home.restored_at:
+                self._kept[name] = rights.reserve
             self.taken[name] = taken = rights.used.at_least(ledger.reserves.get(name, NOTHING))
             for launch in self.launches:
                 launch.peaks[name] = taken.at_least(launch.peaks.get(name, NOTHING))
                 launch.least_limit = launch.least_limit.at_most(ledger.limit)
-        if not self.nodes[LEDGER].store.has_project:
-            return
         live = self._live()
         guests = sum((size for node in live for size in (*node.servers, *node.hidden)), NOTHING)
         idle = sum((self._idle.get(node.name, NOTHING) for node in live), NOTHING)
         if any(astuple(idle.at_most((guests + idle).beyond(self._promised)))):
             raise Broken(OVERSPENT, guests, idle, self._promised)
-        has_forgotten = ledger.incarnation < self.nodes[LEDGER].store.restored_at
-        if not (has_forgotten or ledger.out.covers(guests + idle)):
+        has_forgotten = ledger.incarnation < home.restored_at
+        if is_open and not (has_forgotten or ledger.out.covers(guests + idle)):
             raise Broken(MADE, guests, idle, ledger)
 
+    def check_reserves(self, at, size):
+        """After a launch. A reserve counts from when its site has held it, until it is changed."""
+        used = {node.name: sum((*node.servers, *node.hidden), NOTHING) for node in self._live()}
+        taken = sum((use.at_least(self._kept.get(n, NOTHING)) for n, use in used.items()), NOTHING)
+        own = self.ledger.reserves.get(at.name, NOTHING)
+        own = own.at_least(read_rights(at.store, PROJECT).reserve)
+        if size.at_most(used.get(at.name, NOTHING).beyond(own)).at_most(
+            taken.beyond(self._promised)
+        ):
+            raise Broken(TAKEN, at.name, used, self._kept, self._promised)
+
     def _calm_down(self):
+        self._run_for(2 * MOST_RESTORING_S)
+        while not (home := self.nodes[LEDGER]).store.project:
+            self._restore(home)
+            self._run_for(MOST_RESTORING_S)
         for site in list(self.ledger.reserves)[1:]:
             self._change(lambda books, site=site: books.set_reserve(site, NOTHING))
         self._loss, self._cut = 0.0, dict.fromkeys(self._retired, math.inf)
@@ -233,7 +270,7 @@ class Walk:
 
     def _delete_the_project(self):
         for node in (self.nodes[LEDGER], *self._live()):
-            node.store.has_project = False
+            node.store.project = None
             node.wake()
             self._run_for(self.random.random() / 20)
         for node in self._live():
@@ -264,10 +301,35 @@ class Walk:
 
     def _change(self, edit):
         def work(step):
-            edit(books := Books(step, self.nodes[LEDGER].atlas, PROJECT))
+            edit(books := Books(step, home.atlas, PROJECT))
             books.close()
+            home.store.project = replace(home.store.project, limit=books.ledger.limit)
+            self._kept = {s: r for s, r in self._kept.items() if r == books.ledger.reserves.get(s)}
 
-        self.nodes[LEDGER].step(work)
+        if (home := self.nodes[LEDGER]).store.project and not home.store.is_restoring:
+            home.step(work)
+
+    def _delete_for_a_while(self, _):
+        home = self.nodes[LEDGER]
+        if self.random.random() < 0.2 and not home.store.is_restoring:
+            self._publish(None)
+            self.later(MOST_RESTORING_S * self.random.random(), partial(self._restore, home))
+
+    def _publish(self, project):
+        self.nodes[LEDGER].store.project = project
+        self.nodes[LEDGER].wake()
+        self._log.append(project)
+        for name in self._sites:
+            self._catch_up(self.nodes[name], len(self._log) - 1)
+
+    def _catch_up(self, node, version):
+        def learn(store=node.store):
+            if version > store.version:
+                store.version, store.project = version, self._log[version]
+                if store is node.store and not store.project:
+                    node.wake()
+
+        self.later(self.random.choice((0.1, 10)) * self.random.random(), learn)
 
     def _set_limit(self, _):
         limit = self._draw_limit()
@@ -287,16 +349,26 @@ class Walk:
     def _cut_off(self, node):
         self._cut[node.name] = self.now + self.random.uniform(0, 10)
 
-    def _back_up(self, node, forget=False):
-        node.backups[: forget * len(node.backups)] = []
-        node.backups.append((node.store.rows(), node.servers + node.phantoms))
+    def _back_up(self, node):
+        directory = node.store.project if node.name == LEDGER else node.store.version
+        node.backups.append((node.store.rows(), node.servers + node.phantoms, directory))
 
     def _restore(self, node):
         if node.name in self._retired:
             return
         self._share_the_map(self.nodes[LEDGER], node)
-        rows, recorded = self.random.choice(node.backups)
-        node.store = store = stage.Store(rows, node.store.revision + 1000)
+        (rows, recorded, directory), former = self.random.choice(node.backups), node.store
+        node.store = store = stage.Store(rows, former.revision + 1000)
+        if node.name == LEDGER:
+            store.project, store.is_restoring, self._kept = directory, True, {}
+            # Another region may have a later record, also of a project that the backup lacks.
+            record = self.random.choice((directory, former.project))
+            self.later(
+                MOST_RESTORING_S * self.random.random(), partial(self._reopen, store, record)
+            )
+        else:
+            store.version, store.project = directory or 0, self._log[directory or 0]
+            self._catch_up(node, len(self._log) - 1)
         node.hidden, node.servers, node.phantoms = node.hidden + node.servers, [], []
         for size in recorded:
             (node.servers if size in node.hidden else node.phantoms).append(size)
@@ -318,6 +390,11 @@ class Walk:
 
         self.later(self.random.uniform(0, 5), find_guests)
 
+    def _reopen(self, store, record):
+        if store is self.nodes[LEDGER].store:
+            store.is_restoring = False
+            self._publish(record and replace(record, restored_at=store.restored_at))
+
     def _retire(self, node):
         """It goes on running, and trading with those that have yet to hear."""
         if len(self._live()) > 2 and self.random.random() < 0.3:
@@ -329,6 +406,7 @@ class Walk:
         if self.random.random() < 0.3:
             self._sites.append(name := f"site-{len(self._sites)}")
             self.nodes[name] = Node(self, name, stage.topology_of(self._sites, self._retired))
+            self._catch_up(self.nodes[name], len(self._log) - 1)
             self._spread_the_map()
 
     def _spread_the_map(self):

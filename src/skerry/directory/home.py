@@ -43,18 +43,18 @@ class DirectoryHome:
 
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
-            _require_restored(reader)
+            require_restored(reader)
         return log.read(reader, cursors)
 
     def _fetch(self, reader: Reader, address: Address) -> Stored:
-        _require_restored(reader)
+        require_restored(reader)
         kind = self._kind_homed_here(address)
         record = reader.get(kind, *address.key)
         body = None if record is None else encode_record(record)
         return Stored(body, log.version(reader, kind, address.key))
 
     def _claimant(self, reader: Reader, name: Address) -> str | None:
-        _require_restored(reader)
+        require_restored(reader)
         claim = reader.get(NameClaim, name.kind, *name.key)
         return claim.owner_id if claim else None
 
@@ -102,7 +102,7 @@ class DirectoryHome:
             log.append(tx, self._origin, kind, key, owner)
 
     def _context(self, tx: Transaction, token: str | None) -> rules.Context:
-        _require_restored(tx)
+        require_restored(tx)
         if token is None and tx.peer.role not in ("operator", "region"):
             raise Forbidden("A site may change the directory only with a user's token.")
         caller = None if token is None else self._tokens.check(token)
@@ -120,7 +120,7 @@ class DirectoryHome:
         return kind
 
 
-def _require_restored(reader: Reader) -> None:
+def require_restored(reader: Reader) -> None:
     if log.is_restoring(reader):
         raise Unavailable(
             "The home region was restored from a backup, and is taking back its later changes from "

@@ -13,7 +13,14 @@ from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes, Transaction, replace
-from skerry.models.directory import DirectoryRecord, LogEntry, Membership, NameClaim, Republication
+from skerry.models.directory import (
+    DirectoryRecord,
+    LogEntry,
+    Membership,
+    NameClaim,
+    Project,
+    Republication,
+)
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError
 
@@ -73,7 +80,10 @@ class Restorer:
         for entry in tx.while_room(entries):
             if kind := log.KINDS.get(entry.kind):
                 key = log.entry_key(entry)
-                log.append(tx, origin, kind, key, self._assuming_opened(tx.get(kind, *key)))
+                record = self._assuming_opened(tx.get(kind, *key))
+                if isinstance(record, Project):
+                    record = replace(record, restored_at=tx.restored_at)
+                log.append(tx, origin, kind, key, record)
             else:
                 tx.delete(entry)
         if entries:

@@ -72,7 +72,9 @@ def vet(
         return after
     context.require("admin")
     if isinstance(after, Project):
-        after = replace(after, limit=before.limit if isinstance(before, Project) else DEFAULT_LIMIT)
+        old = before if isinstance(before, Project) else None
+        limit, restored_at = (old.limit, old.restored_at) if old else (DEFAULT_LIMIT, 0)
+        after = replace(after, limit=limit, restored_at=restored_at)
     match after:
         case User() | Project() | Grant():
             is_voiding = before is None or _voids_tokens(before, after)

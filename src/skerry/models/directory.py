@@ -62,7 +62,9 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     tokens_from: int = 0
     """Tokens issued from a state older than this sequence are void."""
     limit: Size | None = None
-    """A copy of its ledger's, for a cut site to show. It decides nothing."""
+    """A copy of its ledger's, for a cut site to show and for a restored ledger to take back."""
+    restored_at: int = 0
+    """The latest restore of its region that it has been through."""
 
     @property
     def unique_name(self) -> str:

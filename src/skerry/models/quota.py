@@ -51,9 +51,6 @@ class Rights(Record, kw_only=True, frozen=True):
     reserve: Size = NOTHING
     """It pays nothing that would leave it less than this, its use included."""
     era: Era = Era()
-    spared: Size = NOTHING
-    spared_in: int = 0
-    """What it need not burn in that era: any amount of the units that are within their limits."""
     traded_before: Size = NOTHING
     """`traded`, as it entered this era."""
     declared: Size | None = None
@@ -63,20 +60,38 @@ class Rights(Record, kw_only=True, frozen=True):
     heard: int = 0
     """The stamp of the ledger's latest notice."""
     centre: Appointment = Appointment()
-    has_seen_project: bool = False
-    """In this site's directory. If the project is not there now, it was deleted."""
+    has_seen_project: bool = True
+    """Only 0.4.0 reads it."""
     demand: float = 0.0
     """A fading count of launches, as of `launched_at_ms`. It only steers where rights rest."""
     launched_at_ms: int = 0
+    spared: Size = NOTHING
+    spared_in: int = 0
+    """What it need not burn in that era: any amount of the units that are within their limits."""
 
     @property
     def idle(self) -> Size:
         return (self.minted - self.burnt + self.traded + self.inherited).beyond(self.used)
 
     @property
+    def is_in_debt(self) -> bool:
+        """It has spent more than it holds, which only a bug can cause."""
+        return not (self.minted + self.traded + self.inherited).covers(self.burnt + self.used)
+
+    @property
+    def awaits_ledger(self) -> bool:
+        """To count what it inherited, or to fill its reserve."""
+        return bool(self.inherited or (self.reserve and not self.idle.covers(self.idle_reserve)))
+
+    @property
     def idle_reserve(self) -> Size:
         """What the reserve needs beyond the site's use."""
-        return self.reserve.beyond(self.used) if self.era.keeps else NOTHING
+        needed = self.reserve.beyond(self.used)
+        return needed if self.era.keeps else needed.at_most(self.spared_now)
+
+    @property
+    def spared_now(self) -> Size:
+        return self.spared if self.spared_in == self.era.number else NOTHING
 
 
 @model("rights_pair", home="site", key=("project_id", "era", "peer"))
@@ -124,14 +139,9 @@ class Account(Record, kw_only=True, frozen=True):
     counted_era: int = 0
     traded: Size = NOTHING
     """As the site entered `counted_era`, with its inherited use."""
+    traded_lately: Size | None = None
+    """The same, as it last stated it. It is kept only for a site with a reserve."""
 
     @property
     def balance(self) -> Size:
         return self.minted - self.burnt + self.traded
-
-
-@model("quota_restore", home="region", key=("restored_at",))
-class NoticedRestore(Record, kw_only=True, frozen=True):
-    """Every project that existed at this restore has a ledger row, so one without is new."""
-
-    restored_at: int

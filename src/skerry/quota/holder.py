@@ -3,6 +3,9 @@
 A launch that finds too few rights is parked. The site asks the nearest holders, who commit locally
 and pay it directly; what they cannot pay goes on to the project's centre. Parked launches run again
 right after the transaction that brings their rights, so nothing takes a payment from under them.
+
+A site deals in a project's rights only while it has the project's record. So if that is missing,
+the totals can go: the project was deleted, and only a restore, which voids them, can bring it back.
 """
 
 import math
@@ -11,23 +14,43 @@ from functools import partial
 
 from skerry.mapper import Parked, Postponed, Transaction, replace
 from skerry.models.directory import Project
-from skerry.models.quota import Rights
+from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.quota.habits import demand_after_launch
 from skerry.quota.notes import Envelope
-from skerry.quota.rights import Purse
+from skerry.quota.rights import Purse, last_restore
 from skerry.quota.step import Site, Step, only_advice
 from skerry.quota.turn import Memory, Turn
 from skerry.quota.waiting import Line, Waiter
-from skerry.runtime.errors import Overloaded
+from skerry.runtime.errors import Conflict, Overloaded
 
 MAX_WAITING = 2048
 _NOW = -math.inf
 
 
+def project_deleted(project_id: str) -> Conflict:
+    return Conflict(f"Project {project_id} was deleted, so it has no quota. Nothing was done.")
+
+
+def _is_level(tx: Transaction, envelope: Envelope) -> bool:
+    """Until it has heard of the sender's restore, a site may yet hear of an undone deletion."""
+    if envelope.restored_at:
+        return envelope.restored_at <= last_restore(tx, envelope.project_id)
+    return tx.row(Project, envelope.project_id) is not None
+
+
 class Holder:
-    def __init__(self, site: Site, wake_by: Callable[[str, float], None]) -> None:
-        """`wake_by` is for use inside the transactions of other services."""
+    def __init__(
+        self,
+        site: Site,
+        wake_by: Callable[[str, float], None],
+        await_record: Callable[[str, Parked], None] = lambda *_: None,
+    ) -> None:
+        """`wake_by` is for use inside the transactions of other services.
+
+        `await_record` retries a launch that came before its project's record, once that is here.
+        """
+        self._await_record = await_record
         self._site, self._runtime, self._wake_by = site, site.runtime, wake_by
         self._memories: dict[str, Memory] = {}
         self._running: Waiter | None = None
@@ -44,6 +67,8 @@ class Holder:
             self._runtime.counts["quota_spends"] += 1
             self._note_draw(memory, size, 1)
         if not idle.covers(size):
+            if waiter is None and tx.row(Project, project_id) is None:
+                raise Postponed(partial(self._await_record, project_id))
             if waiter is None or waiter.refusal is None:
                 raise self._postponed(project_id, unit, least, count)
             if (count := unit.times_in(idle, count)) < least:
@@ -73,15 +98,20 @@ class Holder:
     def receive(self, step: Step, sender: str, envelope: Envelope) -> None:
         project_id, site = envelope.project_id, self._site
         is_party = site.atlas.is_site(sender) or sender == site.atlas.ledger_of(project_id)
-        if is_party and site.name not in envelope.era.retired and self._may_exist(step, project_id):
+        if is_party and site.name not in envelope.era.retired and _is_level(step.tx, envelope):
             turn = Turn(site, step, project_id, self._memory_of(project_id))
             turn.receive(sender, envelope)
             turn.close()
 
     def wake(self, step: Step, project_id: str) -> None:
         memory = self._memory_of(project_id)
-        if memory.line or self._may_exist(step, project_id):
+        if step.tx.row(Project, project_id):
             return Turn(self._site, step, project_id, memory).close()
+        if memory.line and memory.line.waiters:
+            for waiter in memory.line.waiters:
+                waiter.refusal = project_deleted(project_id)
+            step.resumes[project_id] = NOTHING
+            return None
         del self._memories[project_id]
         step.wakes[project_id] = None
         if not (purse := Purse(step.tx, project_id)).rights.used:
@@ -102,14 +132,6 @@ class Holder:
                 still_waiting.append(waiter)
         self._running = None
         line.keep(still_waiting)
-
-    def _may_exist(self, step: Step, project_id: str) -> bool:
-        """A new project may launch here before its record comes. A late note revives no old one."""
-        if step.tx.row(Project, project_id):
-            return True
-        if rights := step.tx.get(Rights, project_id):
-            return not rights.has_seen_project
-        return project_id in self._memories and self._memories[project_id].line is not None
 
     def _memory_of(self, project_id: str) -> Memory:
         return self._memories.get(project_id) or self._memories.setdefault(project_id, Memory())

@@ -4,10 +4,14 @@ It mints only from `limit - out`. `out` falls only when a site has burnt rights,
 has heard from every site that may hold any; never because time has passed. Those sites are the ones
 with an account, and whomever they say that they paid. If one has been restored or retired, nobody
 knows whom it paid, so every site is asked. It keeps nothing in memory.
+
+Reserves are filled from here alone, before anything else is minted. While one lacks more than the
+ledger has, the sites burn what is idle, so that no launch elsewhere can take it.
 """
 
 from msgspec.structs import astuple
 
+from skerry.directory.log import is_restoring
 from skerry.mapper import Reader, replace
 from skerry.models.directory import Project
 from skerry.models.quota import (
@@ -18,10 +22,8 @@ from skerry.models.quota import (
     Era,
     Keeps,
     Ledger,
-    NoticedRestore,
 )
 from skerry.models.size import Size
-from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
 from skerry.quota.notes import (
     Appoint,
@@ -36,28 +38,39 @@ from skerry.quota.notes import (
     Statement,
     are_totals,
 )
+from skerry.quota.rights import last_restore
 from skerry.quota.step import Step
 from skerry.quota.waiting import MAX_SITES_NAMED
 
 # What an unlimited project can have out besides its reserves: more than any fleet, and little
 # enough that totals last.
 MOST_OUT = Size(instances=2**31, cores=2**31, ram_mb=2**38)
-UNKNOWN_LIMIT = Size(UNLIMITED, UNLIMITED, UNLIMITED)
+NO_LIMIT = Size(UNLIMITED, UNLIMITED, UNLIMITED)
 REMIND_S = 1.0
 # For reserves, and a recount that no limit waits for. A centre that misses rights asks for itself.
 IDLE_REMIND_S = 30.0
 
 
 def read_ledger(reader: Reader, project_id: str) -> Ledger:
-    """A project with no row is new, unless a restore may have taken its row away."""
-    ledger = reader.get(Ledger, project_id) or upgrade.former_ledger(reader, project_id)
+    """A project with no row is new, unless it has been through a restore, which may take rows."""
+    ledger, restored_at = reader.get(Ledger, project_id), reader.restored_at
     if ledger is None:
-        is_new = reader.get(NoticedRestore, reader.restored_at) is not None
-        ledger = Ledger(project_id=project_id, incarnation=reader.restored_at if is_new else 0)
-    if ledger.incarnation < reader.restored_at:
-        # A limit may have been raised since the backup, and rights minted up to it.
-        return replace(ledger, enforced=UNKNOWN_LIMIT)
-    return ledger
+        is_new = not last_restore(reader, project_id)
+        ledger = Ledger(project_id=project_id, incarnation=restored_at if is_new else 0)
+    if ledger.incarnation >= restored_at:
+        return ledger
+    # The directory has taken its later changes back from the other regions.
+    project = reader.get(Project, project_id) if ledger.era.number < restored_at else None
+    limit = ledger.limit if project is None or project.limit is None else project.limit
+    # A higher one may have been lost, and rights minted up to it.
+    return replace(ledger, limit=limit, enforced=NO_LIMIT)
+
+
+def has_work(reader: Reader, project_id: str) -> bool:
+    ledger = read_ledger(reader, project_id)
+    is_settled = ledger.enforced == ledger.limit and ledger.limit.covers(ledger.out)
+    is_restored = ledger.incarnation < reader.restored_at
+    return bool(ledger.is_counting or ledger.reserves or is_restored or not is_settled)
 
 
 def uncounted_sites(reader: Reader, ledger: Ledger) -> list[str]:
@@ -65,28 +78,25 @@ def uncounted_sites(reader: Reader, ledger: Ledger) -> list[str]:
     return [a.site for a in accounts if ledger.is_counting and a.counted_era < ledger.era.number]
 
 
-def _spared(ledger: Ledger) -> Size:
-    """A project that is over its limit in one unit may still grow in the others, by a resize."""
-    if ledger.era.keeps is not Keeps.NOTHING or ledger.is_counting:
-        return NOTHING
-    units = zip(astuple(ledger.out), astuple(ledger.limit), strict=True)
-    return Size(*(UNLIMITED if limit and out <= limit else 0 for out, limit in units))
-
-
 class Ledgers:
+    """They are silent while a restored directory is taking back its projects and their limits."""
+
     def __init__(self, name: str, atlas: Atlas) -> None:
         self._name, self._atlas = name, atlas
 
     def receive(self, step: Step, sender: str, envelope: Envelope) -> None:
         project_id = envelope.project_id
         is_homed_here = self._atlas.ledger_of(project_id) == self._name
-        if is_homed_here and self._atlas.is_site(sender) and step.tx.row(Project, project_id):
+        is_known = is_homed_here and step.tx.row(Project, project_id) and not is_restoring(step.tx)
+        if is_known and self._atlas.is_site(sender):
             books = Books(step, self._atlas, project_id)
             for note in envelope.notes:
                 books.hear(sender, envelope, note)
             books.close()
 
     def wake(self, step: Step, project_id: str) -> None:
+        if is_restoring(step.tx):
+            return
         books = Books(step, self._atlas, project_id)
         if step.tx.row(Project, project_id):
             books.remind()
@@ -108,7 +118,13 @@ class Books:
         self._for_centre: list[Note] = []
         self._census: dict[str, int] = {}
         self._is_reminding = False
+        self._last_restore = last_restore(step.tx, project_id) if step.tx.restored_at else 0
         if self._has_forgotten and self.ledger.era.number < step.tx.restored_at:
+            # A site may have dropped its totals with the project, so only its own word counts.
+            for old in self._accounts():
+                step.tx.put(
+                    Account(project_id=project_id, site=old.site, incarnation=old.incarnation)
+                )
             self._begin_era(asks_everybody=True)
 
     @property
@@ -116,11 +132,41 @@ class Books:
         return self.ledger.incarnation < self._tx.restored_at
 
     @property
-    def _free(self) -> Size:
+    def reserved(self) -> Size:
+        reserves = self.ledger.reserves.items()
+        return sum((size for site, size in reserves if self._atlas.is_site(site)), NOTHING)
+
+    @property
+    def _unminted(self) -> Size:
         ledger = self.ledger
-        if self._has_forgotten or not (ledger.era.keeps is Keeps.ALL or _spared(ledger)):
-            return NOTHING
         return ledger.limit.at_most(sum(ledger.reserves.values(), MOST_OUT)).beyond(ledger.out)
+
+    @property
+    def _free(self) -> Size:
+        if self._has_forgotten or not (self.ledger.era.keeps is Keeps.ALL or self._spared):
+            return NOTHING
+        return self._unminted.beyond(self._owed)
+
+    @property
+    def _owed(self) -> Size:
+        return sum(map(self._owed_to, self.ledger.reserves), NOTHING)
+
+    @property
+    def _spared(self) -> Size:
+        """A project that is over its limit in one unit may still resize into the others."""
+        ledger = self.ledger
+        if ledger.era.keeps is Keeps.ALL or ledger.is_counting:
+            return NOTHING
+        units = zip(astuple(ledger.out + self._owed), astuple(ledger.limit), strict=True)
+        return Size(*(UNLIMITED if limit and taken <= limit else 0 for taken, limit in units))
+
+    def _owed_to(self, site: str) -> Size:
+        """What its reserve will lack once it has heard of all that was minted for it."""
+        account = self._account(site)
+        if account.traded_lately is None or not self._atlas.is_site(site):
+            return NOTHING
+        held = account.minted - account.burnt + account.traded_lately
+        return self.ledger.reserves[site].beyond(held.at_least(NOTHING))
 
     def hear(self, sender: str, envelope: Envelope, note: Note) -> None:
         if envelope.centre.stamp > self.ledger.centre.stamp:
@@ -148,8 +194,13 @@ class Books:
                     self._appoint(note.site)
 
     def set_limit(self, limit: Size) -> None:
-        spared, self.ledger = _spared(self.ledger), replace(self.ledger, limit=limit)
-        if not _spared(self.ledger).covers(spared):
+        before, self.ledger = self.ledger, replace(self.ledger, limit=limit)
+        may_have_spared = before.era.keeps is not Keeps.ALL and not before.is_counting
+        units = zip(*map(astuple, (before.out, before.limit, limit, self._owed)), strict=True)
+        is_newly_over = any(
+            out <= old and new < min(old, out + owed) for out, old, new, owed in units
+        )
+        if may_have_spared and is_newly_over:
             self._begin_era()
 
     def set_reserve(self, site: str, reserve: Size) -> None:
@@ -165,7 +216,9 @@ class Books:
         if any(map(self._is_awaited_in_vain, uncounted)):
             self._begin_era()
         # A site that is restored from before it held anything cannot know that it has a reserve.
-        for site in uncounted or self.ledger.reserves:
+        # And a burn that a reserve waits for may have been lost.
+        burners = [account.site for account in self._accounts()] if self._owed else []
+        for site in (*uncounted, *self.ledger.reserves, *burners):
             self._notify(site)
 
     def forget(self) -> None:
@@ -197,21 +250,21 @@ class Books:
             mail.setdefault(centre, []).extend(self._for_centre)
         for site, notes in mail.items():
             if self._atlas.is_site(site):
-                envelope = Envelope(ledger.project_id, ledger.era, ledger.centre, notes)
+                envelope = Envelope(
+                    ledger.project_id, ledger.era, ledger.centre, notes, self._last_restore
+                )
                 step.mail.append((site, envelope, not self._is_reminding))
                 step.must_commit = True
         if not (ledger.is_counting or ledger.reserves):
             step.wakes[ledger.project_id] = None
         elif self._is_reminding or (ledger.era, ledger.limit) != (saved.era, saved.limit):
-            is_pending = ledger.enforced != ledger.limit
+            is_draining = ledger.is_counting and ledger.era.keeps is Keeps.RESERVE
+            is_pending = is_draining or ledger.enforced != ledger.limit
             step.wakes[ledger.project_id] = step.now + (REMIND_S if is_pending else IDLE_REMIND_S)
 
     def _serve(self, ask: Ask) -> None:
         amount = ask.amount
-        reserve = self.ledger.reserves.get(ask.site, NOTHING)
-        minted = self._account(ask.site).minted
-        is_filling = not minted.covers(reserve) and self._free.covers(amount)
-        if not (is_filling or self._atlas.is_site(self.ledger.centre.site)):
+        if not self._atlas.is_site(self.ledger.centre.site):
             # The first site to ask for a launch is likely to ask again.
             amount = amount.at_least(self._free.part(0.5))
             self._appoint(ask.site)
@@ -224,11 +277,14 @@ class Books:
 
     def _mint(self, site: str, incarnation: int, amount: Size) -> Size:
         account = self._meet(site, incarnation)
-        amount = amount.at_least(NOTHING).at_most(self._free) if account else NOTHING
-        if account and amount:
+        amount = amount.at_least(NOTHING).at_most(self._free)
+        return self._credit(account, amount) if account else NOTHING
+
+    def _credit(self, account: Account, amount: Size) -> Size:
+        if amount:
             self._tx.put(replace(account, minted=account.minted + amount))
             self.ledger = replace(self.ledger, out=self.ledger.out + amount)
-            self._notify(site)
+            self._notify(account.site)
         return amount
 
     def _meet(self, site: str, incarnation: int) -> Account | None:
@@ -245,14 +301,19 @@ class Books:
         before = self._meet(site, statement.incarnation)
         if before is None:
             return
+        if era.number < self._last_restore:
+            return self._notify(site)
         minted, burnt = before.minted, before.burnt.at_least(statement.burnt)
         account = replace(before, minted=minted.at_least(statement.minted), burnt=burnt)
         ledger = replace(self.ledger, out=self.ledger.out + account.balance - before.balance)
         self.ledger, is_present = ledger, era == ledger.era
         was_counted = account.counted_era == ledger.era.number or not ledger.is_counting
         is_counted = is_present and not was_counted and statement.count is not None
+        if statement.count is not None and era.number >= account.counted_era:
+            has_reserve = site in ledger.reserves
+            account = replace(account, traded_lately=statement.traded if has_reserve else None)
         if is_counted and statement.count is not None:
-            # A site that dropped its row with the project has forgotten its burns too.
+            # Under 0.4.0, a site that dropped its row with the project forgot its burns.
             traded = statement.count + burnt - statement.burnt
             account = replace(account, counted_era=era.number, traded=traded)
         if account != before or statement.has_declared or statement.needs_recount:
@@ -268,10 +329,7 @@ class Books:
         elif not is_present and era.number >= ledger.era.number:
             self._begin_era(after=era.number)
         elif (
-            not is_present
-            or statement.minted != account.minted
-            or may_own_its_use
-            or _spared(ledger)
+            not is_present or statement.minted != account.minted or may_own_its_use or self._spared
         ):
             self._notify(site)
 
@@ -309,13 +367,18 @@ class Books:
             return
         if ledger.asks_everybody and self._open_accounts(self._everybody()):
             return
+        if self._has_forgotten and ledger.counted_era < self._tx.restored_at:
+            # A site that dropped the project forgot whom it paid, who may have been counted first.
+            self.ledger = replace(ledger, counted_era=era.number)
+            return self._begin_era()
         out = NOTHING
         for account in self._accounts():
             if account.site not in era.retired:
                 out += account.balance
                 self._notify(account.site)
             is_blank = not (account.minted or account.burnt or account.traded)
-            if account.site in era.retired or (is_blank and not account.incarnation):
+            is_needed = account.incarnation or account.site in ledger.reserves
+            if account.site in era.retired or (is_blank and not is_needed):
                 self._tx.delete(account)
         self.ledger = replace(
             ledger,
@@ -330,7 +393,10 @@ class Books:
         )
 
     def _enforce(self) -> None:
-        """Make the sites burn idle rights while too many are out: first all but their reserves."""
+        """Make the sites burn idle rights while too many are out: first all but their reserves.
+
+        Too many are out, too, while the rest would not fill the reserves.
+        """
         ledger = self.ledger
         if self._has_forgotten:
             return
@@ -340,12 +406,18 @@ class Books:
             ledger.limit if is_within or is_frozen else ledger.enforced.at_least(ledger.limit)
         )
         self.ledger = replace(ledger, enforced=enforced)
-        if is_within and keeps is not Keeps.ALL:
-            self._begin_era(Keeps.ALL)
-        elif not is_within and keeps is Keeps.ALL:
-            self._begin_era(Keeps.RESERVE if ledger.reserves else Keeps.NOTHING)
-        elif not is_within and keeps is Keeps.RESERVE and not ledger.is_counting:
-            self._begin_era(Keeps.NOTHING)
+        if is_within:
+            wanted = Keeps.ALL if self._unminted.covers(self._owed) else Keeps.RESERVE
+        elif keeps is Keeps.ALL:
+            wanted = Keeps.RESERVE if ledger.reserves else Keeps.NOTHING
+        else:
+            wanted = keeps if ledger.is_counting else Keeps.NOTHING
+        if wanted is not keeps:
+            self._begin_era(wanted)
+        most = NO_LIMIT if is_within else self._spared
+        for site in ledger.reserves:
+            owed = self._owed_to(site).at_most(most)
+            self._credit(self._account(site), owed.at_most(self._unminted))
 
     def _appoint(self, site: str) -> None:
         former = self.ledger.centre
@@ -381,7 +453,7 @@ class Books:
             has_counted_site=is_in_count and ledger.counted_era == ledger.era.number > 0,
             order=order,
             booked=booked,
-            spared=_spared(ledger),
+            spared=self._spared,
         )
 
     def _account(self, site: str) -> Account:

@@ -148,6 +148,8 @@ class Statement(_Note):
     """It is waiting to hear that the inherited use in its count was included."""
     needs_recount: bool
     """It has inherited more since it counted."""
+    traded: Size | None = None
+    """Like `count`, with this era's trades. It tells the ledger what a reserve lacks."""
 
 
 class Recount(_Note):
@@ -184,6 +186,8 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     era: Era
     centre: Appointment
     notes: list[Note]
+    restored_at: int = 0
+    """As the sender's record of the project has it."""
 
 
 def are_totals(*sizes: Size) -> bool:

@@ -9,17 +9,26 @@ import msgspec
 from msgspec.structs import astuple
 
 from skerry.directory import Tokens, log, project_region
+from skerry.directory.home import require_restored
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
-from skerry.models.quota import NOTHING, UNLIMITED, Ledger, NoticedRestore
+from skerry.models.quota import NOTHING, UNLIMITED, Ledger
 from skerry.models.size import Size
 from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
-from skerry.quota.ledger import Books, Ledgers, read_ledger
+from skerry.quota.ledger import Books, Ledgers, has_work, read_ledger
 from skerry.quota.runner import Runner
 from skerry.quota.step import Step
-from skerry.quota.usage import READ_LEDGER, Inquiry, LedgerView, Limits, ledger_view, require
+from skerry.quota.usage import (
+    CHECK_EVERY_S,
+    READ_LEDGER,
+    Inquiry,
+    LedgerView,
+    Limits,
+    ledger_view,
+    require,
+)
 from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 
 MAX_LIMIT = 2**31 - 1
@@ -74,22 +83,23 @@ class RegionQuota:
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
         homes.serve_write(SET_RESERVE, self._set_reserve, nodes_and_operators)
         homes.serve_read(READ_LEDGER, self._read_ledger, nodes_and_operators)
+        homes.before_leading(upgrade.convert_region)
         homes.while_leading(partial(self._runner.lead, self._take_up))
         homes.while_leading(self._publish_missing_limits)
 
     async def _publish_missing_limits(self) -> None:
-        """Those set by version 0.3.0, or while this region's directory was being restored."""
+        """Those set by version 0.3.0."""
         homes, after = self._homes, ""
         while rows := homes.local.query(Project).where(id__gt=after).limit(ROWS_A_TURN).all():
             with suppress(SkerryError):
-                if upgrade.is_upgraded(homes.local) and not log.is_restoring(homes.local):
+                if not log.is_restoring(homes.local):
                     if stale := [row.id for row in rows if self._is_unpublished(homes.local, row)]:
                         await homes.write_now(partial(self._publish, stale))
                     after = rows[-1].id
-            await asyncio.sleep(upgrade.ASK_EVERY_S)
+            await asyncio.sleep(CHECK_EVERY_S)
 
     def _is_unpublished(self, reader: Reader, project: Project) -> bool:
-        is_homed_here = self._atlas.ledger_of(project.id) == self._homes.group
+        is_homed_here = self._is_homed_here(project.id)
         return is_homed_here and read_ledger(reader, project.id).limit != project.limit
 
     def _publish(self, project_ids: list[str], tx: Transaction) -> None:
@@ -100,33 +110,21 @@ class RegionQuota:
                 log.append(tx, origin, Project, (project.id,), replace(project, limit=limit))
 
     async def _take_up(self) -> None:
+        """Wake every ledger that has work left. After a restore that is every project's."""
         homes = self._homes
-        while True:
-            try:
-                unfinished = await homes.write_now(self._unfinished)
-                break
-            except SkerryError:
-                await asyncio.sleep(upgrade.ASK_EVERY_S)
-        for project_id in unfinished:
-            self._runner.wake_by(project_id)
-            await asyncio.sleep(RECOUNT_GAP_S_PER_SITE * len(homes.topology.sites()))
+        while log.is_restoring(homes.local):
+            await asyncio.sleep(CHECK_EVERY_S)
+        local = homes.local
+        ids = {ledger.project_id: None for ledger in local.query(Ledger)}
+        if local.restored_at:
+            ids |= {p.id: None for p in local.query(Project) if self._is_homed_here(p.id)}
+        for project_id in ids:
+            if local.row(Project, project_id) is None or has_work(local, project_id):
+                self._runner.wake_by(project_id)
+                await asyncio.sleep(RECOUNT_GAP_S_PER_SITE * len(homes.topology.sites()))
 
-    def _unfinished(self, tx: Transaction) -> list[str]:
-        if tx.restored_at and tx.get(NoticedRestore, tx.restored_at) is None:
-            for project in tx.query(Project).all():
-                if self._atlas.ledger_of(project.id) == self._homes.group:
-                    tx.put(read_ledger(tx, project.id))
-            tx.put(NoticedRestore(restored_at=tx.restored_at))
-        return [
-            ledger.project_id
-            for ledger in tx.query(Ledger)
-            if ledger.is_counting
-            or ledger.reserves
-            or ledger.enforced != ledger.limit
-            or ledger.incarnation < tx.restored_at
-            or not ledger.limit.covers(ledger.out)
-            or tx.row(Project, ledger.project_id) is None
-        ]
+    def _is_homed_here(self, project_id: str) -> bool:
+        return self._atlas.ledger_of(project_id) == self._homes.group
 
     def _set_limits(self, tx: Transaction, change: LimitChange) -> Limits:
         self._tokens.check(change.token).require("admin")
@@ -151,13 +149,12 @@ class RegionQuota:
 
     def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
         self._require_project(tx, project_id)
-        if not self._runner.is_upgraded(tx):
-            raise upgrade.not_upgraded(self._homes.group)
         step = Step(tx, self._homes.runtime.clock.monotonic())
         books = Books(step, self._atlas, project_id)
+        # A restore can leave more reserved than the limit, and that must be mended step by step.
+        excess = books.reserved.beyond(books.ledger.limit)
         edit(books)
-        live = (size for site, size in books.ledger.reserves.items() if self._atlas.is_site(site))
-        if not books.ledger.limit.covers(reserved := sum(live, NOTHING)):
+        if not (books.ledger.limit + excess).covers(reserved := books.reserved):
             raise Conflict(
                 f"The project's reserves would come to {reserved.instances} instances, "
                 f"{reserved.cores} cores and {reserved.ram_mb} MB, which is more than its limit. "
@@ -173,6 +170,6 @@ class RegionQuota:
         return ledger_view(reader, inquiry.project_id)
 
     def _require_project(self, reader: Reader, project_id: str) -> None:
-        is_homed_here = self._atlas.ledger_of(project_id) == self._homes.group
-        if not is_homed_here or reader.get(Project, project_id) is None:
+        require_restored(reader)
+        if not self._is_homed_here(project_id) or reader.get(Project, project_id) is None:
             raise NotFound(f"There is no project {project_id[:100]!r}.")

@@ -6,22 +6,35 @@ site states what it had traded as it entered, and from then on refuses the old e
 
 A restored site has forgotten what it paid, so it keeps no rights and no pairs. Its servers are
 `inherited`: they need no rights, and free none, until a recount has included them.
+
+A site drops its totals with a deleted project, and a region's restore can bring that project back.
+So once the project's record tells of a restore, no total from an earlier era is believed.
 """
+
+import logging
 
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, Appointment, Era, Keeps, Pair, Rights
 from skerry.models.size import Size
-from skerry.quota import upgrade
 from skerry.quota.notes import Notice, Pay, Statement, are_totals
+
+log = logging.getLogger(__name__)
 
 
 def read_rights(reader: Reader, project_id: str) -> Rights:
     return _after_restores(reader, _stored(reader, project_id))
 
 
+def last_restore(reader: Reader, project_id: str) -> int:
+    """Of the project's region, as far as this group knows. Every later era has a higher number."""
+    project = reader.get(Project, project_id)
+    return project.restored_at if project else 0
+
+
 def _stored(reader: Reader, project_id: str) -> Rights:
-    return reader.get(Rights, project_id) or upgrade.former_rights(reader, project_id)
+    rights = reader.get(Rights, project_id)
+    return rights or Rights(project_id=project_id, incarnation=reader.restored_at)
 
 
 def _after_restores(reader: Reader, rights: Rights) -> Rights:
@@ -34,8 +47,11 @@ def _after_restores(reader: Reader, rights: Rights) -> Rights:
         era=rights.era,
         incarnation=reader.restored_at,
         centre=rights.centre,
-        has_seen_project=rights.has_seen_project,
     )
+
+
+def _debt(rights: Rights) -> Size:
+    return (rights.burnt + rights.used).beyond(rights.minted + rights.traded + rights.inherited)
 
 
 class Purse:
@@ -53,8 +69,8 @@ class Purse:
 
     def save(self) -> None:
         if (rights := self.rights) is not self._saved:
-            if not rights.has_seen_project and self._tx.row(Project, rights.project_id):
-                rights = replace(rights, has_seen_project=True)
+            if rights.is_in_debt:
+                rights = self._settle_debt(rights)
             self._saved = self.rights = self._tx.put(rights)
 
     def forget(self) -> None:
@@ -83,7 +99,7 @@ class Purse:
 
     def pay(self, payee: str, incarnation: int, amount: Size) -> Pay | None:
         pair, rights = self._pair(payee, incarnation), self.rights
-        if pair is None:
+        if pair is None or self._is_outdated():
             return None
         if amount := amount.at_least(NOTHING).at_most(rights.idle.beyond(rights.idle_reserve)):
             pair = self._tx.put(replace(pair, paid=pair.paid + amount))
@@ -104,7 +120,11 @@ class Purse:
         rights = self.rights
         is_mine = (era.number, pay.payee_incarnation) == (rights.era.number, rights.incarnation)
         pair = self._pair(payer, pay.payer_incarnation) if is_mine else None
-        if pair is None or not are_totals(pay.total, rights.idle + pay.total):
+        if (
+            pair is None
+            or not are_totals(pay.total, rights.idle + pay.total)
+            or self._is_outdated()
+        ):
             return NOTHING
         if amount := pay.total.beyond(pair.received):
             self._tx.put(replace(pair, received=pair.received + amount))
@@ -120,7 +140,7 @@ class Purse:
     def hear(self, era: Era, notice: Notice) -> Size:
         """Returns what was newly minted."""
         rights = self.rights
-        if era != rights.era or notice.incarnation != rights.incarnation:
+        if era != rights.era or notice.incarnation != rights.incarnation or self._is_outdated():
             self.owes_statement = True
             return NOTHING
         amount = notice.minted.beyond(rights.minted)
@@ -161,16 +181,33 @@ class Purse:
             has_declared=bool(rights.declared),
             needs_recount=knows_its_use
             and not (rights.declared or NOTHING).covers(rights.inherited),
+            traded=rights.traded + (rights.declared or NOTHING),
         )
 
     def peers(self) -> list[str]:
         return [pair.peer for pair in self._tx.query(Pair).where(project_id=self.rights.project_id)]
 
+    def _is_outdated(self) -> bool:
+        """Its era began before the project's region was restored. The ledger will end it."""
+        is_outdated = self.rights.era.number < last_restore(self._tx, self.rights.project_id)
+        self.owes_statement |= is_outdated
+        return is_outdated
+
+    def _settle_debt(self, rights: Rights) -> Rights:
+        """A debt that this transaction would make fails it, and nothing else.
+
+        One that was already stored is inherited, so that deletes go on and a recount includes it.
+        """
+        if not _debt(self._saved).covers(debt := _debt(rights)):
+            raise AssertionError(f"it would spend more than it holds: {rights}")
+        log.error("a site had spent more quota than it held: %s", rights)
+        self.owes_statement = True
+        return replace(rights, inherited=rights.inherited + debt)
+
     def _drain(self) -> None:
         """In this very transaction, or the next launch could spend past a lowered limit."""
         if (rights := self.rights).era.keeps is not Keeps.ALL:
-            spared = rights.spared if rights.spared_in == rights.era.number else NOTHING
-            self.burn(rights.idle.beyond(spared))
+            self.burn(rights.idle.beyond(rights.spared_now))
 
     def _pair(self, peer: str, incarnation: int) -> Pair | None:
         """None if the peer has been restored since that incarnation."""

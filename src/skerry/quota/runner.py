@@ -12,9 +12,8 @@ from functools import partial
 from itertools import islice
 from typing import Generic, TypeVar
 
-from skerry.mapper import UNCONFIRMED, Homes, RecordChange, Transaction
+from skerry.mapper import UNCONFIRMED, Homes, Parked, Postponed, RecordChange, Transaction
 from skerry.models.directory import Project
-from skerry.quota import upgrade
 from skerry.quota.mail import Mail
 from skerry.quota.notes import Envelope, Report
 from skerry.quota.step import Party, Step
@@ -28,15 +27,21 @@ SHARE_WITHIN_S = 0.04
 
 
 class Runner(Generic[P]):
-    def __init__(self, homes: Homes, make_party: Callable[[], P]) -> None:
+    def __init__(
+        self,
+        homes: Homes,
+        make_party: Callable[[], P],
+        await_record: Callable[[str, Parked], None] | None = None,
+    ) -> None:
+        """`await_record` holds notes that come before their project's record."""
+        self._await_record = await_record
         self._homes, self._runtime, self._make_party = homes, homes.runtime, make_party
         self._party: P | None = None
         self._timers: dict[str, tuple[float, asyncio.TimerHandle]] = {}
         self._due: dict[str, None] = {}
         self._mail = Mail(homes, self._next_turn)
         self.lag_s = self._mail.lag_s
-        self._is_turn_due = self._is_upgraded = False
-        upgrade.serve_version(homes)
+        self._is_turn_due = False
         homes.watch(Project, self._note_deletions)
 
     @property
@@ -46,14 +51,9 @@ class Runner(Generic[P]):
             self._party = self._make_party()
         return self._party
 
-    def is_upgraded(self, tx: Transaction) -> bool:
-        self._is_upgraded = self._is_upgraded or upgrade.is_upgraded(self._homes.local)
-        return self._is_upgraded or upgrade.is_upgraded(tx)
-
     async def lead(self, take_up: Callable[[], Awaitable[None]]) -> None:
         """`take_up` finds whatever an earlier leader left unfinished."""
         try:
-            await upgrade.run(self._homes)
             await take_up()
             await asyncio.Event().wait()
         finally:
@@ -131,6 +131,8 @@ class Runner(Generic[P]):
             self._next_turn()
 
     def _hear(self, sender: str, envelope: Envelope, step: Step) -> None:
+        if self._await_record and step.tx.row(Project, envelope.project_id) is None:
+            raise Postponed(partial(self._await_record, envelope.project_id))
         self.party.receive(step, sender, envelope)
 
     def _wake(self, project_id: str) -> None:
@@ -151,14 +153,12 @@ class Runner(Generic[P]):
         steps: list[Step] = []
 
         def transaction(tx: Transaction) -> object:
-            if not self.is_upgraded(tx):
-                return UNCONFIRMED
             step = Step(tx, self._runtime.clock.monotonic())
             work(step)
             steps.append(step)
             for project_id, at in step.wakes.items():
                 self._set_timer(project_id, at)
-            for project_id in step.resumes if within_s else ():
+            for project_id in step.resumes if within_s or tx.was_postponed else ():
                 self.wake_by(project_id)
             return None if step.must_commit else UNCONFIRMED
 

@@ -6,21 +6,21 @@ from functools import partial
 
 from skerry.directory import Caller, Tokens, project_region
 from skerry.directory.opening import is_open
-from skerry.mapper import Homes, Reader, Transaction
+from skerry.mapper import Homes, Parked, Reader, Transaction
 from skerry.models.directory import Project
-from skerry.models.quota import DEFAULT_LIMIT, NOTHING, Keeps, Rights
+from skerry.models.quota import DEFAULT_LIMIT, Keeps, Rights
 from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
-from skerry.quota.holder import Holder
+from skerry.quota.holder import Holder, project_deleted
 from skerry.quota.policy import Policy
 from skerry.quota.region import SET_LIMITS, LimitChange
 from skerry.quota.rights import read_rights
 from skerry.quota.runner import Runner
 from skerry.quota.step import Site
 from skerry.quota.usage import CHECK_EVERY_S, READ_SITE, Inquirer, Limits, site_view, watch
-from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
+from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, Unavailable
 
 ROWS_A_TURN = 100
 
@@ -29,7 +29,7 @@ class SiteQuota:
     def __init__(
         self, homes: Homes, tokens: Tokens, knows_its_use: Callable[[], bool] = lambda: True
     ) -> None:
-        self._homes = homes
+        self._homes, self._copy = homes, tokens.copy
         ledger_of = partial(project_region, homes.topology)
         self._atlas = Atlas(homes.topology, ledger_of, homes.rpc.is_out_of_reach)
         site = Site(
@@ -41,8 +41,13 @@ class SiteQuota:
             self._lag_s,
             partial(is_open, homes),
         )
-        self._runner: Runner[Holder] = Runner(homes, lambda: Holder(site, self._runner.wake_by))
+        self._runner: Runner[Holder] = Runner(
+            homes,
+            lambda: Holder(site, self._runner.wake_by, self._await_record),
+            self._await_record,
+        )
         homes.serve_read(READ_SITE, partial(site_view, tokens, homes.group), nodes_and_operators)
+        homes.before_leading(upgrade.convert_site)
         homes.while_leading(partial(self._runner.lead, self._take_up))
 
     def spend(self, tx: Transaction, project_id: str, size: Size) -> None:
@@ -58,25 +63,15 @@ class SiteQuota:
         self, tx: Transaction, project_id: str, unit: Size, min_count: int, max_count: int
     ) -> int:
         """Like `spend`, for as many units as the quota has room for."""
-        if self._runner.is_upgraded(tx):
-            return self._runner.party.spend(tx, project_id, unit, min_count, max_count)
-        if not read_rights(tx, project_id).idle.covers(unit * max_count):
-            raise upgrade.not_upgraded(self._homes.group)
-        upgrade.change_former_use(tx, project_id, unit * max_count)
-        return max_count
+        return self._runner.party.spend(tx, project_id, unit, min_count, max_count)
 
     def release(self, tx: Transaction, project_id: str, size: Size) -> None:
-        if not self._runner.is_upgraded(tx):
-            upgrade.change_former_use(tx, project_id, NOTHING - size)
-        elif size:
+        if size:
             self._runner.party.release(tx, project_id, size)
 
     def charge(self, tx: Transaction, project_id: str, size: Size) -> None:
         """Record use that exists already, such as a guest found after a restore. Never refuses."""
-        if self._runner.is_upgraded(tx):
-            self._runner.party.charge(tx, project_id, size)
-        else:
-            upgrade.change_former_use(tx, project_id, size)
+        self._runner.party.charge(tx, project_id, size)
 
     def require_covered(self, reader: Reader, project_id: str) -> None:
         """Before giving a guest to a server that a restore may have brought back without one.
@@ -84,7 +79,7 @@ class SiteQuota:
         Its rights may have gone to another site since the backup.
         """
         rights = read_rights(reader, project_id)
-        if reader.restored_at and rights.inherited:
+        if reader.restored_at and (rights.inherited or rights.era.keeps is Keeps.RESERVE):
             raise Unavailable(
                 f"{self._homes.group} was restored, and the quota of project {project_id} has yet "
                 "to be counted again. Nothing was done. Try again when every site can be reached."
@@ -97,9 +92,7 @@ class SiteQuota:
 
     def used(self, reader: Reader) -> dict[str, Size]:
         """What each project is charged at this site."""
-        former = {rights.project_id: rights.used for rights in reader.query(upgrade.FormerRights)}
-        used = former | {rights.project_id: rights.used for rights in reader.query(Rights)}
-        return {project_id: size for project_id, size in used.items() if size}
+        return {rights.project_id: rights.used for rights in reader.query(Rights) if rights.used}
 
     def inquirer(self, caller: Caller, project_id: str) -> Inquirer:
         caller.require("reader", project_id)
@@ -142,6 +135,21 @@ class SiteQuota:
     def _lag_s(self) -> float:
         return self._runner.lag_s()
 
+    def _await_record(self, project_id: str, waiting: Parked) -> None:
+        async def fetch() -> None:
+            homes = self._homes
+            refusal: Refused = project_deleted(project_id)
+            try:
+                await self._copy.catch_up(homes.topology.group(self._atlas.ledger_of(project_id)))
+            except Unavailable as error:
+                refusal = error
+            if homes.local.row(Project, project_id):
+                waiting.retry()
+            else:
+                waiting.refuse(refusal)
+
+        self._homes.runtime.spawn(fetch(), "fetch a new project")
+
     async def _take_up(self) -> None:
         """Find the rights of deleted projects, a restore's inherited use, and unfilled reserves."""
         homes, after = self._homes, ""
@@ -149,9 +157,9 @@ class SiteQuota:
             rows := homes.local.query(Rights).where(project_id__gt=after).limit(ROWS_A_TURN).all()
         ):
             for rights in rows:
-                is_restored = rights.incarnation != homes.local.restored_at or rights.inherited
-                is_short = not rights.idle.covers(rights.idle_reserve)
-                if is_restored or is_short or homes.local.row(Project, rights.project_id) is None:
+                is_restored = rights.incarnation != homes.local.restored_at
+                is_deleted = homes.local.row(Project, rights.project_id) is None
+                if is_restored or is_deleted or rights.awaits_ledger:
                     self._runner.wake_by(rights.project_id)
             after = rows[-1].project_id
             await asyncio.sleep(CHECK_EVERY_S)

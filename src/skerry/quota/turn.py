@@ -25,13 +25,13 @@ from skerry.quota.notes import (
     Verdict,
     are_totals,
 )
-from skerry.quota.rights import Purse
+from skerry.quota.rights import Purse, last_restore
 from skerry.quota.step import Site, Step, only_advice
 from skerry.quota.waiting import Line, unreachable
 
 # Longer than an ask takes by way of a holder, the centre and another holder.
 ASK_AGAIN_S = 0.5
-# For a reserve that cannot be filled, and for inherited use that the ledger has yet to count.
+# For a reserve that the ledger has yet to fill, and inherited use that it has yet to count.
 SLOW_RETRY_S = 3.0
 MAX_HOPS = 8
 MAX_WANTS = 256
@@ -93,13 +93,14 @@ class Turn:
         if (
             purse.owes_statement
             or step.now >= memory.state_at
-            or (rights.inherited and memory.state_at == math.inf)
+            or (rights.awaits_ledger and memory.state_at == math.inf)
         ):
             self._send(self._ledger, purse.statement(site.knows_its_use()), purse.owes_statement)
-            memory.state_at = step.now + SLOW_RETRY_S if rights.inherited else math.inf
+            memory.state_at = step.now + SLOW_RETRY_S if rights.awaits_ledger else math.inf
         purse.save()
+        restored_at = last_restore(step.tx, self._project_id) if self._mail else 0
         for group, notes in self._mail.items():
-            envelope = Envelope(self._project_id, rights.era, rights.centre, notes)
+            envelope = Envelope(self._project_id, rights.era, rights.centre, notes, restored_at)
             step.mail.append((group, envelope, group in self._urgent))
             step.must_commit |= any(isinstance(note, BINDING) for note in notes)
         if is_resuming:
@@ -159,9 +160,6 @@ class Turn:
                 self._memory.timeouts = 0
                 line.judge(note, purse.rights.used, self._project_id)
                 line.promised, line.failures = NOTHING, line.failures + 1
-                if not line.waiters:
-                    line.promised = purse.rights.idle_reserve
-                    line.ask_again_at = self._step.now + SLOW_RETRY_S
             case Report() | Counted() | Standing():
                 if centre := self._centre():
                     centre.hear(sender, note, self._step.now, self._send)
@@ -278,11 +276,9 @@ class Turn:
             recall = Ask(centre, count.incarnation, count.recall, ticket=count.census)
             idle -= self._pay(recall, count.recall.at_most(idle))
         wants = [waiter.size for waiter in short[:MAX_WANTS]]
-        if not (wants or purse.rights.idle.covers(purse.rights.idle_reserve)):
-            wants = [purse.rights.idle_reserve]
         if line and wants:
             # The census now speaks for these launches, and a verdict will follow.
-            line.promised = line.size.at_least(purse.rights.idle_reserve)
+            line.promised = line.size
         # In case the ledger missed a burn that would bring the project within its limit.
         purse.owes_statement |= purse.rights.era.keeps is not Keeps.ALL
         for payee, pay in purse.payments() if count.repeats else ():
@@ -294,11 +290,10 @@ class Turn:
         """Ask for what is lacking. True if some launches can be decided first."""
         memory, rights, now = self._memory, self._purse.rights, self._step.now
         idle, line = rights.idle, memory.line
-        if not (line and line.waiters) and idle.covers(rights.idle_reserve):
+        if not (line and line.waiters):
             memory.line, memory.timeouts = None, 0
             memory.habits.hoped.clear()
             return False
-        line = memory.line = line or Line.begin(self._site.runtime.random)
         if not self._site.is_open():
             return line.await_opening(self._site.name, now)
         deciders = list(dict.fromkeys((self._centre_name, self._ledger)))
@@ -313,7 +308,7 @@ class Turn:
             line.promised, line.failures = NOTHING, line.failures + 1
             memory.timeouts += 1
         coming = sum(() if line.failures else memory.habits.hoped.values(), line.promised)
-        if need := line.size.at_least(rights.idle_reserve).beyond(idle + coming):
+        if need := line.size.beyond(idle + coming):
             self._ask(line, need, is_due)
         return False
 
@@ -330,7 +325,7 @@ class Turn:
             # On a fleet that is short of CPU, asking again soon would make it shorter.
             pause_s = ASK_AGAIN_S * 2 ** min(self._memory.timeouts, 2)
             pause_s += 4 * self._site.lag_s()
-            line.ask_again_at = now + (pause_s if line.waiters else SLOW_RETRY_S)
+            line.ask_again_at = now + pause_s
         ask.is_stuck = line.failures > 0 and not line.promised
         line.promised += need
         if centre not in (name, self._ledger) and is_overdue:

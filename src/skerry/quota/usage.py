@@ -17,6 +17,7 @@ from skerry.net.rpc import operators
 from skerry.quota.atlas import Atlas
 from skerry.quota.ledger import read_ledger, uncounted_sites
 from skerry.quota.rights import read_rights
+from skerry.quota.upgrade import require_converted
 from skerry.runtime import Clock
 from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import Forbidden, SkerryError
@@ -85,6 +86,7 @@ READ_SITE: Procedure[Inquiry, SiteView] = Procedure("quota.read_site", Inquiry, 
 
 
 def ledger_view(reader: Reader, project_id: str) -> LedgerView:
+    require_converted(reader)
     ledger = read_ledger(reader, project_id)
     is_pending = ledger.enforced != ledger.limit
     limits = Limits.of(ledger, tuple(uncounted_sites(reader, ledger)) if is_pending else ())
@@ -106,6 +108,7 @@ def require(tokens: Tokens, reader: Reader, token: str | None, role: Role, *proj
 
 def site_view(tokens: Tokens, site: str, reader: Reader, inquiry: Inquiry) -> SiteView:
     require(tokens, reader, inquiry.token, "reader", inquiry.project_id)
+    require_converted(reader)
     rights = read_rights(reader, inquiry.project_id)
     pairs = reader.query(Pair).where(project_id=inquiry.project_id)
     holding = Holding(site, rights.used, rights.idle, reserve=rights.reserve)
