@@ -17,8 +17,8 @@ from simulation.checks import Violation
 from simulation.knobs import shrunk_limits
 from simulation.world import World
 
-SCENARIOS = ("store", "failover", "fleet")
-# A fleet's seed costs as much as about twenty of the store's.
+SCENARIOS = ("store", "failover", "fleet", "quota")
+# A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
 FAILOVER_EVERY = 5
 LONGEST_SEED_S = 300
@@ -32,6 +32,8 @@ class Seed(NamedTuple):
     def of_the_mix(cls, number: int) -> "Seed":
         if number % FLEET_EVERY == 0:
             return cls("fleet", number)
+        if number % FLEET_EVERY == FLEET_EVERY // 2:
+            return cls("quota", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)
 
     @property

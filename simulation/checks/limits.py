@@ -31,6 +31,16 @@ class Limits:
         self._world = world
         self._settings: dict[str, list[Setting]] = defaultdict(list)
         self._restored: list[Setting] = []
+        self._is_restoring = False
+
+    def begin(self, key: str, limits: dict[str, int]) -> None:
+        """What holds until an admin sets something else."""
+        if not self._settings[key]:
+            self._settings[key].append(Setting(limits, -math.inf, -math.inf))
+
+    def begin_reserve(self, project_id: str, site: str) -> str:
+        self.begin(key := reserve_key(project_id, site), dict.fromkeys(UNITS, 0))
+        return key
 
     def sent(self, project_id: str, limits: dict[str, int]) -> Setting:
         self._settings[project_id].append(setting := Setting(limits, self._world.now))
@@ -38,7 +48,7 @@ class Limits:
 
     def acknowledged(self, project_id: str, setting: Setting) -> None:
         now = setting.answered_at = self._world.now
-        for earlier in self._settings[project_id]:
+        for earlier in () if self._is_restoring else self._settings[project_id]:
             if earlier.answered_at < setting.sent_at:
                 earlier.void_at = min(earlier.void_at, now)
 
@@ -50,11 +60,13 @@ class Limits:
 
     def restore_began(self, backup_began: float) -> None:
         """Whatever counted since a region's backup may count again, as if it were sent anew."""
+        self._is_restoring = True
         for project_id in self._settings:
             for limits in self.possible(project_id, backup_began):
                 self._restored.append(self.sent(project_id, limits))
 
     def restore_ended(self) -> None:
+        self._is_restoring = False
         while self._restored:
             self.timed_out(self._restored.pop())
 
@@ -65,6 +77,11 @@ class Limits:
     def most_reserved(self, project_id: str, site: str, unit: str, since: float) -> int:
         possible = self.possible(reserve_key(project_id, site), since)
         return max((reserve[unit] for reserve in possible), default=0)
+
+    def least_reserved(self, project_id: str, site: str, unit: str) -> int:
+        """What the site has certainly been promised now."""
+        possible = self.possible(reserve_key(project_id, site), self._world.now)
+        return min((reserve[unit] for reserve in possible), default=0)
 
     def of_unit(self, project_id: str, unit: str, since: float) -> list[float]:
         values = (limits[unit] for limits in self.possible(project_id, since))

@@ -93,15 +93,15 @@ class Records:
 
     def commit(self, changes: list[KeyChange]) -> None:
         self._apply(changes)
-        if self._touched_site:
-            site, self._touched_site = self._touched_site, None
+        site, self._touched_site = self._touched_site, None
+        if site:
             self._check_hosts(site)
             self.check_guests(site)
         while self._written:
             if server := self.living.get(self._written.pop()):
                 self._check_neighbours(server)
         while self._use_before:
-            self._check_quota(*self._use_before.popitem())
+            self._check_quota(*self._use_before.popitem(), site)
 
     def rewind(self, group: str, changes: list[KeyChange]) -> None:
         """These changes take a group back to its backup, or undo a loss that was accepted."""
@@ -273,7 +273,7 @@ class Records:
                 if is_together != (server.group.policy == "affinity") and not is_excused:
                     raise Violation("server groups hold", f"{server} and {other}")
 
-    def _check_quota(self, project_id: str, before: Size) -> None:
+    def _check_quota(self, project_id: str, before: Size, site: str | None) -> None:
         """Use may stay above a limit that was lowered, but it may not rise there."""
         after = self._certain_use(project_id)
         for unit in UNITS:
@@ -282,15 +282,33 @@ class Records:
                 if getattr(after, unit) > limit:
                     evidence = f"use rose from {before} to {after}, past {limit} {unit}"
                     raise Violation("no quota is exceeded", evidence)
+                if site:
+                    self._check_reserves(project_id, site, unit, limit)
 
-    def _certain_use(self, project_id: str) -> Size:
+    def _check_reserves(self, project_id: str, site: str, unit: str, limit: float) -> None:
+        """After use has risen at that site."""
+        limits = self.limits
+        kept = {s: limits.least_reserved(project_id, s, unit) for s in self._hypervisors}
+        if not any(kept.values()):
+            return
+        used = {s: getattr(self._certain_use(project_id, s), unit) for s in kept}
+        is_within_its_own = used[site] <= limits.most_reserved(
+            project_id, site, unit, self._world.now
+        )
+        if sum(max(used[s], kept[s]) for s in kept) > limit and not is_within_its_own:
+            evidence = f"{site} took {unit}: {used} are used and {kept} reserved, of {limit}"
+            raise Violation("no launch takes another site's reserve", evidence)
+
+    def _certain_use(self, project_id: str, site: str | None = None) -> Size:
         """A server that a restore changed counts only as much as its guest really takes."""
-        servers = (s for s in self.living.values() if s.project_id == project_id)
+        servers = (
+            s for s in self.living.values() if s.project_id == project_id and site in (None, s.site)
+        )
         use = sum((_charge(s) for s in servers if s.id not in self.rewound_at), Size())
         guests = {
             guest.server_id: guest.size
             for host in map(self.hosts.get, self._restored_at)
-            if host and host.name not in self._ever_fenced
+            if host and host.name not in self._ever_fenced and site in (None, host.site)
             for guest in self._hypervisors[host.site].guests(host.name)
             if guest.project_id == project_id and guest.server_id in self.rewound_at
         }

@@ -75,7 +75,9 @@ class Client:
         return replace(self, microversion=microversion)
 
     def login(self, user: str, password: str, project: str) -> "Client":
-        reply = self.try_login(user, password, project).expect(201)
+        return self.logged_in(self.try_login(user, password, project).expect(201))
+
+    def logged_in(self, reply: Reply) -> "Client":
         token = reply.json["token"]
         return replace(
             self,
@@ -85,13 +87,16 @@ class Client:
         )
 
     def try_login(self, user: str, password: str, project: str) -> Reply:
+        return self.begin_login(user, password, project).result()
+
+    def begin_login(self, user: str, password: str, project: str) -> Pending[Reply]:
         domain = {"id": "default"}
         credentials = {"user": {"name": user, "domain": domain, "password": password}}
         auth = {
             "identity": {"methods": ["password"], "password": credentials},
             "scope": {"project": {"name": project, "domain": domain}},
         }
-        return self.post("/identity/v3/auth/tokens", {"auth": auth})
+        return self.begin("POST", "/identity/v3/auth/tokens", {"auth": auth})
 
     def begin(
         self, method: str, url: str, body: Any = None, headers: dict[str, str] | None = None

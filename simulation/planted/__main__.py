@@ -12,6 +12,7 @@ from simulation.planted import (
     in_deadlines,
     in_fleet,
     in_listings,
+    in_quota,
     in_repairs,
     in_store,
     in_workers,
@@ -23,13 +24,14 @@ BUGS = {
         *in_store.BUGS,
         *in_fleet.BUGS,
         *in_listings.BUGS,
+        *in_quota.BUGS,
         *in_repairs.BUGS,
         *in_workers.BUGS,
         *in_deadlines.IN_FLEET,
         *in_deadlines.IN_STORE,
     )
 }
-MOST_SEEDS = {"store": 3000, "fleet": 600}
+MOST_SEEDS = {"store": 3000, "fleet": 600, "quota": 600}
 
 
 def hunt(bug: Bug, jobs: int) -> tuple[int, Verdict | None]:

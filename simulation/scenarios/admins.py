@@ -6,7 +6,6 @@ from functools import partial
 
 from simulation.checks import Violation
 from simulation.checks.answers import is_refusal
-from simulation.checks.limits import reserve_key
 from simulation.checks.records import Records
 from simulation.fleet import COMPUTE, Client, Reply
 from simulation.scenarios.load import Load
@@ -34,16 +33,18 @@ class Admins:
         # Every flavor that was asked for, and those that a restored region may have lost.
         self._sent: list[str] = []
         self._may_be_lost: set[str] = set()
+        # Those that have been deleted, or that a restored region may have lost.
+        self.doubtful_projects: set[str] = set()
         self.habits = {
-            self._set_limits: (0, 0.3, 1.5),
-            self._reserve: (0, 0.3, 1.5),
+            self.set_limits: (0, 0.3, 1.5),
+            self.reserve: (0, 0.3, 1.5),
             self._fence: (0, 0, 0.7),
             self._create_flavor: (0, 0.7),
         }
 
     def set_first_limits(self) -> None:
         for project_id in self._project_ids:
-            self._send_limits(self._load.somewhere(self._admin), project_id).result().expect(200)
+            self.send_limits(project_id).result().expect(200)
 
     def region_went_back(self, values: dict[bytes, bytes]) -> None:
         """A flavor that a region made after its backup survives only if another region had it."""
@@ -72,24 +73,32 @@ class Admins:
             lists.append(flavors)
         return lists if any(flavors != lists[0] for flavors in lists) else None
 
-    def _set_limits(self) -> None:
-        self._send_limits(self._load.somewhere(self._admin), self._chance.choice(self._project_ids))
+    def set_limits(self) -> None:
+        admin = self._load.somewhere(self._admin)
+        self.send_limits(self._chance.choice(self._project_ids), admin)
 
-    def _send_limits(self, admin: Client, project_id: str) -> Pending[Reply]:
+    def send_limits(self, project_id: str, admin: Client | None = None) -> Pending[Reply]:
+        admin = admin or self._load.somewhere(self._admin)
         limits = _random_limits(self._chance, self._scale)
         pending = admin.begin_set_limits(project_id, **limits)
-        check = partial(self._check_conflict, project_id, limits)
-        return self._follow_setting(admin, project_id, limits, pending, (200, 409), check)
+        check = partial(self._check_refusal, project_id, limits)
+        return self._follow_setting(admin, project_id, limits, pending, (200, 404, 409), check)
 
-    def _check_conflict(self, project_id: str, limits: dict[str, int], began: float) -> None:
+    def _check_refusal(
+        self, project_id: str, limits: dict[str, int], began: float, status: int
+    ) -> None:
         """Only a limit below the project's reserves may be refused."""
+        if status == 404:
+            if project_id not in self.doubtful_projects:
+                raise Violation("a 404 is never a guess", f"project {project_id} exists")
+            return
         most_reserved, sites = self._records.limits.most_reserved, self._first_sites
         for unit, limit in limits.items():
             if 0 <= limit < sum(most_reserved(project_id, site, unit, began) for site in sites):
                 return
         raise Violation("only documented answers", f"{limits} for {project_id} got 409")
 
-    def _reserve(self) -> None:
+    def reserve(self) -> None:
         chance, admin = self._chance, self._load.somewhere(self._admin)
         project_id, site = chance.choice(self._project_ids), chance.choice(self._load.fleet.sites)
         url = f"/fleet/v1/quotas/{project_id}/reserves/{site}"
@@ -99,7 +108,7 @@ class Admins:
             instances = chance.randint(1, 3) * self._scale
             size = {"instances": instances, "cores": instances * chance.randint(1, 3)}
             pending = admin.begin("PUT", url, {"reserve": size | {"ram": 8192 * instances}})
-        key = reserve_key(project_id, site)
+        key = self._records.limits.begin_reserve(project_id, site)
         self._follow_setting(admin, key, size, pending, (200, 204, 404, 409))
 
     def _follow_setting(
@@ -109,14 +118,14 @@ class Admins:
         amounts: dict[str, int],
         pending: Pending[Reply],
         statuses: tuple[int, ...],
-        check_conflict: Callable[[float], None] = lambda _: None,
+        check_refusal: Callable[[float, int], None] = lambda *_: None,
     ) -> Pending[Reply]:
         known = self._records.limits
         setting = known.sent(key, amounts)
 
         def judge(began: float, reply: Reply) -> None:
-            if reply.status == 409:
-                check_conflict(began)
+            if reply.status in (404, 409):
+                check_refusal(began, reply.status)
             if reply.status < 300:
                 known.acknowledged(key, setting)
             elif is_refusal(reply):

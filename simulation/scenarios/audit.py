@@ -96,6 +96,7 @@ class Audit:
             possible = self._records.limits.possible(key, self._world.now)
             if {unit: reserve[unit] for unit in UNITS} not in possible:
                 raise Violation("an acknowledged limit is in force", f"{reserve}, not {possible}")
+            self._records.limits.sent(key, dict.fromkeys(UNITS, 0))
             self._insist(partial(admin.delete, f"{url}/{reserve['site']}"), 204, 404)
 
     def _most_servers(self, tenant: Client) -> int:

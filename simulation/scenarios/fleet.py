@@ -14,6 +14,7 @@ import logging
 from collections import Counter
 from contextlib import nullcontext
 from functools import partial
+from typing import ClassVar
 
 from msgspec.structs import replace
 
@@ -65,22 +66,15 @@ Values = dict[bytes, bytes | None]
 
 
 class FleetScenario:
+    STYLES: ClassVar = {"violent": 6, "bulky": 1, "slow": 1, "wan": 2}
+
     def __init__(self, world: World) -> None:
         self.world = world
         self.chance = chance = world.random_for("scenario")
-        (self.style,) = chance.choices(("violent", "bulky", "slow", "wan"), (6, 1, 1, 2))
+        (self.style,) = chance.choices(list(self.STYLES), list(self.STYLES.values()))
         self.scale = BULKY_SCALE if self.style == "bulky" else 1
         self.pace = SLOW_PACE if self.style == "slow" else 1.0
-        sites, regions = chance.choice(((3, 1), (3, 1), (4, 1), (4, 2), (6, 2)))
-        layout = Layout(
-            sites=sites,
-            regions=regions,
-            replicas=5 if sites == 3 and chance.random() < 0.3 else 3,
-            index_nodes=chance.choice((1, 2)),
-            host_vcpus=8 * self.scale,
-            geography=chance.randrange(1000),
-            workers=world.random_for("workers").choice((0, 0, 1, 2)),
-        )
+        layout = self._layout()
         log.info("a %s storm over %s", self.style, layout)
         self.fleet = fleet = Fleet(world, layout)
         self.records = Records(world, fleet.hypervisors, Limits(world))
@@ -101,6 +95,29 @@ class FleetScenario:
         with sizes, Desk.opened(self.fleet, self._restored) as desk:
             return self._run(desk)
 
+    def _layout(self) -> Layout:
+        chance = self.chance
+        sites, regions = chance.choice(((3, 1), (3, 1), (4, 1), (4, 2), (6, 2)))
+        return Layout(
+            sites=sites,
+            regions=regions,
+            replicas=5 if sites == 3 and chance.random() < 0.3 else 3,
+            index_nodes=chance.choice((1, 2)),
+            host_vcpus=8 * self.scale,
+            geography=chance.randrange(1000),
+            workers=self.world.random_for("workers").choice((0, 0, 1, 2)),
+        )
+
+    def _targets(self) -> dict[str, Target]:
+        fleet = self.fleet
+        return {
+            group: Target(
+                nodes, len(nodes) // 2, partial(fleet.current_leader, group), _is_recovered
+            )
+            for group in fleet.groups
+            if (nodes := fleet.nodes(group))
+        }
+
     def _run(self, desk: Desk) -> Counter[str]:
         world, fleet, records = self.world, self.fleet.start(), self.records
         clients, is_bulky = [fleet.tenant, fleet.new_tenant("other")], self.style == "bulky"
@@ -119,13 +136,7 @@ class FleetScenario:
         if is_bulky:
             self._flood(tenants)
         world.run_for(DIRECTORY_SPREAD_S if self.style == "wan" else self.chance.uniform(0, 2))
-        targets = {
-            group: Target(
-                nodes, len(nodes) // 2, partial(fleet.current_leader, group), _is_recovered
-            )
-            for group in fleet.groups
-            if (nodes := fleet.nodes(group))
-        }
+        targets = self._targets()
         logged_in = [fleet.admin, seekers.owner, *clients]
         repairs = Repairs(
             fleet, desk, targets, records, logged_in, self._watch, tenants.scatter_spare_groups

@@ -73,12 +73,25 @@ class Repairs:
                 repairs["retire"] = self._retire, [s for s in sites[1:] if s not in signing]
             # Few fleets can spare a site, so those do it more often.
             kind = self._chance.choice([*repairs, *["retire"] * 2 * ("retire" in repairs)])
-            repair, groups = repairs[kind]
-            group = self._chance.choice(groups)
-            self.under_way = f"{kind} {group}"
-            storm.note("%s", self.under_way)
-            storm.counts[f"repairs: {kind}"] += 1
-            self._carry_on(repair(storm, group))
+            self._begin(storm, kind, *repairs[kind])
+
+    def take_a_group_back(self, storm: Storm) -> None:
+        if self.under_way is None:
+            repairs = (
+                ("accept_loss", self._accept_loss, list(self._targets)),
+                ("restore_site", self._restore, self._fleet.sites),
+                ("restore_region", self._restore, self._fleet.regions),
+            )
+            self._begin(storm, *self._chance.choice(repairs))
+
+    def _begin(
+        self, storm: Storm, kind: str, repair: Callable[[Storm, str], Steps], groups: list[str]
+    ) -> None:
+        group = self._chance.choice(groups)
+        self.under_way = f"{kind} {group}"
+        storm.note("%s", self.under_way)
+        storm.counts[f"repairs: {kind}"] += 1
+        self._carry_on(repair(storm, group))
 
     def _vouch(self, storm: Storm, group: str) -> Steps:
         """The power fails, and as few replicas as make a majority come back."""

@@ -19,7 +19,7 @@ def failed_seeds():
     for culprit, findings in tomllib.loads((HERE / "failed_seeds.toml").read_text()).items():
         for finding, scenarios in findings.items():
             for scenario, numbers in scenarios.items():
-                is_slow = scenario == "fleet" and culprit == "simulator"
+                is_slow = scenario == "quota" or (scenario, culprit) == ("fleet", "simulator")
                 marks = [pytest.mark.slow] if is_slow else []
                 for number in numbers:
                     yield pytest.param(
@@ -33,7 +33,9 @@ def assert_passes(seed):
     return verdict
 
 
-@pytest.mark.parametrize(("scenario", "count"), [("store", 80), ("failover", 30), ("fleet", 3)])
+@pytest.mark.parametrize(
+    ("scenario", "count"), [("store", 80), ("failover", 30), ("fleet", 3), ("quota", 1)]
+)
 def test_a_quick_set_of_seeds_breaks_no_promise(scenario, count):
     tallies = [assert_passes(Seed(scenario, number)).tally for number in range(count)]
     assert sum(t["writes acknowledged"] + t["answers 202"] for t in tallies) > 10 * count

@@ -1,0 +1,26 @@
+"""Bugs in quota that show only when projects, limits and reserves change around a restore."""
+
+from simulation.planted import Bugs
+from skerry.models.quota import NOTHING, Account, Ledger
+
+BUGS = Bugs("quota")
+plant = BUGS.plant
+
+
+@plant("quota.ledger.last_restore", "no quota is exceeded")
+def take_a_project_without_a_ledger_for_new(last_restore, reader, project_id):
+    return last_restore(reader, project_id) if reader.row(Ledger, project_id) else 0
+
+
+@plant("quota.ledger.Books.__init__", "no quota is exceeded")
+def tell_a_revived_project_its_old_totals(begin, books, step, atlas, project_id):
+    accounts = step.tx.query(Account).where(project_id=project_id).all()
+    begin(books, step, atlas, project_id)
+    for account in accounts:
+        step.tx.put(account)
+
+
+@plant("quota.ledger.Books._owed_to", "no launch takes another site's reserve")
+def count_an_emptied_reserve_as_free(owed_to, books, site):
+    """It is filled only for as long as it has never held anything."""
+    return NOTHING if books._account(site).burnt else owed_to(books, site)

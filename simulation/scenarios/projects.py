@@ -1,0 +1,117 @@
+"""Projects that come and go, and launch against their limits all the while."""
+
+from simulation.checks.answers import Effects, Reads
+from simulation.checks.limits import UNITS
+from simulation.checks.records import Records
+from simulation.fleet import Client, Reply
+from simulation.fleet.fleet import PASSWORD, RAM_MB_PER_CORE
+from simulation.scenarios.admins import Admins
+from simulation.scenarios.load import Load
+from skerry.models.quota import DEFAULT_LIMIT
+from skerry.models.size import Size
+
+PROJECTS = "/identity/v3/projects"
+USER = "owner"
+# The load keeps to the latest few, so that they reach their limits.
+MOST_BUSY = 3
+
+
+class Projects:
+    def __init__(self, load: Load, records: Records, effects: Effects, reads: Reads) -> None:
+        self._load, self._chance, self._admin = load, load.chance, load.fleet.admin
+        self._records, self._effects, self._reads = records, effects, reads
+        first = load.fleet.new_tenant(USER)
+        self._user_id = first.user_id
+        self.clients = {first.project_id: first}
+        self._busy = [first.project_id]
+        self.admins = Admins(load, records, self._busy, 1)
+        self.habits = {
+            self._launch: (8, 16),
+            self._delete_server: (2, 4),
+            self._empty_a_site: (0.3, 1),
+            self.admins.set_limits: (0.3, 1.5),
+            self.admins.reserve: (0, 0.3, 1),
+            self._create: (0.05, 0.3),
+        }
+
+    def may_go_back(self) -> None:
+        """Around a region's backup or its restore, which may undo what is done here."""
+        self.admins.doubtful_projects.update(self.clients)
+        if self._load.is_running and self._chance.random() < 0.3:
+            self._chance.choice((self._create, self._delete))()
+
+    def _create(self) -> None:
+        """A project whose making fails at any step is left as it is."""
+        load, name = self._load, self._load.unique("project-")
+        admin = load.somewhere(self._admin)
+
+        def grant(_: float, reply: Reply) -> None:
+            if reply.status == 201:
+                project_id = reply.json["project"]["id"]
+                limits = {unit: getattr(DEFAULT_LIMIT, unit) for unit in UNITS}
+                self._records.limits.begin(project_id, limits)
+                self.admins.doubtful_projects.add(project_id)
+                self.admins.send_limits(project_id)
+                url = f"{PROJECTS}/{project_id}/users/{self._user_id}/roles/member"
+                load.follow(f"grant {name}", admin, admin.begin("PUT", url), (204, 404), log_in)
+
+        def log_in(_: float, reply: Reply) -> None:
+            if reply.status == 204 and self._load.fleet[admin.endpoint].running:
+                pending = admin.begin_login(USER, PASSWORD, name)
+                load.follow(f"log in to {name}", admin, pending, (201, 401), adopt)
+
+        def adopt(_: float, reply: Reply) -> None:
+            if reply.status == 201:
+                client = admin.logged_in(reply)
+                self.clients[client.project_id] = client
+                self._busy[:] = [*self._busy, client.project_id][-MOST_BUSY:]
+                load.tally["projects made"] += 1
+
+        pending = admin.begin("POST", PROJECTS, {"project": {"name": name}})
+        load.follow(f"create {name}", admin, pending, (201,), grant)
+
+    def _delete(self) -> None:
+        """Its tenant goes on launching, in case the project comes back."""
+        admin, project_id = self._load.somewhere(self._admin), self._chance.choice(self._busy)
+
+        def count(_: float, reply: Reply) -> None:
+            self._load.tally["projects deleted"] += reply.status == 204
+
+        pending = admin.begin("DELETE", f"{PROJECTS}/{project_id}")
+        self._load.follow(f"delete {project_id}", admin, pending, (204, 404), count)
+
+    def _launch(self) -> None:
+        load, chance = self._load, self._chance
+        site, launch = chance.choice(load.fleet.sites), load.unique("launch-")
+        client: Client = load.somewhere(self.clients[chance.choice(self._busy)], site)
+        cores = chance.choice((1, 1, 2))
+
+        def judge(began: float, reply: Reply) -> None:
+            self._effects.launch_answered(launch, reply, 1, 1)
+            if reply.status == 403:
+                wanted = Size(1, cores, cores * RAM_MB_PER_CORE)
+                self._reads.over_quota(client.project_id, wanted, began, reply)
+
+        pending = client.begin_launch(cores, site, metadata={"launch": launch})
+        what = f"{launch}: c{cores} of {client.project_id} at {site}"
+        load.follow(what, client, pending, (202, 401, 403, 409), judge)
+
+    def _delete_server(self) -> None:
+        if living := list(self._records.living):
+            self._destroy(self._chance.choice(living))
+
+    def _empty_a_site(self) -> None:
+        """So that it has totals and no server, which is when it would drop a deleted project."""
+        site = self._chance.choice(self._load.fleet.sites)
+        for server in [s for s in self._records.living.values() if s.site == site]:
+            self._destroy(server.id)
+
+    def _destroy(self, server_id: str) -> None:
+        admin = self._load.somewhere(self._admin)
+
+        def judge(began: float, reply: Reply) -> None:
+            self._effects.delete_answered(server_id, began, reply)
+
+        self._effects.delete_sent(server_id)
+        pending = admin.begin_destroy(server_id)
+        self._load.follow(f"delete {server_id}", admin, pending, (204, 404, 409), judge)
