@@ -1,0 +1,153 @@
+"""One project floods each route of the table, through one site and on to another, beside a second.
+
+Work takes simulated time here, counted in Python calls, so a run is the same on any machine.
+"""
+
+import sys
+from collections import Counter
+from contextlib import contextmanager
+from itertools import count
+from unittest.mock import patch
+
+import pytest
+
+from benchmarks.busy_loop import BusyLoop
+from simulation.fleet import COMPUTE, Fleet, Layout
+from simulation.world import World
+from skerry.runtime.charges import Charges
+from tests.api.route_table import CASES
+from tests.api.things import SITE, Things
+
+CALL_S = 25e-6
+CALLS_A_SAMPLE = 199
+CLIENTS = 16
+MOST_SHARE = 0.9
+FLOOD_S, SETTLED_AFTER_S, PROBE_EVERY_S = 1.6, 1.0, 0.1
+# Admins' calls whose work runs under no ticket: on a thread, or in the quota's background task.
+UNCHARGED = (
+    f"GET /fleet/v1/groups/{SITE}/audit",
+    f"PUT /fleet/v1/quotas/{{project}}/reserves/{SITE}",
+)
+LABELS = count()
+# What Skerry does not offer is refused by a few shared handlers, so one of each kind will do.
+REFUSALS = {(c.path.split("/")[1], c.status): c for c in CASES if c.status >= 400}
+FLOODS = [*(case for case in CASES if case.status < 400), *REFUSALS.values()]
+
+
+class CountedLoop(BusyLoop):
+    calls = 0
+
+    @classmethod
+    def meter(cls):
+        return cls.calls * CALL_S
+
+    @classmethod
+    def count(cls, *_):
+        cls.calls += 1
+        if not cls.calls % CALLS_A_SAMPLE:
+            cls.sample()
+
+
+@contextmanager
+def work_taking_time():
+    previous, CountedLoop.is_timed = sys.gettrace(), True
+    sys.settrace(CountedLoop.count)
+    try:
+        yield
+    finally:
+        sys.settrace(previous)
+        CountedLoop.is_timed = False
+
+
+@pytest.fixture(scope="module")
+def fleet():
+    with patch("simulation.world.process.Loop", CountedLoop), World(seed=1) as world:
+        hosts = {"host_vcpus": 500, "host_ram_mb": 10**6, "host_disk_gb": 10**4}
+        fleet = Fleet(world, Layout(sites=2, **hosts)).start()
+        fleet.neighbour = fleet.new_tenant("neighbour")
+        fleet.watched = {site: fleet.neighbour.boot(site=site) for site in fleet.sites}
+        for group in fleet.groups:
+            for node in fleet.nodes(group):
+                node.loop.charges = node.runtime.charges
+        yield fleet
+
+
+def flood(fleet, case):
+    """Returns the share of their cores that the sites' leaders used, and the neighbour's calls."""
+    world, leaders = fleet.world, {site: fleet.leader(site) for site in fleet.sites}
+    owner = fleet.new_tenant(label := f"flood-{next(LABELS)}", instances=-1, cores=-1, ram=-1)
+    caller = {"anyone": fleet.anonymous, "admin": fleet.admin}.get(case.role, owner)
+    callers = [caller.using(case.microversion).at(node) for node in leaders.values()]
+    request = case.method, *Things(fleet, owner, label).fill([case.path, case.body, case.headers])
+    if case.method == "GET":
+        callers[0].request(*request)  # What a first call imports is no part of a flood.
+    ends_at, floods, probes = world.now + FLOOD_S, [], []
+
+    def again(client):
+        if world.now < ends_at:
+            floods.append(call := client.begin(*request))
+            call.then(lambda _: again(client))
+
+    def probe():
+        for site, node in leaders.items():
+            path = f"{COMPUTE}/servers/{fleet.watched[site]}"
+            probes.append(fleet.neighbour.at(node).begin("GET", path))
+        if world.now < ends_at:
+            world.after(PROBE_EVERY_S, probe)
+
+    with work_taking_time():
+        for n in range(CLIENTS):
+            again(callers[n % len(callers)])
+        probe()
+        world.run_for(SETTLED_AFTER_S)
+        before_s = {node: node.loop.cpu_s for node in leaders.values()}
+        world.run_for(span_s := FLOOD_S - SETTLED_AFTER_S)
+        assert not all(call.done for call in floods)
+        share = max(node.loop.cpu_s - cpu_s for node, cpu_s in before_s.items()) / span_s
+        world.run_until(lambda: all(call.done for call in floods + probes))
+    world.run_for(3)
+    return share, probes
+
+
+def terms_led(fleet):
+    nodes = [node for group in fleet.groups for node in fleet.nodes(group)]
+    return sum(node.runtime.counts["store_terms_led"] for node in nodes)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("case", FLOODS, ids=str)
+def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(fleet, case):
+    terms = terms_led(fleet)
+    share, probes = flood(fleet, case)
+    assert terms_led(fleet) == terms
+    assert {probe.result().status for probe in probes} == {200}
+    assert share < MOST_SHARE or str(case) in UNCHARGED
+
+
+@pytest.mark.parametrize("is_charged", [True, False])
+def test_it_is_the_charges_that_leave_that_room(fleet, monkeypatch, is_charged):
+    if not is_charged:
+        monkeypatch.setattr(Charges, "charge", lambda *_: None)
+    case = next(case for case in CASES if case.path == f"{COMPUTE}/flavors/detail")
+    share, _ = flood(fleet, case)
+    assert (share < MOST_SHARE) == is_charged
+
+
+def test_the_index_and_a_far_home_charge_the_project_whose_calls_they_serve(fleet, monkeypatch):
+    charged, charge = Counter(), Charges.charge
+
+    def note(charges, running, cpu_s):
+        charged[charges, running and running.project_id] += cpu_s
+        charge(charges, running, cpu_s)
+
+    monkeypatch.setattr(Charges, "charge", note)
+    tenant = fleet.tenant.at("site-002")
+    server_id = tenant.boot(site=SITE)
+    with work_taking_time():
+        for n in range(100):
+            tenant.list(f"name=vm|{n}").expect(200)
+            tenant.put(f"{COMPUTE}/servers/{server_id}", {"server": {"name": "vm"}}).expect(200)
+    assert charged[fleet.leader(SITE).runtime.charges, tenant.project_id]
+    assert any(
+        charged[node.runtime.charges, tenant.project_id] for node in fleet.nodes("region-01")
+    )
