@@ -24,9 +24,9 @@ def _with_a_reserve(picture, shares, spare, cover):
     return _set_targets(picture, shares, spare, cover)
 
 
-def _ask_with_a_surplus(turn, ask):
+def _ask_with_a_surplus(turn, ask, asking):
     draw = Size(*map(round, turn._memory.habits.draw))
-    return _ask_nearby(turn, replace(ask, amount=ask.need + draw.at_least(ask.need)))
+    return _ask_nearby(turn, replace(ask, amount=ask.need + draw.at_least(ask.need)), asking)
 
 
 def install() -> None:

@@ -24,6 +24,7 @@ class Atlas:
         self._topology = topology
         self._regions: dict[str, list[str]] | None = None
         self._near: dict[str, dict[str, float]] = {}
+        self._serving: frozenset[str] | None = None
         topology.watch(self._forget)
 
     @property
@@ -48,7 +49,9 @@ class Atlas:
         return [s.name for s in topology.sites() if s.is_enrolled or topology.may_have_served(s)]
 
     def serves(self, name: str) -> bool:
-        return self.is_site(name) and self._topology.may_have_served(self._topology.group(name))
+        if self._serving is None:
+            self._serving = frozenset(self.sites())
+        return name in self._serving
 
     def retired(self) -> tuple[str, ...]:
         return tuple(group.name for group in self._topology.groups() if group.retired)
@@ -82,4 +85,4 @@ class Atlas:
         return 0.0 if one == other else ACCESS_MS + self._topology.distance_ms(one, other)
 
     def _forget(self, _changed: Group) -> None:
-        self._regions, self._near = None, {}
+        self._regions, self._near, self._serving = None, {}, None

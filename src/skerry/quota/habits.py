@@ -46,8 +46,6 @@ class Habits:
     draws: deque[Size] = field(default_factory=lambda: deque(maxlen=MAX_DRAWS_A_REPORT))
     hints: list[tuple[str, Size]] | None = None
     asked: dict[str, Size] = field(default_factory=dict)
-    hoped: dict[str, Size] = field(default_factory=dict)
-    """What each holder is likely to pay beyond the need, until it has answered."""
     asked_at: float = -math.inf
     believed: Size = NOTHING
     """The spare rights that the centre takes this site to have."""

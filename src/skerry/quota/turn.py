@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING, Era, Keeps, Rights
 from skerry.models.size import Size
+from skerry.quota.asking import Asking, Stage
 from skerry.quota.centre import Centre
 from skerry.quota.habits import Habits, demand_at, generous
 from skerry.quota.notes import (
@@ -29,8 +30,6 @@ from skerry.quota.rights import Purse, last_restore
 from skerry.quota.step import Site, Step, only_advice
 from skerry.quota.waiting import Line, unreachable
 
-# Longer than an ask takes by way of a holder, the centre and another holder.
-ASK_AGAIN_S = 0.5
 # For a reserve that the ledger has yet to fill, and inherited use that it has yet to count.
 SLOW_RETRY_S = 3.0
 MAX_HOPS = 8
@@ -44,8 +43,6 @@ class Memory:
     habits: Habits = field(default_factory=Habits)
     line: Line | None = None
     centre: Centre | None = None
-    timeouts: int = 0
-    """Asks in a row that got no answer."""
     state_at: float = math.inf
     """When the ledger is next owed a statement."""
 
@@ -82,7 +79,7 @@ class Turn:
             return
         self._purse.follow(envelope.era, envelope.centre)
         if self._memory.line and sender == self._centre_name:
-            self._memory.line.doubts_centre = False
+            self._memory.line.asking.note_word_from_centre()
         for note in envelope.notes:
             self._hear(sender, envelope.era, note)
 
@@ -110,7 +107,7 @@ class Turn:
             memory.state_at,
             memory.watch(site, rights, step.now),
             centre.due if centre else math.inf,
-            line.ask_again_at if line else math.inf,
+            line.asking.overdue_at if line else math.inf,
             min(waiter.gives_up_at for waiter in line.waiters)
             if line and line.waiters
             else math.inf,
@@ -145,10 +142,9 @@ class Turn:
             case Ask():
                 self._serve(note, is_direct=sender == note.site)
             case Pay() if not is_ledger:
-                self._memory.habits.hoped.pop(sender, None)
-                self._be_paid(purse.take(sender, era, note), note)
+                self._be_paid(sender, purse.take(sender, era, note), note)
             case Notice() if is_ledger and are_totals(note.minted, note.reserve):
-                self._be_paid(purse.hear(era, note), note)
+                self._be_paid(sender, purse.hear(era, note), note)
             case Hints():
                 holders = [hint for hint in note.holders if self._atlas.is_site(hint[0])]
                 if holders or not note.wants_report:
@@ -157,9 +153,8 @@ class Turn:
             case Count() if not is_ledger:
                 self._be_counted(sender, note)
             case Verdict() if line:
-                self._memory.timeouts = 0
                 line.judge(note, purse.rights.used, self._project_id)
-                line.promised, line.failures = NOTHING, line.failures + 1
+                line.asking.note_verdict()
             case Report() | Counted() | Standing():
                 if centre := self._centre():
                     centre.hear(sender, note, self._step.now, self._send)
@@ -254,12 +249,12 @@ class Turn:
                 self._send(ask.site, pay, is_urgent=bool(ask.ticket))
         return before - purse.rights.idle
 
-    def _be_paid(self, amount: Size, note: Pay | Notice) -> None:
+    def _be_paid(self, payer: str, amount: Size, note: Pay | Notice) -> None:
         habits = self._memory.habits
         if note.order not in habits.orders:
             habits.note_order(note.order, note.booked)
         if line := self._memory.line:
-            line.promised = line.promised.beyond(amount)
+            line.asking.note_payment(payer, amount)
         self._owes_report |= bool(amount) and isinstance(note, Pay) and note.is_repeat
 
     def _pass_to_centre(self, ask: Ask) -> None:
@@ -278,7 +273,7 @@ class Turn:
         wants = [waiter.size for waiter in short[:MAX_WANTS]]
         if line and wants:
             # The census now speaks for these launches, and a verdict will follow.
-            line.promised = line.size
+            line.asking.promised = line.size
         # In case the ledger missed a burn that would bring the project within its limit.
         purse.owes_statement |= purse.rights.era.keeps is not Keeps.ALL
         for payee, pay in purse.payments() if count.repeats else ():
@@ -291,13 +286,12 @@ class Turn:
         memory, rights, now = self._memory, self._purse.rights, self._step.now
         idle, line = rights.idle, memory.line
         if not (line and line.waiters):
-            memory.line, memory.timeouts = None, 0
-            memory.habits.hoped.clear()
+            memory.line = None
             return False
         if not self._site.is_open():
             return line.await_opening(self._site.name, now)
         deciders = list(dict.fromkeys((self._centre_name, self._ledger)))
-        is_due = now >= line.ask_again_at
+        is_due = now >= line.asking.overdue_at
         is_cut_off = is_due and all(map(self._atlas.is_out_of_reach, deciders))
         for waiter in line.waiters:
             if waiter.refusal is None and (is_cut_off or now >= waiter.gives_up_at):
@@ -305,11 +299,10 @@ class Turn:
         if len(line.sort_out(idle)[0]) < len(line.waiters):
             return True
         if is_due:
-            line.promised, line.failures = NOTHING, line.failures + 1
-            memory.timeouts += 1
-        coming = sum(() if line.failures else memory.habits.hoped.values(), line.promised)
-        if need := line.size.beyond(idle + coming):
-            self._ask(line, need, is_due)
+            line.asking.note_silence()
+            self._replace_silent_centre(line.asking)
+        if need := line.size.beyond(idle + line.asking.coming):
+            self._ask(line, need)
         return False
 
     def _silent(self, line: Line, deciders: list[str]) -> list[str]:
@@ -318,30 +311,29 @@ class Turn:
             return away or [name for name in deciders if name != self._site.name][:1]
         return list(dict.fromkeys((*away, *line.silent)))
 
-    def _ask(self, line: Line, need: Size, is_overdue: bool) -> None:
-        name, centre, now = self._site.name, self._centre_name, self._step.now
+    def _replace_silent_centre(self, asking: Asking) -> None:
+        name, centre = self._site.name, self._centre_name
+        # A site that is behind hears every centre late, and must not take on their work.
+        is_deserted = asking.stage is Stage.DESERTED and not self._site.lag_s()
+        is_silent = is_deserted or self._atlas.is_out_of_reach(centre)
+        if is_silent and centre not in (name, self._ledger):
+            self._send(self._ledger, Appoint(name), is_urgent=True)
+
+    def _ask(self, line: Line, need: Size) -> None:
+        name, asking = self._site.name, line.asking
         ask = Ask(name, self._purse.rights.incarnation, need, need, line.last_ticket)
-        if is_overdue or not line.promised:
-            # On a fleet that is short of CPU, asking again soon would make it shorter.
-            pause_s = ASK_AGAIN_S * 2 ** min(self._memory.timeouts, 2)
-            pause_s += 4 * self._site.lag_s()
-            line.ask_again_at = now + pause_s
-        ask.is_stuck = line.failures > 0 and not line.promised
-        line.promised += need
-        if centre not in (name, self._ledger) and is_overdue:
-            if line.doubts_centre or self._atlas.is_out_of_reach(centre):
-                self._send(self._ledger, Appoint(name), is_urgent=True)
-            # A site that is behind hears every centre late, and must not take on their work.
-            line.doubts_centre = not self._site.lag_s()
-        if line.failures or centre == name:
+        ask.is_stuck = asking.stage is not Stage.NEARBY and not asking.promised
+        # On a fleet that is short of CPU, asking again soon would make it shorter.
+        asking.note_ask(need, self._step.now + 4 * self._site.lag_s())
+        if asking.stage is not Stage.NEARBY or self._centre_name == name:
             return self._pass_to_centre(ask)
         with only_advice(self._site.runtime):
-            ask = self._ask_nearby(ask)
+            ask = self._ask_nearby(ask, asking)
         if ask.need:
             self._site.runtime.counts["quota_far_waits"] += 1
             self._pass_to_centre(ask)
 
-    def _ask_nearby(self, ask: Ask) -> Ask:
+    def _ask_nearby(self, ask: Ask, asking: Asking) -> Ask:
         """Returns what must be asked of the centre as well."""
         site, habits, centre, need = self._site, self._memory.habits, self._centre_name, ask.need
         if habits.hints is None:
@@ -357,7 +349,7 @@ class Turn:
         wanted = replace(ask, amount=need + surplus)
         for holder, part, more in habits.choose_holders(wanted, site, self._step.now):
             self._send(holder, part, is_urgent=True)
-            habits.hoped[holder] = habits.hoped.get(holder, NOTHING) + more.part(site.policy.hope)
+            asking.hoped[holder] = asking.hoped.get(holder, NOTHING) + more.part(site.policy.hope)
             need -= part.need
         return replace(ask, amount=need, need=need)
 

@@ -1,6 +1,5 @@
 """Launches that wait for rights, and the words in which they are refused."""
 
-import math
 from dataclasses import dataclass, field
 from random import Random
 
@@ -9,6 +8,7 @@ from msgspec.structs import astuple
 from skerry.mapper import Parked
 from skerry.models.quota import NOTHING, UNLIMITED
 from skerry.models.size import Size
+from skerry.quota.asking import Asking
 from skerry.quota.notes import Verdict
 from skerry.runtime.errors import OverQuota, Refused, Unavailable
 
@@ -46,13 +46,7 @@ class Line:
     waiters: list[Waiter] = field(default_factory=list)
     size: Size = NOTHING
     """Of all the waiters."""
-    promised: Size = NOTHING
-    """Asked for, and yet to come."""
-    ask_again_at: float = math.inf
-    failures: int = 0
-    """Asks that came to nothing."""
-    doubts_centre: bool = False
-    """It has not been heard since an ask failed."""
+    asking: Asking = field(default_factory=Asking)
     silent: list[str] | None = None
     """According to the latest verdict."""
 
@@ -83,7 +77,7 @@ class Line:
 
     def await_opening(self, site: str, now: float) -> bool:
         """True if a launch has run out of time."""
-        self.ask_again_at = now + OPENING_CHECK_S
+        self.asking.overdue_at = now + OPENING_CHECK_S
         for waiter in self.waiters:
             if now >= waiter.gives_up_at:
                 waiter.refusal = Unavailable(

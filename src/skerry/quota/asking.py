@@ -1,0 +1,69 @@
+"""How far a short site has got in asking for rights, and what it has yet to be paid."""
+
+import math
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import NamedTuple
+
+from skerry.models.quota import NOTHING
+from skerry.models.size import Size
+
+
+class Stage(Enum):
+    NEARBY = "It asks the nearest holders, or its hub."
+    CENSUS = "That came to nothing, so it asks the centre to gather rights or refuse."
+    DOUBT = "It asks the centre again, and has not heard from it since an ask failed."
+    DESERTED = "It also asks the ledger to make this site the centre."
+
+
+class Steps(NamedTuple):
+    """How long an ask may take, and the stage that each kind of news leads to."""
+
+    patience_s: float
+    silence: Stage
+    word_from_centre: Stage
+    verdict: Stage = Stage.CENSUS
+
+
+# Half a second is longer than an ask takes by way of a holder, the centre and another holder.
+STEPS = {
+    Stage.NEARBY: Steps(0.5, silence=Stage.DOUBT, word_from_centre=Stage.NEARBY),
+    Stage.CENSUS: Steps(0.5, silence=Stage.DOUBT, word_from_centre=Stage.CENSUS),
+    Stage.DOUBT: Steps(1.0, silence=Stage.DESERTED, word_from_centre=Stage.CENSUS),
+    Stage.DESERTED: Steps(2.0, silence=Stage.DESERTED, word_from_centre=Stage.CENSUS),
+}
+
+
+@dataclass(slots=True)
+class Asking:
+    stage: Stage = Stage.NEARBY
+    promised: Size = NOTHING
+    """Asked for, and yet to come."""
+    hoped: dict[str, Size] = field(default_factory=dict)
+    """What each holder is likely to pay beyond the need, until it has answered."""
+    overdue_at: float = math.inf
+
+    @property
+    def coming(self) -> Size:
+        return sum(self.hoped.values(), self.promised)
+
+    def note_ask(self, need: Size, now: float) -> None:
+        if not self.promised:
+            self.overdue_at = now + STEPS[self.stage].patience_s
+        self.promised += need
+
+    def note_payment(self, payer: str, amount: Size) -> None:
+        self.hoped.pop(payer, None)
+        self.promised = self.promised.beyond(amount)
+
+    def note_word_from_centre(self) -> None:
+        self.stage = STEPS[self.stage].word_from_centre
+
+    def note_silence(self) -> None:
+        self._start_again(STEPS[self.stage].silence)
+
+    def note_verdict(self) -> None:
+        self._start_again(STEPS[self.stage].verdict)
+
+    def _start_again(self, stage: Stage) -> None:
+        self.stage, self.promised, self.hoped = stage, NOTHING, {}
