@@ -70,3 +70,12 @@ def test_a_register_from_an_earlier_release_is_checked_too(latest):
     change(latest, after=missed)
     with pytest.raises(OldRegister):
         refuse_old_register(latest, [missed])
+
+
+def test_a_change_that_an_earlier_release_left_unpublished_is_published_once(latest):
+    change(latest)
+    latest.db.execute(
+        "UPDATE groups SET body = CAST(json_remove(CAST(body AS TEXT), '$.must_open') AS BLOB)"
+    )
+    latest.mark_published(latest.groups(unpublished=True))
+    assert not latest.groups(unpublished=True)

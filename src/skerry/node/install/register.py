@@ -188,8 +188,9 @@ class Register:
         """A group that has changed again meanwhile stays unpublished."""
         with self.transaction():
             self.db.executemany(
-                "UPDATE groups SET published = 1 WHERE name = ? AND body = ?",
-                [(group.name, msgspec.json.encode(group)) for group in groups],
+                "UPDATE groups SET published = 1 WHERE name = ?",
+                # Not by the stored text, which an earlier release wrote with fewer fields.
+                [(group.name,) for group in groups if self.group(group.name) == group],
             )
             self.db.execute(_FORMER)
             self.db.execute(
