@@ -57,7 +57,7 @@ class Records:
         self.claims: dict[str, dict[str, Claim]] = defaultdict(dict)
         # When a restore or the loss of its site last changed each server.
         self.rewound_at: dict[str, float] = {}
-        # Idempotency keys that a restored site has forgotten.
+        # The launches whose idempotency keys or routes a restored site has forgotten.
         self.forgotten_keys: set[str] = set()
         # By project, and then by site: servers, and the guests that a restore left without one.
         self.use: dict[str, dict[str, Versions[Size]]] = defaultdict(
@@ -199,9 +199,14 @@ class Records:
                 self._written.append(server_id)
             self._touched_site = after.site
 
-    def _key(self, before: LaunchKey | LaunchRoute | None, _: object) -> None:
+    def _key(self, before: LaunchKey | LaunchRoute | None, after: object) -> None:
+        made = before.server_ids if isinstance(before, LaunchKey) else ()
         if before and self._is_rewinding:
             self.forgotten_keys.add(before.key)
+            versions = (version for i in made for version in self.servers[i].since(0.0))
+            self.forgotten_keys.update(s.metadata["launch"] for s in versions if s)
+        elif after is None and any(any(self.servers[i].since(self._world.now - 600)) for i in made):
+            raise Violation("one key has one effect", f"{before} went too soon after its servers")
 
     def _host(self, _: Host | None, after: Host | None) -> None:
         assert after is not None, "no scenario removes a host"

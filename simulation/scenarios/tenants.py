@@ -1,6 +1,6 @@
 """Tenants who take servers through their whole life, from any endpoint."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from simulation.checks import Violation
 from simulation.checks.answers import UNKNOWN_OUTCOME, Effects, Reads
@@ -49,6 +49,7 @@ class Tenants:
         self._groups = {c.project_id: _server_groups(c, POLICIES) for c in clients}
         self._spare_groups = [(c, g) for c in clients for g in _server_groups(c, SPARE_POLICIES)]
         # By endpoint and life, as a process remembers what it forwarded only while it lives.
+        self._keys_used: Counter[tuple[str, str]] = Counter()
         self._launched_through: dict[tuple[str, int], list[str]] = defaultdict(list)
         self.habits = {
             self._launch: (6, 10),
@@ -93,6 +94,10 @@ class Tenants:
         load, chance, sites = self._load, self._chance, self._fleet.sites
         launch, entry_site = load.unique("launch-"), load.site_of(tenant)
         key = chance.choice((None, launch))
+        if key and site:
+            # A key belongs to a site, so each that is named gets the same ones.
+            self._keys_used[tenant.project_id, site] += 1
+            key = f"key-{self._keys_used[tenant.project_id, site]}"
         metadata = {"launch": launch}
         if is_large:
             metadata |= list(largest_labels("key").items())[1:]
@@ -109,6 +114,8 @@ class Tenants:
             room = Room(self._records)
 
             def judge(began: float, reply: Reply) -> None:
+                if b"idempotency key" in reply.body:
+                    raise Violation("one key has one effect", f"{launch} got {reply}")
                 if reply.status == 400 and site in (None, *sites):
                     raise Violation("only documented answers", f"{launch} got {reply}")
                 self._effects.launch_answered(launch, reply, least, most)
