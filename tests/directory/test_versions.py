@@ -40,7 +40,7 @@ def test_a_change_from_an_earlier_version_keeps_the_fields_that_it_lacks(fleet):
     home = fleet.leader("region-01").program.homes
     fields = decode(home.local.row(Flavor, "c1"))[: Flavor.schema.fields.index("extra_specs")]
     fields[Flavor.schema.fields.index("description")] = "changed"
-    basis = log.version(home.local, Flavor, ("c1",))
+    basis = log.version(home.local, home.topology.group("region-01").number, Flavor, ("c1",))
     change = Change(None, Address("flavor", ("c1",)), encode(fields), basis)
     fleet.operator.run(fleet.operator.program.write("region-01", CHANGE, change))
     fleet.world.run_for(5)

@@ -5,6 +5,7 @@ or fails with Unavailable. The same step makes a change visible at the endpoint 
 """
 
 import asyncio
+from collections.abc import Set
 from typing import TypeVar
 
 from skerry.directory import log
@@ -12,7 +13,7 @@ from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, CLAIMANT, READ_LOG, Address
 from skerry.mapper import Homes, Transaction
-from skerry.models.directory import DirectoryRecord, DuePurge, Grant, User
+from skerry.models.directory import DirectoryRecord, DuePurge, Grant, LogEntry, User
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError, Unavailable
 
@@ -72,7 +73,7 @@ class Copy:
 
     def cursors(self, origins: list[Group]) -> list[Cursor]:
         local = self._homes.local
-        return [Cursor.at(log.position(local, origin.number)) for origin in origins]
+        return [Cursor.at(local, origin.number) for origin in origins]
 
     async def store(self, batches: list[LogBatch]) -> None:
         await self._homes.write(self._group.name, APPLY, batches, STEP_TIMEOUT_S)
@@ -107,27 +108,48 @@ class Copy:
 
     def _apply(self, tx: Transaction, batches: list[LogBatch]) -> None:
         is_region = self._group.kind == "region"
-        may_append = is_region and not log.is_restoring(tx)
         for batch in batches:
+            was_settled = log.position(tx, batch.origin).settled
             for entry in log.apply(tx, batch, keep_log=is_region):
                 if entry.kind == log.PURGE:
                     floor = int(log.entry_key(entry)[0])
                     tx.put(DuePurge(origin=entry.origin, sequence=entry.sequence, floor=floor))
-                elif entry.kind == User.schema.name and entry.body is None and may_append:
+                elif entry.kind == User.schema.name and entry.body is None:
                     self._drop_grants(tx, log.entry_key(entry)[0])
+            settled = log.position(tx, batch.origin).settled
+            if batch.survivors is not None and was_settled < batch.floor <= settled:
+                self._keep_only(tx, batch.origin, batch.floor, set(batch.survivors))
             due = tx.get(DuePurge, batch.origin)
-            if due and log.position(tx, due.origin).settled >= due.sequence:
+            if due and settled >= due.sequence:
                 self._purge(tx, due.origin, due.floor)
                 tx.delete(due)
 
-    def _purge(self, tx: Transaction, origin: int, floor: int) -> None:
-        for kind in log.KINDS.values():
-            for record in tx.query(kind).keep(lambda old: old.sequence <= floor).all():
-                if home_of(self._homes.topology, log.key_of(record)[0]).number == origin:
-                    tx.delete(record)
+    def _keep_only(self, tx: Transaction, origin: int, floor: int, survivors: Set[int]) -> None:
+        """Carry out the deletions that were trimmed before this copy heard of them."""
+        for record in self._purge(tx, origin, floor, survivors):
+            if isinstance(record, User):
+                self._drop_grants(tx, record.id)
+        old = tx.query(LogEntry).where(origin=origin, sequence__lte=floor)
+        for entry in old.keep(lambda entry: entry.sequence not in survivors).all():
+            tx.delete(entry)
+
+    def _purge(
+        self, tx: Transaction, origin: int, floor: int, survivors: Set[int] = frozenset()
+    ) -> list[DirectoryRecord]:
+        def is_gone(old: DirectoryRecord) -> bool:
+            if old.sequence > floor or old.sequence in survivors:
+                return False
+            return home_of(self._homes.topology, log.key_of(old)[0]).number == origin
+
+        gone = [record for kind in log.KINDS.values() for record in tx.query(kind).keep(is_gone)]
+        for record in gone:
+            tx.delete(record)
+        return gone
 
     def _drop_grants(self, tx: Transaction, user_id: str) -> None:
         """A grant is homed with its project, so a deleted user's home cannot remove them all."""
+        if self._group.kind != "region" or log.is_restoring(tx):
+            return
         for grant in tx.query(Grant).where(user_id=user_id).all():
             if home_of(self._homes.topology, grant.project_id).name == self._group.name:
                 log.append(tx, self._group.number, Grant, log.key_of(grant), None)

@@ -51,7 +51,7 @@ class DirectoryHome:
         kind = self._kind_homed_here(address)
         record = reader.get(kind, *address.key)
         body = None if record is None else encode_record(record)
-        return Stored(body, log.version(reader, kind, address.key))
+        return Stored(body, log.version(reader, self._origin, kind, address.key))
 
     def _claimant(self, reader: Reader, name: Address) -> str | None:
         require_restored(reader)
@@ -64,7 +64,7 @@ class DirectoryHome:
         before = tx.get(kind, *key)
         if change.basis is None and before is not None:
             raise Conflict(f"The {_noun(kind)} {key[-1]!r} already exists.", exists=True)
-        if change.basis is not None and change.basis != log.version(tx, kind, key):
+        if change.basis is not None and change.basis != log.version(tx, self._origin, kind, key):
             raise Conflict(f"The {_noun(kind)} was changed meanwhile. Try again.", stale=True)
         after = None if change.body is None else _decode(kind, key, change.body, before)
         if before is None and after is None:
@@ -98,7 +98,7 @@ class DirectoryHome:
         owner = tx.get(kind, *key)
         if owner is not None and owner.unique_name == claim.name:
             raise Conflict(f"A {_noun(kind)} with the name {claim.name!r} already exists.")
-        if log.version(tx, kind, key) == claim.holder.basis:
+        if log.version(tx, self._origin, kind, key) == claim.holder.basis:
             log.append(tx, self._origin, kind, key, owner)
 
     def _context(self, tx: Transaction, token: str | None) -> rules.Context:

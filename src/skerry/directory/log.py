@@ -3,6 +3,9 @@
 Only a record's home numbers its changes, and the numbers only rise. A log keeps just the last
 change to each record, deletions included. So a group that holds a log through some sequence can
 take the rest from any region, in any number of overlapping batches, and never needs a snapshot.
+
+Old deletions are trimmed. A copy that may have missed some is not settled past them until it has
+been told which older entries survive, and has dropped every other record that is as old.
 """
 
 from collections.abc import Mapping
@@ -11,11 +14,13 @@ import msgspec
 
 from skerry.mapper import Reader, Transaction, carried_over, encode_record, replace
 from skerry.models import directory as models
-from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition, Republication
+from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition, LogTrim, Republication
+from skerry.runtime.errors import Unavailable
 
 MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
 """About a second and a half of the worst link between regions."""
+SEQUENCE_BYTES = 9
 PURGE = "purge"
 """The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
 
@@ -45,14 +50,21 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     origin: int
     sequence: int
     unsettled: int
+    floor: int | None = None
+    """Its LogTrim's, until it is settled past that; then 0. None from 0.4.0, which has none."""
 
     @classmethod
-    def at(cls, position: LogPosition) -> "Cursor":
-        return cls(position.origin, position.sequence, position.sequence - position.settled)
+    def at(cls, reader: Reader, origin: int) -> "Cursor":
+        held, floor = position(reader, origin), trimmed_to(reader, origin)
+        return cls(origin, held.sequence, held.sequence - held.settled, floor * (floor > held.settled))
+
+    @property
+    def settled(self) -> int:
+        return self.sequence - self.unsettled
 
     def is_behind(self, other: LogPosition | None) -> bool:
         return other is not None and (
-            other.sequence > self.sequence or other.settled > self.sequence - self.unsettled
+            other.sequence > self.sequence or other.settled > self.settled
         )
 
 
@@ -64,6 +76,10 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     entries: list[LogEntry]
     settled: int | None
     """The source's own settled sequence; None if the source has more entries than these."""
+    floor: int = 0
+    """If not 0, the reader may lack deletions up to this sequence."""
+    survivors: list[int] | None = None
+    """The sequence of every entry up to `floor`, in a last batch from a source that is sure."""
 
 
 def key_of(record: DirectoryRecord) -> Key:
@@ -74,10 +90,20 @@ def position(reader: Reader, origin: int) -> LogPosition:
     return reader.get(LogPosition, origin) or LogPosition(origin=origin)
 
 
-def version(reader: Reader, kind: type[DirectoryRecord], key: Key) -> int:
-    """At a region: the sequence of the last change to a record, even if that deleted it."""
+def trimmed_to(reader: Reader, origin: int) -> int:
+    trim = reader.get(LogTrim, origin)
+    return trim.floor if trim else 0
+
+
+def note_trim(tx: Transaction, origin: int, floor: int) -> None:
+    if floor > trimmed_to(tx, origin):
+        tx.put(LogTrim(origin=origin, floor=floor))
+
+
+def version(reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key) -> int:
+    """At its home: the sequence of a record's last change, a deletion included. It never falls."""
     entry = reader.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key))
-    return entry.sequence if entry else 0
+    return entry.sequence if entry else trimmed_to(reader, origin)
 
 
 def next_sequence(tx: Transaction, origin: int) -> int:
@@ -124,15 +150,32 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
         held = position(reader, cursor.origin)
         if not cursor.is_behind(held):
             continue
+        floor = _floor_for(reader, cursor)
         entries: list[LogEntry] = []
-        for entry in reader.query(LogEntry).where(origin=held.origin, sequence__gt=cursor.sequence):
+        whole = reader.query(LogEntry).where(origin=held.origin)
+        for entry in whole.where(sequence__gt=cursor.sequence):
             if room_entries <= 0 or room_bytes <= 0:
-                return [*batches, LogBatch(held.origin, cursor.sequence, entries, None)]
+                return [*batches, LogBatch(held.origin, cursor.sequence, entries, None, floor)]
             entries.append(entry)
             room_entries -= 1
             room_bytes -= len(entry.key) + len(entry.body or b"")
-        batches.append(LogBatch(held.origin, cursor.sequence, entries, held.settled))
+        survivors = None
+        if 0 < floor <= held.settled:
+            survivors = [entry.sequence for entry in whole.where(sequence__lte=floor)]
+            room_bytes -= SEQUENCE_BYTES * len(survivors)
+        batches.append(
+            LogBatch(held.origin, cursor.sequence, entries, held.settled, floor, survivors)
+        )
     return batches
+
+
+def _floor_for(reader: Reader, cursor: Cursor) -> int:
+    floor = max(trimmed_to(reader, cursor.origin), cursor.floor or 0)
+    if floor <= cursor.settled:
+        return 0
+    if cursor.floor is None:
+        raise Unavailable("That copy of the directory has missed deletions. Upgrade its nodes.")
+    return floor
 
 
 def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
@@ -148,7 +191,11 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
         if keep_log:
             tx.put(entry)
     sequence = fresh[-1].sequence if fresh else held.sequence
-    settled = max(held.settled, batch.settled or 0)
+    if batch.floor > held.settled:
+        note_trim(tx, batch.origin, batch.floor)
+    settled, floor = max(held.settled, batch.settled or 0), trimmed_to(tx, batch.origin)
+    if floor > held.settled and (batch.survivors is None or batch.floor < floor):
+        settled = min(settled, floor - 1)
     if (sequence, settled) != (held.sequence, held.settled):
         tx.put(LogPosition(origin=batch.origin, sequence=sequence, settled=settled))
     return fresh

@@ -12,6 +12,7 @@ from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.restore import Restorer
 from skerry.directory.sign_in import SignIn
 from skerry.directory.tokens import Tokens
+from skerry.directory.trimming import Trimmer
 from skerry.mapper import Homes
 
 
@@ -35,6 +36,7 @@ class Directory:
             DirectoryHome(homes, tokens)
             FeedSource(homes)
             Restorer(homes, copy)
+            Trimmer(homes)
             serve_openings(homes)
         else:
             Opener(homes)

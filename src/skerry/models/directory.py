@@ -234,6 +234,14 @@ class LogPosition(Record, kw_only=True, frozen=True):
     """A record made at or before this sequence is either here or deleted."""
 
 
+@model("directory_trim", home="any", key=("origin",))
+class LogTrim(Record, kw_only=True, frozen=True):
+    """Deletions up to this sequence may be missing from what this group has of a region's log."""
+
+    origin: int
+    floor: int
+
+
 @model("directory_purge", home="any", key=("origin",))
 class DuePurge(Record, kw_only=True, frozen=True):
     """A restored region's order to drop its records up to `floor`.

@@ -1,0 +1,112 @@
+"""Regions forget deletions, and a group that missed some still drops those records."""
+
+from functools import partial
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from skerry.directory import log, trimming
+from skerry.directory.procedures import READ_LOG
+from skerry.models.directory import Flavor, Grant, LogEntry, Project, User
+from skerry.runtime.errors import Unavailable
+from tests.directory.test_copies import V3, create_project, name_homed_in
+from tests.directory.test_restore import back_up_then_change_then_restore, everywhere
+
+ROUND_S = 10.0
+
+
+@pytest.fixture(autouse=True)
+def short_rounds(monkeypatch):
+    monkeypatch.setattr(trimming, "ROUND_S", ROUND_S)
+    monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 3)
+
+
+def local(fleet, group):
+    return fleet.leader(group).program.homes.local
+
+
+def deletions(fleet, region):
+    return local(fleet, region).query(LogEntry).keep(lambda entry: entry.body is None).count()
+
+
+def copies(fleet, kind):
+    held = (local(fleet, group).query(kind) for group in fleet.groups)
+    return {frozenset((log.key_of(row), row.sequence) for row in rows) for rows in held}
+
+
+def test_regions_forget_deletions_while_a_site_is_cut(wide):
+    wide.cut("site-004")
+    for region in wide.regions * 4:
+        project_id = create_project(wide.admin, name_homed_in(wide, region))
+        wide.admin.delete(f"{V3}/projects/{project_id}").expect(204)
+    wide.world.run_for(2)
+    assert min(deletions(wide, region) for region in wide.regions) > 0
+    wide.world.run_for(2 * ROUND_S + 2)
+    assert [deletions(wide, region) for region in wide.regions] == [0, 0]
+
+
+@pytest.mark.parametrize("away", [slice(3, 4), slice(4, 8)], ids=["a site", "a region"])
+def test_a_group_that_missed_trimmed_deletions_drops_those_records_and_no_other(wide, away):
+    admin, sites = wide.admin, wide.sites[away]
+    names = [name_homed_in(wide, "region-01", stem) for stem in "abcdefghi"]
+    gone, kept = wide.new_tenant(names[0]), wide.new_tenant(names[1])
+    (user,) = admin.get(f"{V3}/users?name={names[0]}").json["users"]
+    abroad = create_project(admin, name_homed_in(wide, "region-02"))
+    admin.put(f"{V3}/projects/{abroad}/users/{user['id']}/roles/member").expect(204)
+    wide.world.run_for(5)
+    gone.at(sites[-1]).get(f"{COMPUTE}/flavors").expect(200)
+
+    wide.cut(*sites)
+    admin.delete(f"{V3}/users/{user['id']}").expect(204)
+    for name in names[2:]:
+        create_project(admin, name)
+    admin.request("PATCH", f"{V3}/projects/{kept.project_id}", {"project": {"description": "new"}})
+    wide.world.run_for(2 * ROUND_S + 2)
+    assert deletions(wide, "region-01") == 0
+    assert local(wide, sites[-1]).get(User, user["id"])
+
+    wide.heal()
+    for _ in range(100):
+        wide.world.run_for(0.3)
+        assert local(wide, sites[-1]).get(Project, kept.project_id)
+    gone.at(sites[-1]).get(f"{COMPUTE}/flavors").expect(401)
+    kept.at(sites[-1]).get(f"{COMPUTE}/flavors").expect(200)
+    assert all(len(copies(wide, kind)) == 1 for kind in (Project, User, Grant, Flavor))
+    assert local(wide, "region-02").query(Grant).where(user_id=user["id"]).all() == []
+
+
+def test_a_copy_that_skipped_deletions_is_not_settled_by_a_source_that_names_no_survivors(fleet):
+    site, origin = fleet.leader("site-001"), fleet.operator.program.topology.regions()[0].number
+    at = log.position(local(fleet, "site-001"), origin).sequence
+
+    def take(tx):
+        log.apply(tx, log.LogBatch(origin, at, [], None, floor=at + 10), keep_log=False)
+        log.apply(tx, log.LogBatch(origin, at, [], at + 20), keep_log=False)
+        return log.Cursor.at(tx, origin)
+
+    async def write():
+        return await site.program.homes.write_now(take)
+
+    cursor = site.run(write())
+    assert (cursor.settled, cursor.floor) == (at + 9, at + 10)
+
+
+def test_a_restored_region_does_not_bring_back_what_the_others_have_forgotten(wide, monkeypatch):
+    run_for = wide.world.run_for
+    monkeypatch.setattr(wide.world, "run_for", lambda _: run_for(2 * ROUND_S + 2))
+    _, made = back_up_then_change_then_restore(wide)
+    assert deletions(wide, "region-02") == 0
+    run_for(30)
+    assert everywhere(wide) == {made}
+
+
+def test_a_reader_of_the_last_release_is_refused_rather_than_left_with_deleted_records(fleet):
+    homes = fleet.operator.program
+    origin = homes.topology.regions()[0].number
+    before = log.position(local(fleet, "region-01"), origin).sequence
+    fleet.admin.delete(f"{V3}/projects/{create_project(fleet.admin, 'brief')}").expect(204)
+    ask = partial(homes.read, "region-01", READ_LOG, [log.Cursor(origin, before, 0)])
+    assert fleet.operator.run(ask())[0].entries
+    fleet.world.run_for(2 * ROUND_S + 2)
+    with pytest.raises(Unavailable, match="missed deletions"):
+        fleet.operator.run(ask())
