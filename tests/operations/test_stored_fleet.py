@@ -211,3 +211,17 @@ def test_every_stored_limit_is_still_exact(later_world, path, site, from_backup)
     fleet.cut(OTHER_SITE)
     shown = tenant.at(OTHER_SITE).get("/compute/v2.1/limits").expect(200).json
     assert shown["limits"]["absolute"]["maxTotalCores"] == limit
+
+
+def test_the_notes_that_regions_kept_of_keys_are_cleared_away(later_world):
+    with zipfile.ZipFile(STORED / "release-f9e2a47.zip") as archive:
+        stored = json.loads(archive.read("records.json"))
+        later_world.run_for(json.loads(archive.read("facts.json"))["now"] + 10)
+        fleet = open_fleet(later_world, archive, from_backup=False)
+
+    def has_keys(records):
+        return any(key.startswith("b'launch_key") for key in records)
+
+    now = {group: records_in(fleet.leader(group).program.homes.replica.view) for group in stored}
+    assert any(has_keys(stored[region]) for region in fleet.regions)
+    assert [group for group in now if has_keys(now[group])] == [SITE]

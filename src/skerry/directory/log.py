@@ -56,7 +56,9 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @classmethod
     def at(cls, reader: Reader, origin: int) -> "Cursor":
         held, floor = position(reader, origin), trimmed_to(reader, origin)
-        return cls(origin, held.sequence, held.sequence - held.settled, floor * (floor > held.settled))
+        return cls(
+            origin, held.sequence, held.sequence - held.settled, floor * (floor > held.settled)
+        )
 
     @property
     def settled(self) -> int:
