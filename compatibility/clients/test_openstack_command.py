@@ -87,18 +87,19 @@ def test_other_commands(openstack, who, line, expected):
     assert expected in openstack(line, f"{who}@site-001")
 
 
-def test_a_list_is_the_same_with_a_limit(lab, openstack):
+def test_every_list_takes_a_limit(lab, openstack):
     admin = partial(openstack, cloud="admin@site-001")
     compute = lab.connect("admin", "site-001").compute
     for name in ("paged-1", "paged-2", "paged-3"):
         compute.create_keypair(name=name)
         compute.create_server_group(name=name, policy="affinity")
     admin(f"{CREATE} --min 3 --max 3 paged")
-    for kind in ("server", "server group", "keypair", "flavor", "image", "project", "user"):
-        whole, paged = (
-            admin(f"{kind} list {limit} -f value -c Name") for limit in ("", "--limit 1")
-        )
-        assert paged == whole and whole.count("\n") > 1, kind
+    # The client takes a limit as the most that it shows of these, and as a page's size for others.
+    capped = ("server", "flavor", "image")
+    for kind in (*capped, "server group", "keypair", "project", "user"):
+        whole = admin(f"{kind} list -f value -c Name").splitlines()
+        paged = admin(f"{kind} list -f value -c Name --limit 1").splitlines()
+        assert len(whole) > 1 and (len(paged) == 1 if kind in capped else paged == whole), kind
     assert admin("server group list --limit 1 --offset 1 -f value -c Name") == "paged-2\npaged-1\n"
     assert admin("server list --long -f json")[0]["Host Status"] == "UP"
 

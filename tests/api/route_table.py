@@ -142,8 +142,12 @@ CASES = [
     _compute("reader", 200, "GET", "/images/detail", microversion="2.35"),
     _compute("reader", 200, "GET", "/images/{own_image}", microversion="2.35", stranger=404),
     *(
-        _compute("reader", 200, "GET", path, microversion="2.38", stranger=404)
-        for path in ("/images/{own_image}/metadata", "/images/{own_image}/metadata/key")
+        _compute("reader", status, method, "/images/{own_image}/metadata" + item,
+                 microversion="2.38", stranger=404)
+        for status, method, item in (
+            (200, "GET", ""), (501, "POST", ""), (501, "PUT", ""),
+            (200, "GET", "/key"), (501, "PUT", "/key"), (501, "DELETE", "/key"),
+        )
     ),
     _compute("reader", 200, "GET", "/flavors"),
     _compute("reader", 200, "GET", "/flavors/detail"),
@@ -216,6 +220,7 @@ CASES = [
     Case("reader", 200, "GET", NETWORK + "/subnets/{subnet}"),
     Case("reader", 200, "GET", NETWORK + "/ports/{port}", stranger=404),
     Case("reader", 200, "GET", NETWORK + "/security-groups/{security_group}", stranger=404),
+    Case("reader", 501, "DELETE", NETWORK + "/security-groups/{security_group}", admin=204),
     Case("reader", 200, "GET", NETWORK + "/security-group-rules/{rule}", stranger=404),
     *(
         Case("reader", 404, "GET", f"{NETWORK}/{empty}/any")
@@ -230,6 +235,7 @@ CASES = [
         for status, method, item in (
             (200, "GET", ""), (501, "POST", ""), (501, "PUT", "/any"), (501, "DELETE", "/any"),
         )
+        if (method, collection) != ("DELETE", "security-groups")
     ),
     Case("anyone", 300, "GET", "/identity"),
     Case("anyone", 200, "GET", IDENTITY),

@@ -36,7 +36,8 @@ def test_host_status_follows_the_host_in_every_reply(fleet):
         return {row["host_status"] for row in rows}
 
     assert statuses() == {"UP"}
-    assert admin.act(server_id, "rebuild", {"imageRef": IMAGE_ID}).server["host_status"] == "UP"
+    rebuilding = admin.act(server_id, "rebuild", {"imageRef": IMAGE_ID}).server
+    assert rebuilding["host_status"] == "UP" and ATTR + "user_data" not in rebuilding
     fleet.tenant.wait_for(server_id, "ACTIVE")
     fleet.agent("site-002").kill()
     fleet.world.run_for(30)

@@ -253,6 +253,7 @@ async def _refusal(call: Call, name: str) -> Exception:
 
 async def _rebuilding(call: Call, server: Server) -> Response:
     view, row = view_for(call), await after_change(call, server)
+    row.admin_user_data = UNSET  # As in Nova, where this reply has `user_data` instead.
     if call.version >= 54:
         row.key_name = server.key_name
     if call.version >= 57:

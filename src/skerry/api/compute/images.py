@@ -8,7 +8,7 @@ from urllib.parse import quote
 from msgspec import UNSET, field
 
 from skerry.api.compute.calls import Call, ComputeRoutes
-from skerry.api.compute.fields import Count, Text, query, show_time, time_window_ms
+from skerry.api.compute.fields import Count, Text, query, show_time, time_window_ms, unsupported
 from skerry.api.compute.paging import Paged, page_of
 from skerry.api.image.listing import Descending
 from skerry.api.messages import Response, json_response
@@ -35,7 +35,10 @@ def add_routes(routes: ComputeRoutes) -> None:
     routes.add("GET", "/images/{image}", show, Access.READER, until=LAST_VERSION)
     metadata = "/images/{image}/metadata"
     routes.add("GET", metadata, list_metadata, Access.READER, until=LAST_WITH_METADATA)
-    routes.add("GET", metadata + "/{key}", show_item, Access.READER, until=LAST_WITH_METADATA)
+    item = metadata + "/{key}"
+    routes.add("GET", item, show_item, Access.READER, until=LAST_WITH_METADATA)
+    for method, path in (("POST", metadata), ("PUT", metadata), ("PUT", item), ("DELETE", item)):
+        routes.add(method, path, refuse_change, Access.READER, until=LAST_WITH_METADATA)
 
 
 async def list_brief(call: Call) -> Response:
@@ -59,6 +62,11 @@ async def show_item(call: Call) -> Response:
     if key not in properties:
         raise NotFound(f"The image has no metadata item {key[:255]!r}.")
     return json_response({"meta": {key: properties[key]}})
+
+
+async def refuse_change(call: Call) -> Response:
+    await _fetch(call)
+    raise unsupported("changing an image through Nova; use the image API")
 
 
 async def _fetch(call: Call) -> Image:

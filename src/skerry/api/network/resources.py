@@ -57,7 +57,8 @@ def add_routes(routes: Routes, services: Services) -> None:
         routes.add("GET", path + "/{id}", show_one, Access.READER)
         routes.add("POST", path, _refuse_change, Access.READER)
         routes.add("PUT", path + "/{id}", _refuse_change, Access.READER)
-        routes.add("DELETE", path + "/{id}", _refuse_change, Access.READER)
+        delete = partial(_delete_group, services) if kind == "security_group" else _refuse_change
+        routes.add("DELETE", path + "/{id}", delete, Access.READER)
 
 
 async def _list_versions(request: Request) -> Response:
@@ -79,6 +80,17 @@ async def _refuse_change(request: Request) -> Response:
         501,
         "Skerry has one fixed network a site, so its network API is read-only. Nothing was done.",
     )
+
+
+async def _delete_group(services: Services, request: Request) -> Response:
+    """In Neutron an admin may delete a default group, and its next use makes it again.
+
+    Tools do that as they remove a project. Nobody can change this one, so it comes back the same.
+    """
+    if not request.caller.is_admin:
+        return await _refuse_change(request)
+    await _show(services, "security_group", _security_groups, request)
+    return Response(204)
 
 
 async def _list(services: Services, kind: str, source: _Source, request: Request) -> Response:
