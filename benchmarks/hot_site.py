@@ -5,8 +5,10 @@
     python benchmarks/hot_site.py --skerry ../old/.venv/bin/skerry --rates 300 400 600
 
 A rate is launches a second. With each launch come its delete, nine status reads, and one detailed
-page of 100 of a tenant's servers from the whole fleet. The load is open loop, and a call is timed
-from when it was due. A call that is refused or lost is not sent again, and counts as endless.
+page of 100 of a tenant's servers from the whole fleet. Half of the tenants send idempotency keys,
+one page in twenty is a poll for changes, all calls accept gzip, and each of 400 hosts has its own
+agent. The load is open loop, and a call is timed from when it was due. A call that is refused or
+lost is not sent again, and counts as endless.
 Every answer is checked against its tenant's books, and at the end so is every server.
 
 The site holds a rate if its launches' p99 is under 50 ms and it serves 99% of all calls. The kills
@@ -23,6 +25,8 @@ import subprocess
 import sys
 import tempfile
 import time
+import uuid
+import zlib
 from contextlib import suppress
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -40,17 +44,18 @@ from skerry.lab.bench.shares import Shares
 from skerry.lab.bench.usage import cpu_seconds_of
 from skerry.node.process import allow_many_files
 
-SHAPE = ["--sites=6", "--regions=2", "--loss=1", "--host-size=4096,16777216,81920"]
+SHAPE = ["--sites=6", "--regions=2", "--loss=1", "--hosts=400", "--host-size=512,2097152,10240"]
 # The third site of a region has no listing index of its own, so its pages cross the WAN.
 HOT, OTHERS = 2, (0, 1, 3, 4, 5)
 TENANTS, BASE_HERE, BASE_ELSEWHERE = 96, 50, 10
 FLAVORS = {1: 35, 2: 35, 4: 18, 8: 9, 16: 3}
 READS_A_LAUNCH, PAGE = 9, f"{SERVERS}/detail?limit=100"
+POLL_SHARE, POLL_BACK_S = 0.05, 3
 MEAN_LIFE_S, LONGEST_LIFE_S = 1.0, 4.0
 CONNECTIONS, MOST_WAITING = 192, 1500
 WARMUP_S, KILL_S, KILL_AFTER_S = 8.0, 12.0, 3.0
 TARGET_MS, ENDLESS_MS = 50.0, 1e6
-KINDS = ("launch", "delete", "status", "page")
+KINDS = ("launch", "delete", "status", "page", "poll")
 now = time.monotonic
 
 
@@ -79,11 +84,14 @@ class Vm(msgspec.Struct, gc=False):
     id: str
     made_at: float
     is_here: bool = True
+    asked_at: float = -math.inf
     doomed_at: float = math.inf
     deleted_at: float = math.inf
     active_at: float = math.inf
 
     def fault_in(self, row, began):
+        if row.status == "DELETED" and self.doomed_at < math.inf:
+            return None
         if row.status not in ("BUILD", "ACTIVE"):
             return f"is {row.status}"
         if self.deleted_at < began and row.task != "deleting":
@@ -94,16 +102,17 @@ class Vm(msgspec.Struct, gc=False):
 
 
 class Tenant:
-    def __init__(self, project_id, token):
-        self.id, self.token = project_id, token
+    def __init__(self, project_id, token, has_keys):
+        self.id, self.token, self.has_keys = project_id, token, has_keys
         self.living, self.base, self.recent, self.unknown_launches = {}, [], [], 0
 
 
 class Sender:
     """One process's tenants. They follow Zipf's law, and no other process calls for them."""
 
-    def __init__(self, directory, access, number, count):
+    def __init__(self, directory, access, number, count, accepts):
         self.directory, self.access, self.count = directory, access, count
+        self.accepts = f"Accept-Encoding: {accepts}\r\n"
         self.numbers, self.random = range(number, TENANTS, count), Random()
         weights = [1 / rank for rank in range(1, len(self.numbers) + 1)]
         self.weights = [weight / sum(weights) for weight in weights]
@@ -114,7 +123,8 @@ class Sender:
         self.fleet, self.tenants = Fleet(self.directory, max_connections=CONNECTIONS), []
         self.endpoints = self.fleet.endpoints[HOT]
         for number, weight in zip(self.numbers, self.weights, strict=True):
-            tenant = Tenant(*await accounts.open_project(self.fleet, self.access, HOT, number))
+            project = await accounts.open_project(self.fleet, self.access, HOT, number)
+            tenant = Tenant(*project, has_keys=(number + number // self.count) % 2)
             mean = BASE_HERE + BASE_ELSEWHERE * len(OTHERS)
             mean += round(highest_rate / self.count * weight * MEAN_LIFE_S)
             await accounts.set_quota(self.fleet, self.access, HOT, tenant.id, 3 * mean, 12 * mean)
@@ -181,18 +191,24 @@ class Sender:
             self.figures.add(kind, (now() - due) * 1000 if is_served else ENDLESS_MS)
             self.figures.counts[kind if is_served else f"{kind} {status}"] += 1
 
-    async def call(self, kind, due, tenant, method, path, body, served):
+    async def call(self, kind, due, tenant, method, path, body, served, extra=""):
         """As behind a balancer, a call passes over a node that refuses connections."""
         first = self.random.randrange(len(self.endpoints))
         for step in range(len(self.endpoints)):
             endpoint = self.endpoints[first - step]
             if step == len(self.endpoints) - 1 or self.down_until.get(endpoint, 0) < now():
-                answer = await endpoint.call(method, path, tenant.token, body)
+                answer = await endpoint.call(method, path, tenant.token, body, self.accepts + extra)
                 if answer.status != NOT_SENT:
                     break
                 self.down_until[endpoint] = now() + 0.5
         status = {BROKEN: "broken", NOT_SENT: "not sent"}.get(answer.status, answer.status)
         self.note(kind, due, status in served, status)
+        if self.counted_from <= due < self.ends_at:
+            self.figures.counts["bytes"] += len(answer.body)
+            if status == 429:
+                self.figures.add("429", (now() - due) * 1000)
+        if answer.headers.get(b"content-encoding") == b"gzip":
+            answer = answer._replace(body=zlib.decompress(answer.body, 31))
         if status in (429, 503, 504):
             self.figures.error_examples[f"{kind} {status}"] = str(answer)
         elif status not in (*served, "broken", "not sent"):
@@ -205,10 +221,11 @@ class Sender:
     async def launch(self, tenant, due):
         (cores,) = self.random.choices(list(FLAVORS), FLAVORS.values())
         body = self.order(HOT, cores)
-        answer = await self.call("launch", due, tenant, "POST", SERVERS, body, (202,))
+        key = f"Idempotency-Key: {uuid.uuid4()}\r\n" if tenant.has_keys else ""
+        answer = await self.call("launch", due, tenant, "POST", SERVERS, body, (202,), key)
         tenant.unknown_launches += answer.status in (BROKEN, 504)
         if answer.status == 202:
-            vm = Vm(answer.json()["server"]["id"], now())
+            vm = Vm(answer.json()["server"]["id"], now(), asked_at=due)
             if tenant.living.setdefault(vm.id, vm) is not vm:
                 self.figures.wrong(f"{vm.id} was launched twice")
             tenant.recent[self.random.randrange(len(tenant.recent))] = vm
@@ -241,8 +258,15 @@ class Sender:
                 vm.active_at = min(vm.active_at, now())
 
     async def page(self, tenant, due):
-        began = now()
-        answer = await self.call("page", due, tenant, "GET", PAGE, None, (200,))
+        began, kind, path, changed_after = now(), "page", PAGE, -math.inf
+        if self.random.random() < POLL_SHARE:
+            since = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - POLL_BACK_S))
+            kind, path, changed_after = (
+                "poll",
+                f"{PAGE}&changes-since={since}",
+                began - POLL_BACK_S / 2,
+            )
+        answer = await self.call(kind, due, tenant, "GET", path, None, (200,))
         if answer.status != 200:
             return
         page = decode_page(answer.body)
@@ -259,7 +283,7 @@ class Sender:
         self.figures.add("age", age_s * 1000)
         for vm in tenant.living.values():
             is_due = vm.made_at < began - (0 if vm.is_here else age_s) and vm.doomed_at == math.inf
-            if is_due and vm.id >= oldest and vm.id not in rows:
+            if is_due and vm.id >= oldest and vm.id not in rows and vm.asked_at > changed_after:
                 self.figures.wrong(f"{vm.id} is not listed")
         for vm in tenant.recent:
             if (row := rows.get(vm.id)) and (fault := vm.fault_in(row, began)):
@@ -282,7 +306,7 @@ class Sender:
 class Trial:
     def __init__(self, given, directory):
         self.given, self.directory = given, directory
-        self.results, self.wrong = [], []
+        self.results, self.wrong, self.agents = [], [], []
 
     def lab(self, *command):
         skerry = [self.given.skerry] if self.given.skerry else [sys.executable, "-m", "skerry"]
@@ -302,6 +326,20 @@ class Trial:
             for thread in psutil.Process(node["pid"]).threads():
                 os.sched_setaffinity(thread.id, own)
 
+    def give_each_host_an_agent(self):
+        name, parts = self.site()["agent"]["name"], self.given.agents
+        self.lab("kill", name)
+        python = (
+            Path(self.given.skerry).with_name("python") if self.given.skerry else sys.executable
+        )
+        command = [python, Path(__file__).with_name("host_agents.py")]
+        command.append(self.directory / "machines" / name / "skerry.toml")
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        for part in range(parts):
+            self.agents.append(subprocess.Popen([*command, str(part), str(parts)], **pipes))
+        if not all(agents.stdout.readline() for agents in self.agents):
+            sys.exit("The hosts' agents did not attach.")
+
     def run(self):
         given, self.cores = self.given, sorted(os.sched_getaffinity(0))
         # Everything else keeps off the site's cores, if the machine has enough.
@@ -311,8 +349,11 @@ class Trial:
             self.cores *= 3
         self.lab("up", *SHAPE, f"--seed={given.seed}")
         self.pin()
+        if given.agents:
+            self.give_each_host_an_agent()
         access = uvloop.run(accounts.prepare(Fleet(self.directory)))
-        senders = [Sender(self.directory, access, n, given.senders) for n in range(given.senders)]
+        count = given.senders
+        senders = [Sender(self.directory, access, n, count, given.accept) for n in range(count)]
         self.shares = Shares(senders)
         self.shares.do("prepare", lambda _: None, max(given.rates) * (1 + given.overload))
         print(f"{'':15} served/s: launch  status   page   p99 ms: launch status   page  cores")
@@ -362,7 +403,11 @@ class Trial:
             figures.merge(part)
             acks += [at for at in acked if start < at < start + seconds]
         (began, before), (ended, after) = readings
+        pids = [node["pid"] for node in self.site()["nodes"]]
+        workers = [len(psutil.Process(pid).children()) if pid else 0 for pid in pids]
         tails = {kind: figures.percentile_ms(kind, 99) for kind in (*KINDS, "age")}
+        if any(kind.endswith("429") for kind in figures.counts):
+            tails["429"] = figures.percentile_ms("429", 99)
         served = sum(figures.counts[kind] for kind in KINDS) / (
             rate * seconds * (3 + READS_A_LAUNCH)
         )
@@ -375,7 +420,9 @@ class Trial:
             "p99_ms": tails,
             "longest_gap_s": max(b - a for a, b in pairwise(sorted(acks))),
             "cores": {who: (after[who] - before.get(who, 0)) / (ended - began) for who in after},
+            "kb_a_launch": figures.counts.pop("bytes", 0) / max(figures.counts["launch"], 1) / 1000,
             "counts": dict(figures.counts),
+            "workers": workers,
             "refusals": figures.error_examples,
         }
         self.results.append(result)
@@ -387,7 +434,8 @@ class Trial:
         """A node's figure includes its workers', and `replica` is the node's own process."""
         site, used = self.site(), {"load": sum(map(cpu_seconds_of, self.shares.pids))}
         with suppress(psutil.Error):
-            used["agent"] = cpu_seconds_of(site["agent"]["pid"])
+            pids = [agents.pid for agents in self.agents] or [site["agent"]["pid"]]
+            used["agents"] = sum(map(cpu_seconds_of, pids))
         for number, node in enumerate(site["nodes"], start=1):
             with suppress(psutil.Error):
                 if pid := node["pid"]:
@@ -407,6 +455,12 @@ def show(result, seconds):
     parts = [f"{who} {share:.2f}" for who, share in cores.items() if not who.startswith("node")]
     medians = " ".join(f"{result['p50_ms'][kind]:.1f}" for kind in timed)
     print(f"    p50 {medians}; longest gap {result['longest_gap_s']:.2f} s; {', '.join(parts)}")
+    each_ms = 1000 * site * seconds / max(counts.get("launch", 0), 1)
+    others = "".join(
+        f"; {k} p99 {ms:.0f}" for k in ("poll", "429") if (ms := result["p99_ms"].get(k))
+    )
+    cost = f"{each_ms:.2f} ms, {result['kb_a_launch']:.0f} kB"
+    print(f"    a launch: {cost}; workers {result['workers']}{others}")
     if unserved := [f"{kind}: {n}" for kind, n in sorted(counts.items()) if kind not in KINDS]:
         print(f"    {', '.join(unserved)}")
     sys.stdout.flush()
@@ -419,6 +473,9 @@ def main(given):
         try:
             trial.run()
         finally:
+            for agents in trial.agents:
+                agents.kill()
+                agents.wait()
             trial.lab("down")
     if given.json:
         given.json.write_text(json.dumps(trial.results))
@@ -433,6 +490,8 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=60, help="at each rate")
     parser.add_argument("--cores", type=int, default=8, help="for each of the site's three nodes")
     parser.add_argument("--senders", type=int, default=6, help="processes that send the load")
+    parser.add_argument("--agents", type=int, default=3, help="processes; 0 is one agent for all")
+    parser.add_argument("--accept", choices=["gzip", "identity"], default="gzip")
     parser.add_argument("--kills", action="store_true", help="of the leader, then of a worker")
     parser.add_argument("--overload", action="store_true")
     parser.add_argument("--seed", type=int, default=1, help="of the geography")
