@@ -3,7 +3,7 @@
 import asyncio
 
 from skerry.directory import Caller
-from skerry.listing import ListQuery, merge, rows
+from skerry.listing import ListQuery
 from skerry.listing.protocol import SITE_PAGE, Codec, PageRequest
 from skerry.listing.search import NO_SITE
 from skerry.mapper.ages import AgedPage, Freshness
@@ -20,9 +20,7 @@ async def page(rpc: Rpc, sites: list[str], caller: Caller, query: ListQuery) -> 
         *(rpc.call(f"{site}/node-1", SITE_PAGE, request, TIMEOUT_S) for site in sites)
     )
     codec = Codec()
-    batches = [
-        merge.SortedServers(rows.split_bodies(codec.expand(r.servers)), r.is_all) for r in replies
-    ]
-    everything = [server for batch in batches for server in batch.servers]
-    servers, next_marker = merge.cut_page(everything, batches, query)
+    pages = [(codec.unpack_servers(reply.servers), reply.is_all) for reply in replies]
+    ends = [query.position(servers[-1]) for servers, is_all in pages if servers and not is_all]
+    servers, next_marker = query.cut([server for servers, _ in pages for server in servers], ends)
     return AgedPage(servers, Freshness(), next_marker)

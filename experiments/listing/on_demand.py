@@ -13,8 +13,9 @@ import msgspec
 from skerry.listing import RegionListing, rows
 from skerry.listing.clocks import PeerClock
 from skerry.listing.collection import Collection
-from skerry.listing.index import EVERY_PROJECT, SiteCopy
 from skerry.listing.protocol import PAGE
+from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.site_copy import SiteCopy
 from skerry.net.rpc import Method, any_node
 
 Changes = list[tuple[int, float, tuple[bytes, ...], list[bytes]]]
@@ -51,7 +52,7 @@ class DemandListing(RegionListing):
         self._clocks: dict[str, PeerClock] = {}
         self._changed: dict[bytes, tuple[bytes, bytes | None]] = {}
         self._own = set(self.collection.own)
-        self.index.watch(EVERY_PROJECT, self._note)
+        self.index.shelves.watch(EVERY_PROJECT, self._note)
         rpc.serve(PAGE, self._serve_followed_page, any_node)
         rpc.serve(FOLLOW, self._serve_follow, any_node)
         rpc.receive(CHANGES, lambda peer, packed: self._take(peer.name, packed), any_node)

@@ -11,9 +11,10 @@ import psutil
 from experiments.listing.load import Load
 from skerry.listing import ListQuery, rows
 from skerry.listing.access import check_query
-from skerry.listing.index import Index, SiteCopy, Update
+from skerry.listing.index import Index
 from skerry.listing.protocol import Codec
-from skerry.listing.search import Searcher
+from skerry.listing.search import Searcher, Sought
+from skerry.listing.site_copy import SiteCopy, Update
 from skerry.mapper import replace
 from skerry.runtime import real_runtime
 
@@ -54,8 +55,7 @@ async def main() -> None:
     async def page(query: ListQuery) -> tuple[float, int, int]:
         began = time.thread_time()
         after = query.position_at(query.marker) if query.marker else None
-        search = await searcher.prepare(query, check_query(query))
-        found = await search.run(after, query.limit)
+        found = await searcher.find(Sought(query, check_query(query), after, query.limit))
         size = len(codec.compress(rows.join_bodies(found.rows)))
         return (time.thread_time() - began) * 1000, len(found.rows), size
 

@@ -5,7 +5,7 @@ import math
 import random
 from collections import Counter, deque
 from collections.abc import Iterator
-from itertools import takewhile
+from itertools import count, takewhile
 from types import SimpleNamespace
 
 from sortedcontainers import SortedDict
@@ -14,7 +14,9 @@ from simulation.world import World
 from simulation.world.network import End
 from skerry.directory import Caller
 from skerry.lab.wan.tcp import SEGMENT_BYTES, Flow
+from skerry.listing import deletions
 from skerry.mapper import encode_record, replace
+from skerry.models.deletions import Deletion
 from skerry.models.servers import Server
 from skerry.store.interface import Change
 
@@ -30,7 +32,8 @@ class OneReplicaStore:
 
     def __init__(self) -> None:
         self.replica = self.view = self
-        self.revision, self.synced_from = 0, -math.inf
+        self.revision, self.restored_at, self.synced_from = 0, 0, -math.inf
+        self._deletions = count()
         self._rows = SortedDict()
         self._feed: deque[Change] = deque(maxlen=FEED_CHANGES)
 
@@ -40,7 +43,21 @@ class OneReplicaStore:
         before, after = self._rows.pop(key, None), None
         if not is_removal:
             after = self._rows[key] = encode_record(replace(server, revision=self.revision))
+        else:
+            self._record_deletion(server)
         self._feed.append(Change(self.revision, key, before, after))
+
+    def _record_deletion(self, server: Server) -> None:
+        at_ms, number = server.updated_at, next(self._deletions)
+        remains = encode_record(deletions.remains(server, 0, at_ms))
+        deletion = Deletion(
+            revision=self.revision,
+            number=number,
+            at_ms=at_ms,
+            project_id=server.project_id,
+            server=remains,
+        )
+        self._rows[Deletion.schema.key_of(deletion)] = encode_record(deletion)
 
     def scan(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[tuple]:
         keys = self._rows.irange(start, end, (True, False), reverse)
@@ -50,9 +67,6 @@ class OneReplicaStore:
         if self._feed and after < self._feed[0].revision - 1:
             return None
         return list(takewhile(lambda change: change.revision > after, reversed(self._feed)))[::-1]
-
-    def serve_write(self, *_procedure) -> None:
-        """Nothing here polls for changes, which alone would write."""
 
     async def sync(self, _timeout_s: float) -> None:
         await asyncio.sleep(READ_INDEX_S)

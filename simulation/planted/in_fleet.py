@@ -99,17 +99,17 @@ async def answer_404_when_the_home_is_silent(show, *arguments):
         raise NotFound(error.message) from None
 
 
-@plant("listing.merge.CurrentAges.__init__", "ages are true")
-def understate_an_age(date, current_ages, ages, asked_at, now):
+@plant("listing.region._date", "ages are true")
+def understate_an_age(date, *arguments):
+    ages = date(*arguments)
     halved = {site: age_ms // 2 for site, age_ms in ages.by_site.items()}
-    date(current_ages, replace(ages, by_site=halved, others=ages.others // 2), asked_at, now)
+    return replace(ages, by_site=halved, others=ages.others // 2)
 
 
-@plant(
-    "listing.merge.CurrentAges.freshness", "ages are true", "a listing names its unavailable sites"
-)
-def leave_an_unavailable_site_unnamed(freshness, *arguments):
-    return replace(freshness(*arguments), unavailable_sites=())
+@plant("listing.sources.merge", "ages are true", "a listing names its unavailable sites")
+def leave_an_unavailable_site_unnamed(merge, *arguments):
+    page = merge(*arguments)
+    return replace(page, freshness=replace(page.freshness, unavailable_sites=()))
 
 
 @plant("listing.site.SiteListing.note_write", "a client sees what it just did")

@@ -8,14 +8,14 @@ BUGS = Bugs("fleet")
 plant = BUGS.plant
 
 
-@plant("listing.site._why_refused", "absence is never a guess")
-def report_nothing_found_at_a_site_that_kept_no_rows(why_refused, page, query, filters):
-    return why_refused(replace(page, is_blind=False), query, filters)
+@plant("listing.sources.merge", "absence is never a guess")
+def report_nothing_found_at_a_site_that_kept_no_rows(merge, *arguments):
+    return replace(merge(*arguments), is_blind=False)
 
 
-@plant("listing.site._why_refused", "a poller misses nothing")
-def answer_a_poll_without_a_cut_site(why_refused, page, query, filters):
-    return None if query.is_by_change else why_refused(page, query, filters)
+@plant("listing.polls.News.__missing__", "a poller misses nothing")
+def go_by_stamps_alone(_floor_at, _news, _site):
+    return b"\xff" * 8
 
 
 @plant("listing.deletions.record", "a poller misses nothing")

@@ -1,5 +1,8 @@
 """Clients that act on what a listing leaves out: a script that seeks a name, and a poller."""
 
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+
 from simulation.checks import Violation
 from simulation.checks.answers import AGE_BOUND_MS
 from simulation.checks.records import Records
@@ -10,11 +13,21 @@ LANDMARK = "landmark"
 BOUND_S = AGE_BOUND_MS / 1000
 
 
+@dataclass
+class _Chain:
+    """One client's polls, each from a bound before its last whole one, at any endpoint."""
+
+    client: Client
+    began_at: float
+    since: float
+    seen: dict[str, str] = field(default_factory=dict)
+
+
 class Seekers:
     """Made before the first fault, when it boots two servers that every index then has."""
 
     def __init__(self, load: Load, records: Records, polled: list[Client]) -> None:
-        self._load, self._records, self._polled = load, records, polled
+        self._load, self._records = load, records
         self.owner = load.fleet.new_tenant("settler")
         limits = {"instances": 2, "cores": 2}
         records.limits.sent(self.owner.project_id, limits)
@@ -26,7 +39,8 @@ class Seekers:
             for site, name in ((self._home, LANDMARK), (outpost, "outpost"))
         )
         load.world.run_for(BOUND_S)
-        self.habits = {self._seek: (1, 2), self._poll: (1, 2)}
+        self._chains = [_Chain(client, load.world.now, load.world.now) for client in polled]
+        self.habits = {self._seek: (1, 2), self._poll: (2, 4)}
 
     def _seek(self) -> None:
         load, client = self._load, self._load.somewhere(self.owner)
@@ -44,29 +58,40 @@ class Seekers:
         load.follow(f"seek {query}", client, pending, (200,), judge, is_local)
 
     def _poll(self) -> None:
-        """From before any wall clock's jump, so that every server there has been is due."""
-        load = self._load
-        client = load.somewhere(load.chance.choice(self._polled))
+        load, chain = self._load, self._load.chance.choice(self._chains)
+        client = load.somewhere(chain.client)
+        node = load.fleet.endpoint(client.endpoint)
+        if node.program is None:
+            return
+        skew_s, since = node.wall_skew_s, chain.since
+        wall = node.runtime.clock.wall() - (load.world.now - since) - BOUND_S
 
         def judge(began: float, reply: Reply) -> None:
-            if reply.status == 200 and "servers_links" not in reply.json:
+            if chain.since != since or node.wall_skew_s != skew_s:
+                return
+            if reply.status == 400:
+                chain.began_at, chain.since, chain.seen = load.world.now, load.world.now, {}
+            elif reply.status == 200 and "servers_links" not in reply.json:
                 load.tally["polls"] += 1
-                shown = {row["id"]: row["status"] for row in reply.json["servers"]}
-                self._check_poll(client.project_id, began, shown)
+                chain.since = began
+                chain.seen |= {row["id"]: row["status"] for row in reply.json["servers"]}
+                self._check_poll(chain, reply.json["freshness"]["unavailable_sites"])
 
-        query = "changes-since=2000-01-01T00:00:00Z"
+        query = f"freshness=true&changes-since={datetime.fromtimestamp(wall, UTC):%FT%TZ}"
         pending = client.begin("GET", f"{COMPUTE}/servers/detail?{query}")
         load.follow(f"poll {query}", client, pending, (200, 400), judge)
 
-    def _check_poll(self, project_id: str, began: float, shown: dict[str, str]) -> None:
+    def _check_poll(self, chain: _Chain, unavailable_sites: list[str]) -> None:
         for server_id, versions in self._records.servers.items():
-            ever, lately = list(filter(None, versions.since(0))), versions.since(began)
-            is_rewound = server_id in self._records.rewound_at
-            if not ever or ever[0].project_id != project_id or is_rewound:
+            ever = list(filter(None, versions.since(0)))
+            if not ever or ever[0].project_id != chain.client.project_id:
                 continue
+            if server_id in self._records.rewound_at or ever[0].site in unavailable_sites:
+                continue
+            lately = versions.since(chain.since - BOUND_S)
             true: set[str | None] = {server.status if server else "DELETED" for server in lately}
-            if lately[0] is None and len(lately) > 1:
-                true.add(None)  # It was launched while the poll was under way.
-            if shown.get(server_id) not in true:
-                evidence = f"{server_id} is shown as {shown.get(server_id)}, and was {true}"
+            if len(lately) >= len(versions.since(chain.began_at)):
+                true.add(None)  # It has not changed since the chain began, or only of late.
+            if chain.seen.get(server_id) not in true:
+                evidence = f"{server_id} is known as {chain.seen.get(server_id)}, and was {true}"
                 raise Violation("a poller misses nothing", evidence)

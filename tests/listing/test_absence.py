@@ -104,6 +104,8 @@ def test_a_site_that_has_yet_to_enrol_holds_up_no_search_and_no_poll(fleet):
         node.call(node.program.homes.topology.put, planned)
     tenant = fleet.tenant.at("site-001")
     assert found(tenant.list("name=shop")) == found(tenant.list("changes-since=2000-01-01")) == {}
+    for query in ("", "availability_zone=site-005", "changes-since=2000-01-01"):
+        assert tenant.list(f"complete=true&{query}").headers["skerry-unavailable-sites"] == "0"
 
 
 def restart_a_node(fleet, _monkeypatch):
@@ -140,6 +142,34 @@ def test_a_node_that_lost_track_serves_its_own_servers_and_denies_no_other(
     tenant.list("name=web").expect(503)
     # A search changes the answer to no later call.
     tenant.launch(name="web").expect(202)
+
+
+@pytest.mark.parametrize("limit", [1, 2, 3])
+def test_no_page_of_a_search_is_a_guess_whatever_its_limit(fleet, limit):
+    fleet.tenant.at("site-001").boot(site="site-001", name="web")
+    names = ["db", "db-2", "db-3", "web-2", "web-3"]
+    newest = [open_till(fleet, name) for name in names][-1]
+    restart_a_node(fleet, None)
+    tenant = fleet.tenant.at(NODES[0])
+    for marker in ("", f"&marker={newest}"):
+        tenant.list(f"name=web&limit={limit}{marker}").expect(503)
+        assert list(found(tenant.list(f"name=db&limit={limit}{marker}"))) == names[2::-1][:limit]
+
+
+def test_rows_that_were_saved_during_a_cut_settle_a_search_after_every_index_reboots(fleet):
+    open_till(fleet)
+    cut(fleet)
+    fleet.world.run_for(5)
+    for _ in range(2):
+        reboot_every_index_node(fleet)
+        assert found(fleet.tenant.at("site-002").list("name=scales")) == {}
+    fleet.heal()
+    fleet.world.run_for(10)
+    open_till(fleet, "scales")
+    fleet.world.run_for(1)
+    fleet.cut(CUT)
+    reboot_every_index_node(fleet)
+    fleet.tenant.at("site-002").list("name=scales").expect(503)
 
 
 def test_a_busy_project_does_not_make_a_quiet_ones_rows_doubtful(fleet, monkeypatch):

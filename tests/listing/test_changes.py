@@ -5,9 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.listing import changes, deletions
+from skerry.listing import deletions, rows, search
 from skerry.mapper import replace
 from tests.compute.test_restore import back_up, restore
+from tests.listing.test_faults import reboot_every_index_node
 
 BOUND_S = 5
 
@@ -19,18 +20,20 @@ def fleet(make_fleet):
 
 class Poller:
     def __init__(self, fleet, client, query=""):
-        self._client, self._query = client, query
+        self.client, self._query, self._world = client, query, fleet.world
         self._clock = fleet.endpoint(client.endpoint).runtime.clock
-        self._since, self.seen = self._clock.wall(), {}
+        self._since, self.seen, self.latest = self._clock.wall(), {}, {}
 
-    def poll(self):
-        began = self._clock.wall()
+    def poll(self, after_s=2):
+        """By default it first gives the latest changes time to reach the index."""
+        self._world.run_for(after_s)
+        began, self.latest = self._clock.wall(), {}
         since = datetime.fromtimestamp(self._since - BOUND_S, UTC)
         query = f"changes-since={since:%Y-%m-%dT%H:%M:%SZ}&{self._query}"
-        while (reply := self._client.list(query)).status == 200:
-            self.seen |= {row["id"]: row["status"] for row in reply.json["servers"]}
+        while (reply := self.client.list(query)).status == 200:
+            self.latest |= {row["id"]: row["status"] for row in reply.json["servers"]}
             if "servers_links" not in reply.json:
-                self._since = began
+                self._since, self.seen = began, self.seen | self.latest
                 break
             query = reply.json["servers_links"][0]["href"].partition("?")[2]
         return reply
@@ -46,6 +49,7 @@ def come_and_go(tenant, site):
 def test_a_deleted_server_is_listed_by_time_of_change_and_in_no_other_way(fleet):
     tenant, stranger = fleet.tenant.at("site-001"), fleet.new_tenant("stranger").at("site-001")
     here, there = come_and_go(tenant, "site-001"), come_and_go(tenant, "site-002")
+    fleet.world.run_for(2)
 
     def listed(client, query):
         return {row["id"]: row["status"] for row in client.list(query).expect(200).json["servers"]}
@@ -61,25 +65,137 @@ def test_a_deleted_server_is_listed_by_time_of_change_and_in_no_other_way(fleet)
     tenant.show(there).expect(404)
 
 
-@pytest.mark.parametrize("polled_site", ["site-001", "site-003"])
-def test_a_poller_is_refused_during_a_cut_and_then_gets_all_that_happened(fleet, polled_site):
-    tenant = fleet.tenant
-    ids = {site: tenant.at(site).boot(site=site) for site in ("site-002", "site-003")}
-    doomed = tenant.at("site-003").boot(site="site-003")
-    poller = Poller(fleet, tenant.at(polled_site))
+def test_a_poll_is_one_request_to_an_index_and_lists_only_what_changed(fleet):
+    tenant = fleet.tenant.at("site-003/node-1")
+    idle, stopped = (tenant.boot(site="site-002") for _ in range(2))
+    fleet.world.run_for(20)
+    poller, asked = Poller(fleet, tenant), set()
     poller.poll().expect(200)
-    fleet.cut("site-003")
-    for site, server_id in ids.items():
-        tenant.at(site).act(server_id, "os-stop").expect(202)
-    tenant.at("site-003").destroy(doomed).expect(204)
-    for _ in range(4):
-        poller.poll().expect(503)
-        fleet.world.run_for(5)
-    Poller(fleet, tenant.at(polled_site), f"availability_zone={polled_site}").poll().expect(200)
+    fleet.tenant.at("site-002").act(stopped, "os-stop").expect(202)
+    fleet.world.run_for(2)
+    own, gone = tenant.launch(site="site-003").expect(202).id, come_and_go(tenant, "site-003")
+    fleet.world.internet.tap = lambda sender, receiver, frame: (
+        asked.add(receiver.name) if b"changes_since" in frame else None
+    )
+    poller.poll(after_s=0).expect(200)
+    assert poller.seen == {stopped: "SHUTOFF", own: "ACTIVE", gone: "DELETED"}
+    assert [name.partition("/")[0] for name in asked] == ["region-01"]
+    for _ in range(2):
+        poller.poll(after_s=10).expect(200)
+    assert poller.latest == {} and tenant.show(idle).status == 200
+
+
+def happenings_in_a_cut(fleet, poller, site):
+    """Cuts the site off, and polls meanwhile. Returns what the poller must have in the end."""
+    tenant, elsewhere = fleet.tenant.at(site), fleet.tenant.at("site-004")
+    stopped, doomed, idle = (tenant.boot(site=site) for _ in range(3))
+    come_and_go(fleet.tenant, site)  # Which leaves rights there for another.
+    fleet.world.run_for(2)
+    fleet.cut(site)
+    tenant.act(stopped, "os-stop").expect(202)
+    brief = come_and_go(fleet.tenant, site)
+    tenant.destroy(doomed).expect(204)
+    assert poller.poll(after_s=12).expect(200).headers["skerry-unavailable-sites"] == "1"
+    assert poller.seen[idle] == "UNKNOWN" and "DELETED" in poller.seen.values()
+    for _ in range(3):
+        other = elsewhere.boot(site="site-004")
+        poller.poll(after_s=10).expect(200)
+        assert poller.latest[other] == "ACTIVE" and brief not in poller.seen
+    return {stopped: "SHUTOFF", doomed: "DELETED", brief: "DELETED", idle: "ACTIVE"}
+
+
+def restart(node):
+    node.kill()
+    node.start()
+
+
+AFTER_THE_HEAL = {
+    "nothing": lambda fleet: None,
+    "the first index is lost": lambda fleet: fleet["region-01/node-1"].power_off(),
+    "the second index is lost": lambda fleet: fleet["region-01/node-2"].power_off(),
+    "the first index is rebuilt": lambda fleet: restart(fleet["region-01/node-1"]),
+    "every index is rebuilt": reboot_every_index_node,
+}
+
+
+@pytest.mark.parametrize("then", AFTER_THE_HEAL)
+@pytest.mark.parametrize("site", ["site-003", "site-001"], ids=["plain", "with an index node"])
+def test_a_poller_is_served_during_a_cut_and_then_gets_all_that_happened(fleet, site, then):
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    expected = happenings_in_a_cut(fleet, poller, site)
     fleet.heal()
-    fleet.world.run_for(10)
+    fleet.world.run_for(15)
+    AFTER_THE_HEAL[then](fleet)
+    assert poller.poll(after_s=15).expect(200).headers["skerry-unavailable-sites"] == "0"
+    assert poller.seen.items() >= expected.items()
+
+
+def test_a_rebuilt_index_knows_from_its_peer_what_is_old(fleet):
+    fleet.tenant.at("site-002").boot(site="site-002")
+    come_and_go(fleet.tenant, "site-002")
+    fleet.world.run_for(20)
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    gone = come_and_go(fleet.tenant, "site-003")
+    for node in fleet.nodes("region-01")[:2]:
+        fleet.world.run_for(5)
+        restart(node)
+    poller.poll(after_s=5).expect(200)
+    assert poller.seen == {gone: "DELETED"}
+
+
+def test_a_poller_loses_nothing_between_two_indexes_that_each_hear_most_sites(fleet):
+    def at(site):
+        return [name for name, p in fleet.world.processes.items() if p.identity.site == site]
+
+    poller = Poller(fleet, fleet.tenant.at("site-001"))
+    fleet.tenant.at("site-002").boot(site="site-002")
+    fleet.world.internet.partition(at("site-001"), at("site-002"))
+    fleet.world.run_for(20)
+    gone = come_and_go(fleet.tenant, "site-002")
+    for _ in range(3):
+        assert poller.poll(after_s=10).expect(200).headers["skerry-unavailable-sites"] == "1"
+    assert gone not in poller.seen
+    fleet.world.internet.heal()
+    fleet.world.run_for(15)
+    fleet["region-01/node-1"].power_off()
+    poller.client = fleet.tenant.at("site-002")
+    poller.poll(after_s=5).expect(200)
+    assert poller.seen[gone] == "DELETED" and "UNKNOWN" not in poller.seen.values()
+
+
+@pytest.mark.parametrize("site", ["site-003", "site-001"], ids=["plain", "with an index node"])
+def test_a_cut_site_answers_a_poll_of_its_own_zone_and_nobody_else_does(fleet, site):
+    tenant, zone = fleet.tenant.at(f"{site}/node-2"), f"availability_zone={site}"
+    tenant.boot(site=site)
+    come_and_go(fleet.tenant, site)
+    fleet.world.run_for(20)
+    here, there = Poller(fleet, tenant, zone), Poller(fleet, fleet.tenant.at("site-004"), zone)
+    everywhere = Poller(fleet, tenant)
+    fleet.cut(site)
+    gone = come_and_go(fleet.tenant, site)
+    here.poll(after_s=10).expect(200)
+    assert here.seen == {gone: "DELETED"}
+    there.poll().expect(503)
+    everywhere.poll().expect(503)
+    fleet.heal()
+    for poller in (there, everywhere):
+        poller.poll(after_s=10).expect(200)
+        assert poller.seen[gone] == "DELETED"
+
+
+def test_polls_from_long_ago_decode_no_more_than_their_page(fleet, monkeypatch):
+    tenant = fleet.tenant.at("site-002")
+    for _ in range(20):
+        tenant.boot(site="site-002")
+    poller = Poller(fleet, fleet.tenant.at("site-003"))
     poller.poll().expect(200)
-    assert poller.seen == dict.fromkeys(ids.values(), "SHUTOFF") | {doomed: "DELETED"}
+    decoded, unpack = [], rows.unpack
+    monkeypatch.setattr(rows, "unpack", lambda row: decoded.append(row) or unpack(row))
+    revision = fleet.leader("site-002").program.homes.local.revision
+    for site in ("site-002", "site-003"):
+        reply = fleet.tenant.at(site).list("limit=1&changes-since=2000-01-01").expect(200)
+        assert len(reply.json["servers"]) == 1
+    assert decoded == [] and fleet.leader("site-002").program.homes.local.revision == revision
 
 
 def test_a_change_that_takes_longer_than_the_bound_to_commit_is_not_missed(fleet):
@@ -150,13 +266,14 @@ def test_a_deletion_on_a_slow_clock_hides_no_earlier_one(fleet):
 def test_a_poller_is_refused_once_a_deletion_in_its_range_is_forgotten(fleet, monkeypatch):
     monkeypatch.setattr(deletions, "MAX_KEPT", 3)
     slow, steady = (Poller(fleet, fleet.tenant.at("site-001")) for _ in range(2))
-    gone = []
+    gone, quiet = [], Poller(fleet, fleet.new_tenant("quiet").at("site-001"))
     for _ in range(6):
         gone.append(come_and_go(fleet.tenant, "site-002"))
         fleet.world.run_for(10)
         steady.poll().expect(200)
     assert steady.seen == dict.fromkeys(gone, "DELETED")
-    assert b"site-002 keeps only its latest 3 deletions" in slow.poll().expect(400).body
+    assert b"site-002 was restored, or deleted more" in slow.poll().expect(400).body
+    quiet.poll().expect(200)
 
 
 def test_a_poller_is_refused_once_a_restore_has_undone_what_it_saw(fleet):
@@ -165,9 +282,14 @@ def test_a_poller_is_refused_once_a_restore_has_undone_what_it_saw(fleet):
     fleet.tenant.at(site.name).boot(site=site.name)
     poller.poll().expect(200)
     restore(site, backup)
-    assert b"site-002 was restored" in poller.poll().expect(400).body
-    fleet.world.run_for(BOUND_S + 1)
+    fleet.world.run_for(BOUND_S + 10)
     Poller(fleet, fleet.tenant.at("site-001")).poll().expect(200)
+    assert b"site-002 was restored" in poller.poll().expect(400).body
+    later = Poller(fleet, fleet.tenant.at("site-001"))
+    for node in fleet.nodes("region-01")[:2]:
+        restart(node)
+        fleet.world.run_for(5)
+    later.poll().expect(200)
 
 
 def test_a_poller_is_refused_once_a_site_has_been_retired_with_its_servers(fleet):
@@ -176,7 +298,7 @@ def test_a_poller_is_refused_once_a_site_has_been_retired_with_its_servers(fleet
     tenant.boot(site="site-004")
     poller.poll().expect(200)
     retired = replace(fleet.groups["site-004"], retired=True)
-    for node in fleet.nodes("site-001"):
+    for node in (*fleet.nodes("site-001"), *fleet.nodes("region-01")):
         node.call(node.program.homes.topology.put, retired)
     assert b"retired" in poller.poll().expect(400).body
     of_zone.poll().expect(200)
@@ -187,7 +309,7 @@ def test_a_poller_is_refused_once_a_site_has_been_retired_with_its_servers(fleet
 @pytest.mark.parametrize("query", ["limit=2", "limit=3&sort_key=updated_at&sort_dir=asc", ""])
 @pytest.mark.parametrize("page_bytes", [3000, 4 << 20])
 def test_pages_of_changes_skip_nothing(fleet, monkeypatch, query, page_bytes):
-    monkeypatch.setattr(changes, "MAX_PAGE_BYTES", page_bytes)
+    monkeypatch.setattr(search, "MAX_PAGE_BYTES", page_bytes)
     poller, expected = Poller(fleet, fleet.tenant.at("site-001"), query), {}
     for site in ["site-001", "site-002", "site-002"] * 3:
         expected[fleet.tenant.at(site).boot(site=site)] = "ACTIVE"

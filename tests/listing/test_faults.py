@@ -9,7 +9,7 @@ import pytest
 
 from simulation.world.network import Weather
 from skerry.listing import BOUND_MS, archive, publisher, rows
-from skerry.listing.index import SiteCopy
+from skerry.listing.site_copy import SiteCopy
 from skerry.mapper import replace
 
 
@@ -176,7 +176,7 @@ def test_index_that_restarted_while_cut_off_is_passed_over_until_it_has_caught_u
     node.start()
     fleet.world.run_for(15)
     assert node.program.listing.collection.is_ready
-    assert listed(fleet, "site-002") == all_active_but(fleet, "site-003")
+    assert listed(fleet, "site-001") == all_active_but(fleet, "site-003")
     assert node.runtime.counts["listing_pages_served"] == 1
 
 

@@ -5,9 +5,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from skerry.listing import deletions, rows
 from skerry.listing import index as index_module
-from skerry.listing import rows
-from skerry.listing.index import TOMBSTONE_BYTES, Fit, Index, SiteCopy, Update
+from skerry.listing.deletions import Grave
+from skerry.listing.index import Fit, Index
+from skerry.listing.site_copy import SiteCopy, Update
 from skerry.mapper import replace
 
 
@@ -22,7 +24,10 @@ class Site:
         revision = self.copy.revision + 1
         packed = tuple(rows.pack(replace(server, revision=revision)) for server in put)
         gone = [rows.id_bytes(server.id) for server in remove]
-        self.index.change(self.copy, packed, gone, revision, self.copy.digest_after(packed, gone))
+        remains = [rows.pack(deletions.remains(server, revision, 0)) for server in remove]
+        graves = [Grave(row[: rows.ID_BYTES], revision, 0, row) for row in remains]
+        digest = self.copy.digest_after(packed, gone)
+        self.index.change(self.copy, packed, gone, revision, digest, graves)
         self.copy.as_of = self.clock.now
         return self.copy.since(revision - 1)
 
@@ -38,6 +43,10 @@ def shelved(index):
     shelves = index.shelves.values()
     blocks = [block for shelf in shelves for block in shelf.blocks_from(None, descending=False)]
     return sorted(row for block in blocks for row in block.rows.values())
+
+
+def graves(index):
+    return sorted(row for shelf in index.graves.values() for row in shelf.rows())
 
 
 def test_update_after_a_lost_one_changes_nothing(clock, make_server):
@@ -61,10 +70,10 @@ def test_late_update_does_not_bring_a_server_back(clock, make_server):
 
 
 @pytest.mark.parametrize("later_deletes", [1, 2, 3])
-def test_reader_at_the_edge_of_the_tombstones_never_keeps_a_deleted_server(
+def test_reader_at_the_edge_of_the_graves_never_keeps_a_deleted_server(
     clock, make_server, monkeypatch, later_deletes
 ):
-    monkeypatch.setattr(index_module, "MAX_TOMBSTONES_PER_SITE", 3)
+    monkeypatch.setattr(deletions, "MAX_KEPT", 3)
     site, index, doomed = Site(clock), Index(clock), make_server()
     index.apply(site.write([doomed]))
     site.write(remove=[doomed])
@@ -75,15 +84,46 @@ def test_reader_at_the_edge_of_the_tombstones_never_keeps_a_deleted_server(
     assert shelved(index) == []
 
 
-def test_tombstones_stay_bounded(clock, make_server, monkeypatch):
-    monkeypatch.setattr(index_module, "MAX_TOMBSTONES_PER_SITE", 10)
+def test_graves_stay_bounded(clock, make_server, monkeypatch):
+    monkeypatch.setattr(deletions, "MAX_KEPT", 10)
     site, index = Site(clock), Index(clock)
     for _ in range(100):
         server = make_server(project_id=f"project-{clock.now}")
         index.apply(site.write([server]))
         index.apply(site.write(remove=[server]))
-    assert len(index.copies[1].tombstones) == 10 * TOMBSTONE_BYTES
+    assert len(index.copies[1].graves) == len(index.graves) == 10
     assert index.shelves == {}
+
+
+def test_the_oldest_graves_of_any_site_go_first_and_only_their_projects_lose(
+    clock, make_server, monkeypatch
+):
+    site, index = Site(clock), Index(clock)
+    for project_id in "abc":
+        index.apply(site.write(remove=[make_server(project_id=project_id)]))
+    monkeypatch.setattr(index_module, "MAX_GRAVE_BYTES", index.grave_bytes - 1)
+    for _ in range(3):
+        index.trim_graves()
+    assert (set(index.graves), index.copies[1].losses) == ({b"b", b"c"}, {b"a": 1})
+
+
+def test_update_that_hides_a_server_which_came_and_went_does_not_fit(clock, make_server):
+    site, index, brief = Site(clock), Index(clock), make_server()
+    index.apply(site.write([make_server()]))
+    site.write([brief])
+    assert index.apply(site.write(remove=[brief])) is Fit.GAP
+    assert index.apply(site.write([make_server()])) is Fit.GAP
+    assert index.apply(site.copy.since(index.copies[1].revision)) is Fit.APPLIED
+    assert graves(index) == graves(site.index) != []
+
+
+def test_a_grave_travels_without_its_row_to_whoever_has_the_living_one(clock, make_server):
+    site, index, server = Site(clock), Index(clock), make_server()
+    index.apply(site.write([server]))
+    update = site.write(remove=[server])
+    assert [grave.row for grave in update.graves] == [b""]
+    assert index.apply(update) is Fit.APPLIED
+    assert graves(index) == graves(site.index) != []
 
 
 @pytest.mark.parametrize("writes_after_restore", [1, 3, 6])
@@ -139,7 +179,7 @@ def test_projects_that_travel_apart_each_hold_what_they_had_at_their_own_waterma
     clock, make_server, seed
 ):
     chance, site, collector, peer = random.Random(seed), Site(clock), Index(clock), Index(clock)
-    live, state_at, on_the_way, late_checks = [], {}, [], 0
+    live, state_at, buried_by, on_the_way, late_checks = [], {}, {}, [], 0
 
     def of(project, copy):
         return {row for row in copy.rows.values() if rows.project_of(row) == project}
@@ -161,6 +201,7 @@ def test_projects_that_travel_apart_each_hold_what_they_had_at_their_own_waterma
             live.append(make_server(project_id=chance.choice("abc")))
             site.write(live[-1:])
         state_at[clock.now] = {project: of(project, site.copy) for project in (b"a", b"b", b"c")}
+        buried_by[clock.now] = graves(site.index)
         send(site.copy, collector)
         if collector.copies:
             send(collector.copies[1], peer)
@@ -177,5 +218,7 @@ def test_projects_that_travel_apart_each_hold_what_they_had_at_their_own_waterma
                     as_of = copy.late.get(project, copy).as_of
                     later = [state[project] for at, state in state_at.items() if at >= as_of]
                     assert of(project, copy) in later
+                    due = {row for row in buried_by[as_of] if rows.project_of(row) == project}
+                    assert due <= set(graves(index))
     assert late_checks > 100
     assert peer.copies[1].oldest().as_of > 200

@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.listing import own_changes
-from skerry.listing.assembly import SPARE_ROWS
+from skerry.listing.sources import SPARE_ROWS
 
 NODE = "site-001/node-2"
 

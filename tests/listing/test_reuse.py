@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.listing import reuse
+from skerry.listing.asking import Indexes
 from skerry.models.servers import Server
 
 NODE = "site-001/node-2"
@@ -93,7 +94,7 @@ def test_busy_endpoint_that_is_cut_off_names_the_other_sites(fleet, tenant, monk
 
 
 def test_rows_are_the_same_when_the_endpoint_is_quiet_again_and_keeps_nothing(fleet, tenant):
-    kept, busy = fleet[NODE].program.listing._assembly.reuse, tenant.list().expect(200).json
+    kept, busy = fleet[NODE].program.listing._sources.reuse, tenant.list().expect(200).json
     assert kept._renderings.size_bytes > 0 and kept._answers
     fleet.world.run_for(3)
     assert tenant.list().expect(200).json == busy
@@ -128,13 +129,14 @@ def test_page_stays_full_when_a_reused_answers_rows_are_deleted(fleet, tenant, m
 
 def test_rows_cross_the_wan_again_only_when_they_have_changed(fleet, tenant, monkeypatch):
     monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
-    sizes, read_answer = [], reuse.read_answer
+    sizes, ask = [], Indexes.ask
 
-    def measured(asked, *rest):
-        sizes.append(len(asked.answer.servers))
-        return read_answer(asked, *rest)
+    async def measured(*arguments):
+        answered = await ask(*arguments)
+        sizes.append(len(answered.answer.servers))
+        return answered
 
-    monkeypatch.setattr(reuse, "read_answer", measured)
+    monkeypatch.setattr(Indexes, "ask", measured)
     for name in ("far", "far", "far", "renamed", "renamed"):
         (far,) = fleet.tenant.at("site-002").list("availability_zone=site-002").json["servers"]
         if far["name"] != name:
@@ -152,4 +154,4 @@ def test_kept_answers_stay_bounded(fleet, tenant, monkeypatch):
     monkeypatch.setattr(reuse, "MAX_ANSWER_BYTES", 20_000)
     for number in range(50):
         assert names(tenant, f"tags={number}," + ",".join(["t" * 50] * 40)) == []
-    assert 1 <= len(fleet[NODE].program.listing._assembly.reuse._answers) <= 10
+    assert 1 <= len(fleet[NODE].program.listing._sources.reuse._answers) <= 10

@@ -7,11 +7,12 @@ import pytest
 
 from skerry.listing import ListQuery, rows, search, shelf, views
 from skerry.listing.access import check_query
-from skerry.listing.index import Index, SiteCopy
-from skerry.listing.pacing import MAX_LONG_SEARCHES_PER_PROJECT
-from skerry.listing.search import Searcher
+from skerry.listing.index import Index
+from skerry.listing.search import MAX_LONG_SEARCHES_PER_PROJECT, Searcher, Sought
+from skerry.listing.site_copy import SiteCopy
 from skerry.mapper import replace
 from skerry.net.topology import Identity
+from skerry.runtime import long_work
 from skerry.runtime.errors import Invalid, Overloaded
 
 NAMES = ["web-1", "web-10", "db", "a+b", "ünï-1", "WEB", "two\nlines", ""]
@@ -34,7 +35,7 @@ FILTERS = [
     ({"tags__lacks_any": ("x", "y")}, lambda s: s.tags != ("x", "y")),
     ({"tags__lacks_all": ("x", "y")}, lambda s: s.tags == ()),
     ({"locked": False}, lambda s: s.locked_by is None),
-    ({"updated_at__gte": 20, "updated_at__lte": 40}, lambda s: 20 <= s.updated_at <= 40),
+    ({"updated_at__lte": 40}, lambda s: s.updated_at <= 40),
 ]
 
 
@@ -56,9 +57,7 @@ class Library:
 
     async def page(self, query):
         after = query.position_at(query.marker) if query.marker else None
-        found = await (await self.searcher.prepare(query, check_query(query))).run(
-            after, query.limit
-        )
+        found = await self.searcher.find(Sought(query, check_query(query), after, query.limit))
         return list(map(rows.unpack, found.rows)), found.is_all
 
     def every_page(self, query):
@@ -82,8 +81,7 @@ class Library:
 @pytest.fixture
 def library(world, make_server, monkeypatch):
     monkeypatch.setattr(shelf, "MAX_BLOCK_ROWS", 8)
-    monkeypatch.setattr(search, "TURN_US", 20)
-    monkeypatch.setattr(views, "ROWS_PER_TURN", 30)
+    monkeypatch.setattr(long_work, "SLICE_ITEMS", 5)
     library, chance = Library(world), random.Random(1)
     for _ in range(150):
         library.put(
@@ -124,24 +122,38 @@ def test_sorted_view_follows_changes_without_being_built_again(library, make_ser
     assert library.process.runtime.counts["listing_views_built"] == 1
 
 
-def test_server_renamed_during_a_long_search_is_listed_once_as_it_was(library):
+def test_server_renamed_during_a_long_search_is_listed_once_as_it_was(library, world):
     query = ListQuery(project_id="p", sort="name", descending=False, locked=False)
-    expected = library.every_page(query)
-    next_turn, turns = library.searcher.pacer.next_turn, iter(range(len(expected) // 2))
+    expected, began = library.every_page(query), world.now
 
-    async def rename_across_the_search():
-        if (turn := next(turns, None)) is not None:
-            library.put(replace(expected[-1 - turn], name=""))
-            library.put(replace(expected[turn], name="zzz"))
-        await next_turn()
+    def rename_across_the_search(turn):
+        library.put(replace(expected[-1 - turn], name=""))
+        library.put(replace(expected[turn], name="zzz"))
 
-    library.searcher.pacer.next_turn = rename_across_the_search
+    for turn in range(len(expected) // 2):
+        world.after((turn + 1) * long_work.SLICE_S / 2, rename_across_the_search, turn)
     assert library.every_page(query) == expected
+    assert world.now - began > len(expected) * long_work.SLICE_S / 4
     assert library.every_page(query) != expected
 
 
+def test_many_orders_cost_a_change_nothing_until_one_is_read(library, make_server, monkeypatch):
+    keys = ("name", "host", "status", "updated_at")
+    queries = [ListQuery(project_id="p", sort=f"{a},{b}") for a in keys for b in keys if a != b]
+    for query in queries:
+        library.every_page(query)
+    decoded = []
+    monkeypatch.setattr(views, "unpack", lambda row: decoded.append(row) or rows.unpack(row))
+    for _ in range(20):
+        library.put(make_server())
+    assert decoded == []
+    assert len(library.index.shelves._watchers[b"p"]) == views.MAX_VIEWS_OF_A_PROJECT
+    assert len(library.every_page(queries[-1])) == len(library.index.shelves[b"p"])
+    assert len(decoded) == 20
+
+
 def test_one_project_cannot_take_every_long_search(library):
-    query = ListQuery(project_id="p", updated_at__gte=1000)
+    query = ListQuery(project_id="p", updated_at__lte=-1)
     flood = [
         library.process.begin(library.page(query)) for _ in range(MAX_LONG_SEARCHES_PER_PROJECT + 1)
     ]

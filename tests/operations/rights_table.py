@@ -95,7 +95,7 @@ RIGHTS = {
     "listing.look_up": NODES | USER,
     "listing.find": NODES | USER,
     "listing.site_page": NODES | USER,
-    "listing.poll": NODES | USER,
+    "listing.changes": NODES | USER,
     "quota.read_site": NODES | OPERATOR | USER,
     "quota.read_ledger": NODES | OPERATOR | USER,
     # These check the user's password or credential themselves.
@@ -123,7 +123,6 @@ RIGHTS = {
     "listing.provide": SITES,
     # A node answers only itself and its workers.
     "listing.kept": set(),
-    "listing.settle": PEER,
     "listing.pull": REGIONS,
     "listing.subscribe": REGIONS,
     "listing.unsubscribe": REGIONS,

@@ -2,6 +2,8 @@
 
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from skerry.directory import Caller
 from skerry.listing.filters import Filters
 from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
@@ -10,7 +12,8 @@ from skerry.runtime.errors import Invalid
 
 MAX_QUERY_BYTES = 32 << 10
 
-_filters_in = attrgetter(*(n for n in ListQuery.condition_names() if n != ListQuery.indexed_by))
+_NO_FILTER = ListQuery.indexed_by, "updated_at__gte"
+_filters_in = attrgetter(*(n for n in ListQuery.condition_names() if n not in _NO_FILTER))
 _EVERYTHING = ListQuery(project_id=None)
 _NONE_SET, _NO_FILTERS = _filters_in(_EVERYTHING), Filters(_EVERYTHING)
 
@@ -23,6 +26,7 @@ def require_reader(caller: Caller, project_id: str | None) -> None:
 
 
 def check_query(query: ListQuery) -> Filters:
+    """The time of a poll is left to `polls.News`."""
     try:
         size = len(encode(query))
     except (UnicodeEncodeError, OverflowError):
@@ -35,4 +39,6 @@ def check_query(query: ListQuery) -> Filters:
         raise Invalid(f"A page holds from 1 to {MAX_PAGE_ROWS} servers, not {query.limit}.")
     if not (query.is_by_id or query.has_known_order()):
         raise Invalid(f"Servers sort by any of {', '.join(query.sort_keys)}, each at most once.")
-    return _NO_FILTERS if _filters_in(query) == _NONE_SET else Filters(query)
+    if _filters_in(query) == _NONE_SET:
+        return _NO_FILTERS
+    return Filters(replace(query, updated_at__gte=None))

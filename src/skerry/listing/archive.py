@@ -1,7 +1,7 @@
 """Sites' last known rows on an index node's disk, in case it restarts with no peer to ask.
 
 A saved copy is used only for a site that nobody can supply. No monotonic clock spans a reboot, so
-its age is given as UNKNOWN_AGE_S: too great rather than too small, and any live copy outranks it.
+its age is given as years: too great rather than too small, and any live copy outranks it.
 """
 
 import asyncio
@@ -14,10 +14,10 @@ from contextlib import suppress
 import msgspec
 import zstandard
 
-from skerry.listing.index import Update
-from skerry.listing.lateness import PATIENCE_S
+from skerry.listing.merge import UNKNOWN_AGE_S
 from skerry.listing.protocol import COMPRESSION_LEVEL
-from skerry.listing.rounds import SILENT_S
+from skerry.listing.rounds import BOUND_S, SILENT_S
+from skerry.listing.site_copy import SiteCopy, Update
 from skerry.listing.upstream import Intake
 from skerry.runtime.disk import Disk
 
@@ -25,7 +25,8 @@ from skerry.runtime.disk import Disk
 MAX_LAGGING_SAVES = 32
 MAX_OTHER_SAVES = 1
 REFRESH_S = 300.0
-UNKNOWN_AGE_S = 10 * 365 * 86_400.0
+# For a copy that was saved while its site was past the bound, and so has all that was known of it.
+LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
 
 _NAME = re.compile(r"listing-([0-9]{1,5})")
 _NEVER = None, -math.inf
@@ -36,8 +37,8 @@ log = logging.getLogger(__name__)
 class Archive:
     def __init__(self, intake: Intake, disk: Disk) -> None:
         self._intake, self._disk, self._runtime = intake, disk, intake.rpc.runtime
-        # For each site that has a file, the digest that this process last saved, and when.
-        self._saved: dict[int, tuple[int | None, float]] = {}
+        # For each site that has a file, what this process last saved, and when.
+        self._saved: dict[int, tuple[tuple[int, bool] | None, float]] = {}
 
     async def recall(self) -> None:
         """Give the index what was saved of the sites that it lacks."""
@@ -52,11 +53,12 @@ class Archive:
                 log.warning("cannot read the saved listing of site number %d: %s", site, error)
                 continue
             if site in intake.lateness.live_sites:
-                update.as_of = self._runtime.clock.monotonic() - UNKNOWN_AGE_S
+                age_s = LAST_KNOWN_AGE_S if update.as_of == -math.inf else UNKNOWN_AGE_S
+                update.as_of = self._runtime.clock.monotonic() - age_s
                 intake.index.apply(update)
 
     async def keep(self) -> None:
-        """Save each site once it passes the bound, and otherwise from time to time."""
+        """Save each site once it passes the bound or returns, and otherwise from time to time."""
         lateness = self._intake.lateness
         while True:
             await asyncio.sleep(SILENT_S)
@@ -64,7 +66,10 @@ class Archive:
                 for retired in [site for site in self._saved if site not in lateness.live_sites]:
                     await self._disk.remove(_name(retired))
                     del self._saved[retired]
-                await self._save(lateness.lacking(), PATIENCE_S, MAX_LAGGING_SAVES)
+                was_lacking = [n for n, (saved, _) in self._saved.items() if not saved or saved[1]]
+                await self._save(
+                    [*{*lateness.lacking(), *was_lacking}], SILENT_S, MAX_LAGGING_SAVES
+                )
                 await self._save(list(lateness.live_sites), REFRESH_S, MAX_OTHER_SAVES)
             except OSError as error:
                 log.warning("cannot save a site's listing: %s", error)
@@ -73,15 +78,22 @@ class Archive:
     async def _save(self, sites: list[int], gap_s: float, most: int) -> None:
         copies, now = self._intake.index.copies, self._runtime.clock.monotonic()
         due = []
-        for site in sites:
-            digest, saved_at = self._saved.get(site, _NEVER)
-            if now - saved_at > gap_s and site in copies and copies[site].digest != digest:
+        for site in filter(copies.__contains__, sites):
+            saved, saved_at = self._saved.get(site, _NEVER)
+            if now - saved_at > gap_s and self._state(copies[site]) != saved:
                 due.append((saved_at, site))
         for _, site in sorted(due)[:most]:
             if copy := copies.get(site):
-                update = copy.whole()
+                update, state = copy.whole(), self._state(copy)
+                update.as_of = -math.inf if state[1] else 0.0
                 await self._disk.replace(_name(site), _packed(update))
-                self._saved[site] = update.digest, now
+                self._saved[site] = state, now
+
+    def _state(self, copy: SiteCopy) -> tuple[int, bool]:
+        """Its digest, and whether it is the last that any index has heard of its site."""
+        lateness, age_s = self._intake.lateness, self._runtime.clock.monotonic() - copy.as_of
+        is_last = BOUND_S < age_s < UNKNOWN_AGE_S and not lateness.is_in_minority()
+        return copy.digest, is_last
 
 
 def _name(site: int) -> str:

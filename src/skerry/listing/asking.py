@@ -1,15 +1,20 @@
 """A site's request to the nearest index node that can answer it well."""
 
+import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
-from skerry.listing.protocol import LOOK_UP, Answer
-from skerry.listing.query import BOUND_MS
+from zstandard import frame_content_size
+
+from skerry.listing.merge import Copy
+from skerry.listing.protocol import LOOK_UP, Answer, Codec, PageRequest
+from skerry.listing.query import BOUND_MS, Rendered
 from skerry.listing.rounds import RESEND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
+from skerry.models.servers import Server
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Group
 from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unauthenticated, Unavailable
@@ -33,30 +38,61 @@ FOR_A_PAGE = Patience(SILENT_S, RESEND_S)
 FOR_A_SEARCH = Patience(3.0, 1.0)
 
 
-class Asked(NamedTuple):
+class _Asked(NamedTuple):
     answer: Answer
     # No later than the request's arrival at the index.
     asked_at: float
 
 
+class Answered(NamedTuple):
+    answer: Answer
+    copy: Copy
+    size_bytes: int
+
+
 class Indexes:
-    def __init__(self, rpc: Rpc) -> None:
-        self._rpc, self._clock = rpc, rpc.runtime.clock
+    def __init__(self, rpc: Rpc, codec: Codec) -> None:
+        self._rpc, self._clock, self._codec = rpc, rpc.runtime.clock, codec
         self._lines: list[tuple[str, list[str]]] | None = None
         self._waiting_on: Counter[str] = Counter()
         rpc.topology.watch(self._forget_lines)
 
     async def ask(
+        self,
+        method: Method[Request, Answer],
+        request: Request,
+        patience: Patience,
+        held: Answered | None = None,
+    ) -> Answered | None:
+        """`held` has the rows whose digest the request names."""
+        if (best := await self._best(method, request, patience)) is None:
+            return None
+        servers: Sequence[Server | Rendered] = ()
+        answer, size = best.answer, 0
+        if held and answer.digest and answer.digest == held.answer.digest:
+            servers, size = held.copy.servers, held.size_bytes
+        elif answer.servers:
+            unpack = (
+                self._codec.unpack_rendered if answer.is_rendered else self._codec.unpack_servers
+            )
+            servers, size = unpack(answer.servers), frame_content_size(answer.servers)
+        sites = int.from_bytes(answer.ages.held)
+        if isinstance(request, PageRequest) and sites >> request.without_site & 1:
+            sites ^= 1 << request.without_site
+        return Answered(
+            answer, Copy(servers, answer.is_all, sites, answer.ages, best.asked_at), size
+        )
+
+    async def _best(
         self, method: Method[Request, Answer], request: Request, patience: Patience
-    ) -> Asked | None:
+    ) -> _Asked | None:
         """The first answer from a node that is not behind, or else the best, or else None."""
-        best: Asked | None = None
+        best: _Asked | None = None
         ends_at = self._clock.monotonic() + 3 * patience.timeout_s
         for place, (region, members) in enumerate(self._regions()):
             while members and (asked_at := self._clock.monotonic()) < ends_at:
                 timeout_s = ends_at - asked_at if place else patience.timeout_s
-                # Under loss a connection carries about 70 pages a second, so the nodes share them.
-                members = sorted(members, key=self._waiting_on.__getitem__)
+                members = sorted(members, key=self._reluctance)
                 self._waiting_on[first := members[0]] += 1
                 try:
                     answer = await self._rpc.call_group(
@@ -67,11 +103,11 @@ class Indexes:
                 finally:
                     self._waiting_on[first] -= 1
                 if not answer.is_behind:
-                    return Asked(answer, asked_at)
+                    return _Asked(answer, asked_at)
                 is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
                 # A cut site must list its own servers, whatever state its own index node is in.
                 if is_better and not (answer.is_outdated and self._stands_here(answer.index)):
-                    best = Asked(answer, asked_at)
+                    best = _Asked(answer, asked_at)
                 members = [n for n in members if n != answer.index and answer.index in members]
             self._rpc.runtime.counts["listing_regions_passed_over"] += 1
             if place + 1 >= NEAR_REGIONS and best and not best.answer.is_outdated:
@@ -98,9 +134,20 @@ class Indexes:
         )
         yield from islice(far, NEAR_REGIONS)
 
+    def _reluctance(self, name: str) -> int:
+        """Under loss a WAN connection carries about 70 pages a second, so the nodes share them."""
+        return -1 if self._waiting_on[name] and self._stands_here(name) else self._waiting_on[name]
+
     def _stands_here(self, name: str) -> bool:
         member = self._rpc.topology.member(name)
         return member is not None and member.site == self._rpc.site
+
+    def _distance(self, name: str) -> float:
+        topology, member = self._rpc.topology, self._rpc.topology.member(name)
+        is_known = member and topology.find(member.site)
+        return (
+            topology.distance_ms(self._rpc.site, member.site) if member and is_known else math.inf
+        )
 
     def _forget_lines(self, _changed: Group) -> None:
         self._lines = None
@@ -108,7 +155,10 @@ class Indexes:
     def _read_lines(self) -> list[tuple[str, list[str]]]:
         if self._lines is None:
             topology = self._rpc.topology
-            self._lines = index_line(topology, topology.group(self._rpc.site))
+            line = index_line(topology, topology.group(self._rpc.site))
+            self._lines = [
+                (region, sorted(members, key=self._distance)) for region, members in line
+            ]
         return self._lines
 
 

@@ -6,7 +6,6 @@ rates. Delays and pauses can therefore only make data look older, and wall clock
 """
 
 from skerry.mapper.ages import MAX_DRIFT
-from skerry.mapper.ages import at_most_ms as at_most_ms
 
 # For a pair of clocks that have been seen to drift further, as a hypervisor can make them.
 FAULTY_DRIFT = 0.2

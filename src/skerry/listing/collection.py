@@ -17,6 +17,7 @@ from skerry.listing.protocol import CONFIRM, PUSH, SUBSCRIBE, Codec, Push, Subsc
 from skerry.listing.publisher import Publisher, index_nodes
 from skerry.listing.rounds import BOUND_S, MARGIN_S, RESEND_S, ROUND_S, SILENT_S, until_next
 from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
+from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.upstream import Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
@@ -35,7 +36,7 @@ class Collection:
         self._rpc, self._clock, self._index = rpc, rpc.runtime.clock, index
         self._publisher = Publisher(rpc, index, codec)
         self._intake = Intake(rpc, index, codec, self._publisher.run)
-        self.lateness = self._intake.lateness
+        self.lateness, self.polls = self._intake.lateness, self._intake.polls
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
         self._followed_sites: dict[str, FollowedSite] = {}
@@ -57,8 +58,11 @@ class Collection:
         topology, name, lateness = self._rpc.topology, self._rpc.name, self.lateness
         self._map_changed = False
         lateness.live_sites = {site.number: site.name for site in topology.sites()}
-        for number in [n for n in self._index.copies if n not in lateness.live_sites]:
-            self._index.drop(number)
+        lateness.served_sites = {site.number for site in topology.served_sites()}
+        for group in topology.groups():
+            if group.kind == "site" and group.retired:
+                self.polls.note_retired(group.number)
+                self._index.drop(group.number)
         self._peers = {
             peer: self._peers.get(peer) or Upstream(self._intake, peer)
             for region in topology.regions()
@@ -70,7 +74,11 @@ class Collection:
         for site in topology.sites():
             regions = [members for _, members in index_line(topology, site)]
             line = [member for members in regions for member in members]
-            if name in line and site.members:
+            if (
+                name in line
+                and site.members
+                and (site.is_enrolled or site.number in lateness.served_sites)
+            ):
                 followed = followed_sites[site.name] = self._followed_sites.get(
                     site.name
                 ) or FollowedSite(self._intake, site)
@@ -84,7 +92,9 @@ class Collection:
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         if upstream := self._peers.get(peer.name):
             upstream.notice_run(request.run)
-        return self._publisher.subscribe(peer, request)
+        reply = self._publisher.subscribe(peer, request)
+        reply.omissions = self.polls.omissions(request.told_s)
+        return reply
 
     async def _serve_confirm(self, _peer: Identity, _request: None) -> None:
         """Calls and pushes share a connection, so there is nothing left to wait for."""
@@ -113,6 +123,7 @@ class Collection:
                 and followed.site.number not in self._intake.collected
             ]
             self._publish()
+            self._index.trim_graves()
             self._tend_peers(now)
             self._tend_sites(now)
             if late := await self._publish_late(late, RESEND_S):
@@ -123,7 +134,7 @@ class Collection:
     async def _rebuild(self, disk: Disk | None) -> None:
         """Answering sooner would drop from listings the servers of a cut site that a peer holds."""
         lateness, patient_until = self.lateness, self._clock.monotonic() + PATIENCE_S
-        while (unheard := lateness.live_sites.keys() - self._index.copies.keys()) and (
+        while (unheard := lateness.served_sites - self._index.copies.keys()) and (
             self._clock.monotonic() < patient_until
             or any(key[0] in unheard for key in (*self._intake.pulling, *lateness.owed(None)))
         ):
@@ -172,6 +183,8 @@ class Collection:
         runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S
         slack_s = SLACK_TIMES * runtime.strain.late_s
         for followed in self._followed_sites.values():
+            if followed.site.number not in held and self._may_come_from_a_peer(followed, now):
+                continue
             if (
                 followed.earlier
                 and not followed.upstreams
@@ -187,6 +200,13 @@ class Collection:
                 ] += 1
                 self._publisher.restart(followed.site.number)
             followed.tend(now, slack_s)
+
+    def _may_come_from_a_peer(self, followed: FollowedSite, now: float) -> bool:
+        """A first copy is better from there, as a site cannot say when its changes arrived."""
+        unheard = (name for name, at in self.lateness.compared_at.items() if at == -math.inf)
+        if now - self._awake_since < 2 * SILENT_S and not all(map(self._rpc.is_down, unheard)):
+            return True
+        return (followed.site.number, EVERY_PROJECT) in self.lateness.owed(EVERY_PROJECT)
 
     def _must_stand_in(self, followed: FollowedSite, now: float, slack_s: float) -> bool:
         number = followed.site.number

@@ -1,69 +1,97 @@
-"""A site's latest deletions. Each new one displaces the oldest, so nothing has to sweep them."""
+"""Deleted servers, which a poll must list: a site's record of the latest, and a copy's graves."""
 
-import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import Iterator
 
+import msgspec
+
+from skerry.listing import rows
 from skerry.mapper import Reader, Transaction, replace
 from skerry.mapper.schema import decode_record, encode_record
 from skerry.models.deletions import Deletion
 from skerry.models.servers import Server
 
+# Of one site. Each new one displaces the oldest, so nothing has to sweep them.
 MAX_KEPT = 10_000
-ROWS_PER_TURN = 100
+MAX_ROWS_PER_READ = 64
+
+
+class Grave(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """It travels without its row to whoever has the living one, and can make it from that."""
+
+    id: bytes
+    revision: int
+    at_ms: int
+    row: rows.Row = b""
+    # The revision of a living row from which it can be made, or else its own.
+    basis: int = 0
+
+    def for_holder_of(self, revision: int) -> "Grave":
+        row = self.row if self.basis > revision else b""
+        return Grave(self.id, self.revision, self.at_ms, row)
+
+    def beside(self, living: rows.Row | None) -> "Grave":
+        """As a copy keeps it, given the row that it replaces there."""
+        made = rows.pack(remains(rows.unpack(living), self.revision, self.at_ms)) if living else b""
+        row = self.row or made
+        basis = int.from_bytes(living[rows.REVISION]) if living and row == made else self.revision
+        return Grave(self.id, self.revision, self.at_ms, row, basis)
+
+
+def remains(server: Server, revision: int, at_ms: int) -> Server:
+    """Less its address, the bulky fields that no filter reads, and all that a deletion changes."""
+    return replace(
+        server,
+        revision=revision,
+        updated_at=at_ms,
+        status="DELETED",
+        power="absent",
+        task=None,
+        generation=0,
+        address=None,
+        metadata={},
+        description=None,
+        fault=None,
+        move=None,
+    )
 
 
 def record(tx: Transaction, server: Server) -> None:
-    """Keep a deleted server, less its address and the bulky fields that no filter reads."""
     latest = tx.last(Deletion)
-    slim = replace(
-        server, address=None, metadata={}, description=None, fault=None, move=None, power="absent"
-    )
     deletion = Deletion(
         number=latest.number + 1 if latest else 0,
-        at_ms=max(server.updated_at, latest.at_ms if latest else 0),
+        at_ms=server.updated_at,
         project_id=server.project_id,
-        server=encode_record(slim),
+        server=encode_record(remains(server, 0, server.updated_at)),
     )
     tx.put(deletion)
     tx.delete(replace(deletion, number=deletion.number - MAX_KEPT))
 
 
-def forgotten_until_ms(reader: Reader) -> int | None:
-    """Every deletion after this time is still kept. None if all of them are."""
-    oldest = reader.query(Deletion).first()
-    return oldest.at_ms if oldest and oldest.number else None
-
-
-async def find(reader: Reader, server_id: str) -> Server | None:
-    """A poll's marker is seldom far back."""
-    wanted = server_id.encode()
-    async for deletion in _kept(reader, None):
-        # Any text may spell an id, so the bytes only spare decoding the others.
-        if wanted in deletion.server and (server := _server_of(deletion)).id == server_id:
-            return server
-    return None
-
-
-async def newest_first(
-    reader: Reader, project_id: str | None, since_ms: int | None
-) -> AsyncIterator[Server]:
-    async for deletion in _kept(reader, since_ms):
-        if project_id in (None, deletion.project_id):
-            yield _server_of(deletion)
-
-
-def _server_of(deletion: Deletion) -> Server:
-    return decode_record(Server, deletion.server)
-
-
-async def _kept(reader: Reader, since_ms: int | None) -> AsyncIterator[Deletion]:
-    cursor = None
+def recorded_after(reader: Reader, revision: int) -> Iterator[Deletion]:
+    """Newest first. The caller may await between two."""
+    cursor, count = None, 1
     while True:
-        deletions, cursor = reader.query(Deletion).order_by("-number").page(ROWS_PER_TURN, cursor)
+        count = min(4 * count, MAX_ROWS_PER_READ)
+        deletions, cursor = reader.query(Deletion).order_by("-number").page(count, cursor)
         for deletion in deletions:
-            if since_ms is not None and deletion.at_ms < since_ms:
+            if deletion.revision <= revision:
                 return
             yield deletion
         if cursor is None:
             return
-        await asyncio.sleep(0)
+
+
+def forgotten_revision(reader: Reader) -> int:
+    """Every later deletion is on record. A restore takes servers away and leaves none."""
+    oldest = reader.query(Deletion).first()
+    return max(oldest.revision if oldest and oldest.number else 0, reader.restored_at)
+
+
+def server_of(deletion: Deletion) -> Server:
+    server = decode_record(Server, deletion.server)
+    return remains(server, deletion.revision, server.updated_at)
+
+
+def grave_of(deletion: Deletion) -> Grave:
+    row = rows.pack(server := server_of(deletion))
+    return Grave(row[: rows.ID_BYTES], server.revision, server.updated_at, row)

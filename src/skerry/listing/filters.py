@@ -3,7 +3,8 @@
 The cheap tests look at bytes. They may let a wrong row through but never rule out a right one.
 """
 
-from collections.abc import Iterable
+from collections.abc import Generator, Iterable
+from operator import attrgetter
 
 from skerry.listing import rows
 from skerry.listing.query import ListQuery
@@ -11,16 +12,13 @@ from skerry.listing.shelf import Block
 from skerry.mapper.conditions import Pattern, compile_re2
 from skerry.models.servers import Server
 
-# RE2 usually takes a few nanoseconds a byte, but at worst about this long for each step of the
-# pattern. Costs only decide how often a search lets other work run.
-PATTERN_US_PER_BYTE_STEP = 0.01
-MAX_BLOCK_PATTERN_US = 5000
-READ_US = 1
-DECODE_US = 4
-ADDRESS_BYTES = len("255.255.255.255")
+# RE2 usually takes a few nanoseconds a byte, but at worst 10 for each step of the pattern. So this
+# many bytes times steps can take 5 ms, and a block that needs more is tested a row at a time.
+MAX_BYTE_STEPS = 500_000
 
 # These would behave differently on a block's labels, which are many names on separate lines.
 _NEEDS_WHOLE_TEXT = (b"\\A", b"\\z", b"(?")
+_READERS = {field: attrgetter(field) for field in ListQuery.looked_up}
 
 
 class Filters:
@@ -34,17 +32,19 @@ class Filters:
         self._name_in_lines = None
         if name and name.steps and not any(mark in name.literal for mark in _NEEDS_WHOLE_TEXT):
             self._name_in_lines = compile_re2(b"(?m)" + name.literal, "name")
-        steps = patterns["address"].steps if "address" in patterns else 0
-        self._decode_us = DECODE_US + ADDRESS_BYTES * steps * PATTERN_US_PER_BYTE_STEP
         self._statuses = [rows.status_label(status) for status in query.status__in]
+        self._look_ups = [
+            (_READERS[c.field], c.value if c.how == "in" else (c.value,))
+            for c in conditions
+            if c.field in _READERS
+        ]
         # A text that a field must equal occurs in the row's bytes, unless the field is derived.
         equal = [c.value for c in conditions if c.how == "eq" and c.field != "reservation_id"]
         self._needles = [v.encode() for v in (*equal, *query.tags__has_all) if isinstance(v, str)]
         self.is_empty = not conditions
         self._reads_labels = bool(name or self._statuses)
-        # Whether a search skips what it does not want a block at a time.
+        # Whether a search skips what it does not want a block at a time, from its first use.
         self.is_quick = len(conditions) == bool(name) + bool(self._statuses)
-        self.spent_us = 0.0
 
     def admit(self, server: Server) -> bool:
         return all(test(server) for test in self._tests)
@@ -53,36 +53,39 @@ class Filters:
         """Of one that it admits: a search for the name "web" is not settled by "web-2"."""
         return self._name is None or self._name.matches_whole(server.name)
 
-    def candidates(self, block: Block, after: bytes | None, descending: bool) -> Iterable[rows.Row]:
-        """The block's rows past a position, less many that cannot match."""
-        if self._reads_labels:
-            self.spent_us += 0 if block.labels else len(block.rows) * READ_US
-            if not self._may_admit_labels(block.joined_labels()):
+    def candidates(
+        self, block: Block, after: bytes | None, descending: bool
+    ) -> Generator[None, None, Iterable[rows.Row]]:
+        """The block's rows past a position, less many that cannot match. It is long work."""
+        if self._reads_labels and not self._may_admit_labels(block.summary(_labels)):
+            return ()
+        chosen: set[rows.Row] | None = None
+        for read, values in self._look_ups:
+            by_value = yield from block.rows_by(read)
+            listed = {row for value in values for row in by_value.get(value, ())}
+            if not (chosen := listed if chosen is None else chosen & listed):
                 return ()
         found: Iterable[rows.Row] = block.rows_past(after, descending)
+        if chosen:
+            found = filter(chosen.__contains__, found)
         for needle in self._needles:
-            self.spent_us += len(block.rows) * READ_US
-            if not (found := [row for row in found if row.find(needle) >= 0]):
-                break
-        return found
+            found = [row for row in found if row.find(needle) >= 0]
+        return list(found)
 
     def admit_row(self, row: rows.Row) -> bool:
-        self.spent_us += READ_US
         if self._reads_labels and not self._may_admit_labels(rows.label_of(row)):
             return False
-        self.spent_us += self._decode_us + len(row) / 100
-        return self.admit(rows.unpack(row))
+        return self.is_empty or self.admit(rows.unpack(row))
 
     def _may_admit_labels(self, labels: bytes) -> bool:
-        self.spent_us += 1 + len(labels) / 2000
         if self._statuses and not any(status in labels for status in self._statuses):
             return False
-        if self._name is None:
+        if self._name is None or self._name.literal in labels:
             return True
-        cost_us = len(labels) * self._name.steps * PATTERN_US_PER_BYTE_STEP
-        self.spent_us += min(cost_us, MAX_BLOCK_PATTERN_US)
-        if self._name.literal in labels:
-            return True
-        if self._name_in_lines is None or cost_us > MAX_BLOCK_PATTERN_US:
+        if self._name_in_lines is None or len(labels) * self._name.steps > MAX_BYTE_STEPS:
             return self._name.steps > 0
         return bool(self._name_in_lines.search(labels))
+
+
+def _labels(held: list[rows.Row]) -> bytes:
+    return b"".join(map(rows.label_of, held))

@@ -6,9 +6,9 @@ round, and a site whose replicas are all slow is still reached.
 
 import math
 
-from skerry.listing.index import EVERY_PROJECT
 from skerry.listing.protocol import UNSUBSCRIBE, Push
 from skerry.listing.rounds import MARGIN_S, ROUND_S, SILENT_S
+from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.upstream import Intake, Upstream
 from skerry.net.topology import Group
 

@@ -5,208 +5,35 @@ change acknowledged before its `as_of`. That is the copy's own, unless the proje
 changes were too bulky to travel with the others', and follow by themselves.
 
 An update carries a digest of the state that it leads to, and is applied only if it does lead there.
-So a lost or repeated update, a forgotten tombstone or a site restored from a backup can only make
-an update not fit; the cure is to fetch more.
+So a lost or repeated update, or a site restored from a backup, can only make an update not fit; the
+cure is to fetch more. A server that came and went leaves no trace in a digest, so an update also
+says which graves it leaves out, and fits only a copy that has those.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from enum import Enum, auto
-from itertools import takewhile
-from operator import itemgetter
 
-import msgspec
-
-from skerry.listing.rows import (
-    ID_BYTES,
-    LABEL_MARK,
-    PROJECT_AT,
-    REVISION,
-    TAG,
-    Row,
-    key_of,
-    project_of,
-    site_of,
-)
-from skerry.listing.shelf import Shelf
+from skerry.listing import deletions
+from skerry.listing.arrivals import FROM_THE_START, Arrivals, Outage
+from skerry.listing.deletions import Grave
+from skerry.listing.rounds import DOUBTED_S
+from skerry.listing.rows import ID_BYTES, REVISION, Row, project_of, site_of
+from skerry.listing.shelf import EVERY_PROJECT, Shelves
+from skerry.listing.site_copy import Mark, SiteCopy, Update, Version
 from skerry.runtime import Clock
 
-# A site keeps this many, or one for each of its rows: past that, all its rows cost little more.
-MAX_TOMBSTONES_PER_SITE = 2048
-TOMBSTONE_BYTES = 8 + ID_BYTES
-# These go with a whole copy, so that its new holder can serve peers that are a little behind it.
-TOMBSTONES_WITH_WHOLE = 512
-# Two routes from one site can give watermarks this far out of step with their revisions.
-ROUTE_SKEW_S = 2.0
-EVERY_PROJECT = b""
-MAX_LATE_PROJECTS = 32
+# Of all sites together. At the peak that is the deletions of about 150 s.
+MAX_GRAVE_BYTES = 96 << 20
 
 # A site's number, and EVERY_PROJECT or one that is late there.
 Key = tuple[int, bytes]
-# Called with a row's id, and the row before and after a change.
-Watcher = Callable[[bytes, Row | None, Row | None], None]
-
-
-class Mark(msgspec.Struct, array_like=True, gc=False):
-    revision: int
-    as_of: float
-
-
-class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
-    """Leads to a site's state at `revision`. With no rows and nothing gone, it is a watermark."""
-
-    site: int
-    revision: int
-    digest: int
-    # On the monotonic clock of whoever holds this message.
-    as_of: float
-    # In order of revision.
-    rows: tuple[Row, ...] = ()
-    # The ids of removed servers, end to end.
-    gone: bytes = b""
-    # There are no other rows in the projects that it covers.
-    is_whole: bool = False
-    # It covers one project, or else all but those set apart, of which its sender has these states.
-    project: bytes = EVERY_PROJECT
-    apart: dict[bytes, Mark] = {}
-
-    def gone_ids(self) -> list[bytes]:
-        return [self.gone[at : at + ID_BYTES] for at in range(0, len(self.gone), ID_BYTES)]
-
-    def covered(self, rows: Iterable[Row]) -> tuple[Row, ...]:
-        if self.project:
-            return tuple(row for row in rows if project_of(row) == self.project)
-        if self.apart:
-            return tuple(row for row in rows if project_of(row) not in self.apart)
-        return tuple(rows)
 
 
 class Fit(Enum):
     APPLIED = auto()
     OUTDATED = auto()
     GAP = auto()
-
-
-class Version:
-    __slots__ = ("as_of", "changed_at", "revision")
-
-    def __init__(
-        self, revision: int = 0, as_of: float = -math.inf, changed_at: float = -math.inf
-    ) -> None:
-        self.revision, self.as_of, self.changed_at = revision, as_of, changed_at
-
-    def is_behind(self, other: Update | Mark) -> bool:
-        # A state read after this one last changed is the later one whatever its revision, which
-        # is how a restored site wins. The skew keeps a cut peer from bringing the old history back.
-        return other.as_of > self.changed_at or (
-            other.revision > self.revision and other.as_of > self.as_of - ROUTE_SKEW_S
-        )
-
-
-class SiteCopy(Version):
-    __slots__ = ("_digests", "digest", "late", "number", "rows", "tombstones")
-
-    def __init__(self, number: int) -> None:
-        super().__init__()
-        self.number = number
-        # By id, in order of revision.
-        self.rows: dict[bytes, Row] = {}
-        self.tombstones = bytearray()
-        self.digest = 0
-        self.late: dict[bytes, Version] = {}
-        # Of the projects that have lately been set apart.
-        self._digests: dict[bytes, int] = {}
-
-    def oldest(self) -> Mark:
-        """What holds for every project."""
-        versions = [self, *self.late.values()]
-        return Mark(min(v.revision for v in versions), min(v.as_of for v in versions))
-
-    def watermark(self, project: bytes = EVERY_PROJECT, apart: Iterable[bytes] = ()) -> Update:
-        version = self.late.get(project, self)
-        update = Update(self.number, version.revision, 0, version.as_of, project=project)
-        if not project:
-            for each in list(dict.fromkeys([*self.late, *apart]))[:MAX_LATE_PROJECTS]:
-                version = self.late.get(each, self)
-                update.apart[each] = Mark(version.revision, version.as_of)
-        update.digest = self.digest_for(update)
-        return update
-
-    def since(
-        self, revision: int, project: bytes = EVERY_PROJECT, apart: Iterable[bytes] = ()
-    ) -> Update:
-        """What changed after a revision, as far as the tombstones reach."""
-        update, floor = self.watermark(project, apart), revision.to_bytes(8)
-        update.rows = update.covered(self._rows_after(floor))[::-1]
-        update.gone = self._gone_since(floor)
-        return update
-
-    def whole(self, project: bytes = EVERY_PROJECT) -> Update:
-        if project:
-            update = self.watermark(project)
-        else:
-            oldest = self.oldest()
-            update = Update(self.number, oldest.revision, self.digest, oldest.as_of)
-        update.rows, update.is_whole = update.covered(self.rows.values()), True
-        update.gone = self._gone_since(b"", TOMBSTONES_WITH_WHOLE)
-        return update
-
-    def _rows_after(self, floor: bytes) -> Iterable[Row]:
-        return takewhile(lambda row: row[REVISION] > floor, reversed(self.rows.values()))
-
-    def _gone_since(self, floor: bytes, most: int | None = None) -> bytes:
-        gone: dict[bytes, None] = {}
-        for at in range(len(self.tombstones) - TOMBSTONE_BYTES, -1, -TOMBSTONE_BYTES)[:most]:
-            tombstone = bytes(self.tombstones[at : at + TOMBSTONE_BYTES])
-            if tombstone[:8] <= floor:
-                break
-            if tombstone[8:] not in self.rows:
-                gone[tombstone[8:]] = None
-        return b"".join(reversed(gone))
-
-    def digest_for(self, update: Update) -> int:
-        """Of the rows that it covers, and of which projects it sets apart."""
-        if update.project:
-            return self._digest_of(update.project)
-        digest = self.digest
-        for project in update.apart:
-            digest ^= self._digest_of(project) ^ key_of(project)
-        return digest
-
-    def _digest_of(self, project: bytes) -> int:
-        if project not in self._digests:
-            if len(self._digests) > 2 * MAX_LATE_PROJECTS:
-                self._digests.clear()
-            prefix, digest = project + bytes([LABEL_MARK]), 0
-            for row in self.rows.values():
-                if row.startswith(prefix, PROJECT_AT):
-                    digest ^= int.from_bytes(row[TAG])
-            self._digests[project] = digest
-        return self._digests[project]
-
-    def tally(self, rows: tuple[Row, ...], gone: list[bytes]) -> None:
-        """Bring the projects' digests in step with a change that is about to be made."""
-        if digests := self._digests:
-            olds = map(self.rows.get, [*(row[:ID_BYTES] for row in rows), *gone])
-            for row in (*rows, *filter(None, olds)):
-                if (project := project_of(row)) in digests:
-                    digests[project] ^= int.from_bytes(row[TAG])
-
-    def sort_from(self, revision: int) -> None:
-        tail = self._rows_after((revision - 1).to_bytes(8) if revision else b"")
-        for row in sorted(tail, key=itemgetter(REVISION)):
-            self.rows[row[:ID_BYTES]] = self.rows.pop(row[:ID_BYTES])
-
-    def digest_after(self, rows: tuple[Row, ...], gone: list[bytes]) -> int:
-        digest, held, number = self.digest, self.rows.get, int.from_bytes
-        for row in rows:
-            digest ^= number(row[TAG])
-            if old := held(row[:ID_BYTES]):
-                digest ^= number(old[TAG])
-        for server_id in gone:
-            if old := held(server_id):
-                digest ^= number(old[TAG])
-        return digest
 
 
 class Index:
@@ -218,26 +45,22 @@ class Index:
         self.watermarks: dict[int, float] = {}
         # The copies that have late projects.
         self.partial: dict[int, SiteCopy] = {}
-        self.shelves: dict[bytes, Shelf] = {}
+        self.shelves, self.graves = Shelves(), Shelves()
+        self.grave_bytes = 0
+        # For a poll from any later time, no outage matters and no grave is missing.
+        self.stirred_at = -math.inf
         # Rises whenever any row changes.
         self.changes = 0
-        self._clock = clock
-        self._watchers: dict[bytes, list[Watcher]] = {}
+        self._now = clock.monotonic
 
     def __len__(self) -> int:
         return sum(len(copy.rows) for copy in self.copies.values())
 
-    def get(self, server_id: bytes) -> Row | None:
+    def get(self, server_id: bytes, with_deleted: bool = False) -> Row | None:
         copy = self.copies.get(site_of(server_id))
+        if copy and with_deleted and server_id in copy.graves:
+            return copy.graves[server_id][1].row
         return copy.rows.get(server_id) if copy else None
-
-    def watch(self, project: bytes, watcher: Watcher) -> None:
-        self._watchers.setdefault(project, []).append(watcher)
-
-    def unwatch(self, project: bytes, watcher: Watcher) -> None:
-        self._watchers[project].remove(watcher)
-        if not self._watchers[project]:
-            del self._watchers[project]
 
     def version(self, site: int, project: bytes) -> Version | None:
         """Of a site's copy, or of one of its projects if that is late."""
@@ -250,51 +73,63 @@ class Index:
 
     def apply(self, update: Update) -> Fit:
         held = self.version(update.site, update.project)
-        if held is None and (update.project or update.apart):
-            return Fit.OUTDATED if update.project else Fit.GAP
+        if held is None and update.project:
+            return Fit.OUTDATED
+        if held is None and (update.apart or update.forgotten) and not update.is_whole:
+            return Fit.GAP
         copy = self.copies.get(update.site) or SiteCopy(update.site)
         version = held or copy
         if update.digest == copy.digest_for(update):
             if update.as_of <= version.as_of:
                 return Fit.APPLIED
-            self._move_on(copy, update)
         elif not version.is_behind(update):
             return Fit.OUTDATED
-        elif not self.install(copy, update):
+        now, was = self._now(), copy.oldest_in(update)
+        if copy.lacks_graves_for(update, was.revision) or not self.install(copy, update):
             return Fit.GAP
+        if held is None:
+            self.stirred_at = now
+            if update.arrivals:
+                copy.arrivals = Arrivals.from_ages(update.arrivals, now)
+        elif was.as_of < now - DOUBTED_S:
+            self.note_outage(copy, Outage(was.as_of, now, was.revision))
         version.as_of = update.as_of
         self.hold(copy, copy.as_of)
         return Fit.APPLIED
 
     def install(self, copy: SiteCopy, update: Update) -> bool:
         """Change the copy's rows, unless they would then not have the update's digest."""
-        rows, gone = self._difference(copy, update)
+        rows, gone = copy.difference(update)
         digest = copy.digest_after(rows, gone)
         if digest ^ copy.digest != update.digest ^ copy.digest_for(update):
             return False
         version = copy.late[update.project] if update.project else copy
-        if update.revision < version.revision:
-            copy.tombstones.clear()
-        last = next(reversed(copy.rows.values()), b"")
+        now, reached = self._now(), copy.oldest_in(update).revision
+        forgotten = update.revision if update.forgotten is None else update.forgotten
+        is_later = digest != copy.digest and update.as_of > version.as_of
+        if is_later and update.revision < version.revision:
+            # The site has gone back to an old disk, and will use its revisions again.
+            self.drop_graves(copy, math.inf)
+            copy.losses, copy.forgotten, copy.last_buried = {}, 0, 0
+            reached, forgotten = FROM_THE_START, update.revision
         self._move_on(copy, update)
-        self.change(copy, rows, gone, copy.revision, digest)
-        version.changed_at = self._clock.monotonic()
-        if rows and rows[0][REVISION] < last[REVISION]:
-            copy.sort_from(int.from_bytes(rows[0][REVISION]))
+        if reached < forgotten:
+            copy.arrivals.note(now, reached)
+            copy.lose(update.project, forgotten)
+            self.stirred_at = now
+        if rows or gone:
+            first = int.from_bytes(rows[0][REVISION]) if rows else reached + 1
+            last = int.from_bytes(next(reversed(copy.rows.values()), b"")[REVISION])
+            copy.arrivals.note(now, min(reached, first - 1))
+            self.change(copy, rows, gone, copy.revision, digest, update.graves)
+            version.changed_at = now
+            if rows and first < last:
+                copy.sort_from(first)
         return True
 
-    def _move_on(self, copy: SiteCopy, update: Update) -> None:
-        """The projects that the update sets apart stay as old as they were."""
-        if update.project:
-            copy.late[update.project].revision = update.revision
-            return
-        if update.apart or copy.late:
-            was = copy.revision, copy.as_of, copy.changed_at
-            copy.late = {each: copy.late.get(each) or Version(*was) for each in update.apart}
-            self.partial[copy.number] = copy
-            if not copy.late:
-                del self.partial[copy.number]
-        copy.revision = update.revision
+    def note_outage(self, copy: SiteCopy, outage: Outage) -> None:
+        copy.arrivals.note_outage(outage)
+        self.stirred_at = max(self.stirred_at, outage.ended)
 
     def hold(self, copy: SiteCopy, as_of: float) -> None:
         self.watermarks[copy.number] = copy.as_of = as_of
@@ -308,57 +143,74 @@ class Index:
             del self.watermarks[site]
             self.partial.pop(site, None)
             self.change(copy, (), list(copy.rows), copy.revision, 0)
+            self.drop_graves(copy, math.inf)
 
     def change(
-        self, copy: SiteCopy, rows: tuple[Row, ...], gone: list[bytes], revision: int, digest: int
+        self,
+        copy: SiteCopy,
+        rows: tuple[Row, ...],
+        gone: list[bytes],
+        revision: int,
+        digest: int,
+        graves: Iterable[Grave] = (),
     ) -> None:
-        """The inner loop of the whole listing system: every index runs it for every change."""
-        held, shelves, watchers = copy.rows, self.shelves, self._watchers
-        stamp = max([revision, *(late.revision for late in copy.late.values())]).to_bytes(8)
+        held, shelve = copy.rows, self.shelves.change
         copy.tally(rows, gone)
-        for server_id in gone:
-            copy.tombstones += stamp + server_id
-            if old := held.pop(server_id, None):
-                self._unshelve(server_id, old)
+        removed = {server_id: held.pop(server_id) for server_id in gone if server_id in held}
+        for server_id, row in removed.items():
+            shelve(server_id, row, None)
         for row in rows:
-            server_id = row[:ID_BYTES]
-            project = row[PROJECT_AT : row.index(LABEL_MARK, PROJECT_AT)]
-            old = held.pop(server_id, None)
-            if old and not old.startswith(project + b"\x01", PROJECT_AT):
-                self._unshelve(server_id, old)
-                old = None
+            old = held.pop(server_id := row[:ID_BYTES], None)
             held[server_id] = row
-            shelf = shelves.get(project)
-            if shelf is None:
-                shelf = shelves[project] = Shelf()
-            shelf.put(server_id, row)
-            if watchers:
-                self._notify(project, server_id, old, row)
-        excess = len(copy.tombstones) - max(MAX_TOMBSTONES_PER_SITE, len(held)) * TOMBSTONE_BYTES
-        if excess > 0:
-            del copy.tombstones[:excess]
+            shelve(server_id, old, row)
+            if not old and server_id in copy.graves:
+                self._unbury(copy, server_id)
+        for grave in graves:
+            is_new = grave.id not in held and grave.id not in copy.graves
+            if is_new and (grave.row or grave.id in removed):
+                grave = grave.beside(removed.get(grave.id))
+                copy.last_buried = max(copy.last_buried, grave.revision)
+                copy.graves[grave.id] = copy.last_buried, grave
+                self.graves.change(grave.id, None, grave.row)
+                self.grave_bytes += len(grave.row)
+        if len(copy.graves) > deletions.MAX_KEPT:
+            self.drop_graves(copy, 0)
         copy.revision, copy.digest = revision, digest
         self.changes += 1
 
-    def _unshelve(self, server_id: bytes, old: Row) -> None:
-        project = old[PROJECT_AT : old.index(LABEL_MARK, PROJECT_AT)]
-        if self.shelves[project].discard(server_id):
-            del self.shelves[project]
-        if self._watchers:
-            self._notify(project, server_id, old, None)
+    def drop_graves(self, copy: SiteCopy, up_to_revision: float) -> None:
+        """And any more than a site keeps."""
+        while copy.graves:
+            revision, grave = next(iter(copy.graves.values()))
+            if revision > up_to_revision and len(copy.graves) <= deletions.MAX_KEPT:
+                return
+            self._unbury(copy, grave.id)
+            copy.lose(project_of(grave.row), grave.revision)
+            self.stirred_at = max(self.stirred_at, copy.arrivals.time_of(revision))
 
-    def _notify(self, project: bytes, server_id: bytes, old: Row | None, new: Row | None) -> None:
-        for scope in (project, EVERY_PROJECT):
-            for watcher in self._watchers.get(scope, ()):
-                watcher(server_id, old, new)
+    def trim_graves(self) -> None:
+        """While they take too much room, each call drops the oldest hundredth of their time."""
+        if self.grave_bytes > MAX_GRAVE_BYTES:
+            copies = [copy for copy in self.copies.values() if copy.graves]
+            oldest = min(c.arrivals.time_of(next(iter(c.graves.values()))[0]) for c in copies)
+            until = math.nextafter(oldest + (self._now() - oldest) / 100, math.inf)
+            for copy in copies:
+                self.drop_graves(copy, copy.arrivals.floor(until, copy.last_buried))
 
-    @staticmethod
-    def _difference(copy: SiteCopy, update: Update) -> tuple[tuple[Row, ...], list[bytes]]:
-        held, rows, gone = copy.rows, update.covered(update.rows), update.gone_ids()
-        if update.is_whole:
-            kept = {row[:ID_BYTES] for row in rows}
-            rows = tuple(row for row in rows if held.get(row[:ID_BYTES]) != row)
-            gone = [each for each in dict.fromkeys([*held, *gone]) if each not in kept]
-        if update.project or update.apart:
-            gone = [row[:ID_BYTES] for row in update.covered(filter(None, map(held.get, gone)))]
-        return rows, gone
+    def _unbury(self, copy: SiteCopy, server_id: bytes) -> None:
+        row = copy.graves.pop(server_id)[1].row
+        self.graves.change(server_id, row, None)
+        self.grave_bytes -= len(row)
+
+    def _move_on(self, copy: SiteCopy, update: Update) -> None:
+        """The projects that the update sets apart stay as old as they were."""
+        if update.project:
+            copy.late[update.project].revision = update.revision
+            return
+        if update.apart or copy.late:
+            was = copy.revision, copy.as_of, copy.changed_at
+            copy.late = {each: copy.late.get(each) or Version(*was) for each in update.apart}
+            self.partial[copy.number] = copy
+            if not copy.late:
+                del self.partial[copy.number]
+        copy.revision = update.revision

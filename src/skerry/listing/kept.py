@@ -12,14 +12,13 @@ from contextlib import suppress
 import msgspec
 
 from skerry.listing.asking import Indexes, Patience
-from skerry.listing.filters import Filters
+from skerry.listing.merge import LONGEST_CALL_S, Copy
 from skerry.listing.protocol import PROVIDE, Ages, Codec, Provide, Provided
 from skerry.listing.provisions import HOLD_S
-from skerry.listing.query import ListQuery
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.rows import key_of
+from skerry.listing.search import Sought
 from skerry.mapper import Homes
-from skerry.models.servers import Server
 from skerry.net.channel import encode
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
@@ -54,33 +53,34 @@ class KeptRows:
     def __init__(self, homes: Homes, indexes: Indexes, codec: Codec) -> None:
         self._rpc = rpc = homes.rpc
         self._runtime, self._indexes, self._codec = rpc.runtime, indexes, codec
+        self._site = homes.topology.group(homes.site).number
         # By the project's key, least recently sent first.
         self._projects: dict[int, Kept] = {}
         if not homes.is_worker:
             rpc.serve(KEPT, self._serve_kept, lambda peer: peer.name == rpc.name)
             rpc.runtime.spawn(self._follow(), "keep the rows of this site's projects")
 
-    async def of_project(self, project_id: str | None) -> Kept | None:
-        if project_id is not None:
+    async def copies(self, sought: Sought) -> list[Copy]:
+        """One with every match past the position, or none."""
+        (query, filters, after, *_), kept = sought, None
+        if query.project_id is not None:
             with suppress(SkerryError):
-                return await self._rpc.call(self._rpc.name, KEPT, project_id, BOUND_S)
-        return None
-
-    async def _serve_kept(self, _node: Identity, project_id: str) -> Kept | None:
-        return self._projects.get(key_of(project_id.encode()))
-
-    async def search(
-        self, kept: Kept, query: ListQuery, filters: Filters, after: bytes | None
-    ) -> list[Server]:
-        """Every match past a position, in no order."""
+                kept = await self._rpc.call(self._rpc.name, KEPT, query.project_id, BOUND_S)
+        if kept is None:
+            return []
         found = []
         for server in self._codec.unpack_servers(kept.packed):
-            position = query.position(server)
-            if query.is_past(position, after) and filters.admit(server):
+            if query.is_past(query.position(server), after) and filters.admit(server):
                 found.append(server)
             if not filters.is_empty:
                 await asyncio.sleep(0)  # A pattern can take a millisecond over one name.
-        return found
+        sites = int.from_bytes(kept.ages.held) & ~(1 << self._site)
+        # They have no revision to rank a note by, so they are dated as the oldest note may be.
+        asked_at = kept.asked_at - LONGEST_CALL_S
+        return [Copy(found, True, sites, kept.ages, asked_at, is_outdated=not kept.is_current)]
+
+    async def _serve_kept(self, _node: Identity, project_id: str) -> Kept | None:
+        return self._projects.get(key_of(project_id.encode()))
 
     async def _follow(self) -> None:
         clock, paid_at = self._runtime.clock, -math.inf

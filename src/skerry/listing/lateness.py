@@ -9,13 +9,14 @@ until most of them have answered and none has offered a newer one.
 import math
 from dataclasses import dataclass
 
-from skerry.listing.index import EVERY_PROJECT, Index, Key, Mark
-from skerry.listing.rounds import BOUND_S, LEASE_S, ROUND_S, SILENT_S
+from skerry.listing.index import Index, Key
+from skerry.listing.rounds import BOUND_S, DOUBTED_S, LEASE_S, ROUND_S, SILENT_S
+from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.site_copy import Mark
 from skerry.runtime import Clock
 
-# A copy is compared from the first age, and doubted from the second.
+# A copy is compared from this age.
 LAGGING_S = 2.0
-DOUBTED_S = BOUND_S - 1
 # For peers that are silent, and for rows that are known to be missing.
 PATIENCE_S = 2 * BOUND_S
 
@@ -31,6 +32,8 @@ class Lateness:
     def __init__(self, index: Index, clock: Clock) -> None:
         self._index, self._now = index, clock.monotonic
         self.live_sites: dict[int, str] = {}
+        # The others hold no server yet, and nobody waits for them.
+        self.served_sites: set[int] = set()
         # For each peer, when the last comparison that it answered was sent.
         self.compared_at: dict[str, float] = {}
         self._started_at = self._now()
@@ -42,9 +45,13 @@ class Lateness:
     def lacking(self, age_s: float = BOUND_S) -> list[int]:
         """The sites that this node has no copy of, or only an older one."""
         held, oldest = self._index.watermarks, self._now() - age_s
-        if len(held) == len(self.live_sites) and min(held.values(), default=oldest) >= oldest:
+        if held.keys() >= self.served_sites and min(held.values(), default=oldest) >= oldest:
             return []
-        return [n for n in self.live_sites if held.get(n, -math.inf) < oldest]
+        return [n for n in self.served_sites if held.get(n, -math.inf) < oldest]
+
+    def is_in_minority(self) -> bool:
+        """Whether most sites are past the bound, so that it is this node that is cut off."""
+        return 2 * len(self.lacking()) > len(self.served_sites)
 
     def hear_another_site(self, is_listing: bool) -> None:
         if is_listing:
@@ -70,10 +77,14 @@ class Lateness:
         lagged = [held[n] + LAGGING_S if n in held else -math.inf for n in self.lacking(age_s)]
         return max(*lagged, self._started_at, self._back_at[BOUND_S]) if lagged else -math.inf
 
+    def knows_of_newer(self, project: bytes | None) -> bool:
+        """Whether a peer has offered rows for want of which this node may name a site."""
+        return any(self._age_s(key) > DOUBTED_S for key in self.owed(project))
+
     def is_behind(self, project: bytes | None) -> bool:
         """In the rows of one project, or with None in those of any."""
         now = self._now()
-        if any(self._age_s(key) > DOUBTED_S for key in self.owed(project)):
+        if self.knows_of_newer(project):
             return True
         if (since := self.must_compare_since(DOUBTED_S)) == -math.inf:
             return False

@@ -8,13 +8,14 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from skerry.directory import Caller, Tokens
-from skerry.listing import deletions
+from skerry.listing import rows
+from skerry.listing.mirror import Mirror
 from skerry.listing.query import Listed, ListQuery
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity
-from skerry.runtime.errors import Invalid, SkerryError, Unavailable
+from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 SITE_TIMEOUT_S = 3.0
 HEDGE_AFTER_S = 1.0
@@ -30,9 +31,10 @@ class Markers:
         self,
         homes: Homes,
         tokens: Tokens,
-        ask_index: Callable[[Caller, str], Awaitable[Listed | None]],
+        mirror: Mirror,
+        ask_index: Callable[[Caller, str, bool], Awaitable[Listed | None]],
     ) -> None:
-        self._homes, self._tokens, self._ask_index = homes, tokens, ask_index
+        self._homes, self._tokens, self._mirror, self._ask_index = homes, tokens, mirror, ask_index
         homes.rpc.serve(FIND, self._serve_find, any_node)
 
     async def position(self, caller: Caller, query: ListQuery) -> bytes | None:
@@ -45,7 +47,9 @@ class Markers:
             return query.position_at(marker)
         home = self._homes.topology.site_by_number(number)
         if home and not home.retired:
-            is_listed_by_home = query.is_by_change or home.name in (query.site, self._homes.site)
+            is_listed_by_home = home.name == self._homes.site or (
+                home.name == query.site and not query.is_by_change
+            )
             if server := await self._find(caller, home.name, marker, is_listed_by_home):
                 return query.position(server)
         raise Invalid(
@@ -56,14 +60,14 @@ class Markers:
     async def _find(
         self, caller: Caller, home: str, server_id: str, is_listed_by_home: bool
     ) -> Server | None:
-        if not is_listed_by_home and (known := await self._ask_index(caller, server_id)):
+        if not is_listed_by_home and (known := await self._ask_index(caller, server_id, True)):
             return known.server
         with suppress(SkerryError):
             asked = caller.token, server_id
             return await self._homes.rpc.call_group(
                 home, FIND, asked, SITE_TIMEOUT_S, HEDGE_AFTER_S
             )
-        if is_listed_by_home and (known := await self._ask_index(caller, server_id)):
+        if is_listed_by_home and (known := await self._ask_index(caller, server_id, True)):
             return known.server
         raise Unavailable(
             f"The marker is a server of {home}, which does not answer. Try again, or use the link "
@@ -72,6 +76,8 @@ class Markers:
 
     async def _serve_find(self, _peer: Identity, asked: tuple[str, str]) -> Server | None:
         caller, server_id = await self._tokens.authenticate(asked[0]), asked[1]
-        reader = await self._homes.sync()
-        server = reader.get(Server, server_id) or await deletions.find(reader, server_id)
+        if not await self._mirror.refresh():
+            raise Elsewhere(f"{self._homes.rpc.name} cannot reach a majority of its site.")
+        row = site_number_of(server_id) and self._mirror.index.get(rows.id_bytes(server_id), True)
+        server = rows.unpack(row) if row else None
         return server if server and caller.has("reader", server.project_id) else None

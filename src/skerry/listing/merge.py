@@ -1,57 +1,118 @@
-"""One page from three sources: an index's rows, this site's own, and what this endpoint forwarded.
+"""One page from dated copies of sites. For each site the newest copy wins, and it dates the rows.
 
-Merging comes before paging.
+A copy is an index's answer, a site's own, or what this node kept for a cut. A note is a copy of one
+row, which wins if it has a later revision than the site's winner. Merging comes before paging.
 """
 
-from bisect import bisect_left
-from collections.abc import Sequence
-from typing import NamedTuple
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
 
-from zstandard import frame_content_size
-
-from skerry.listing.asking import Asked
-from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Note
-from skerry.listing.protocol import Ages, Answer, Codec
-from skerry.listing.query import BOUND_MS, Freshness, ListQuery, Rendered
-from skerry.listing.search import NO_SITE, Found
-from skerry.listing.views import position_of_row
-from skerry.mapper.ages import at_most_ms
-from skerry.models.servers import Server, site_number_of
+from skerry.listing.protocol import NO_AGES, Ages
+from skerry.listing.query import BOUND_MS, Freshness, Rendered
+from skerry.listing.search import Sought
+from skerry.mapper.ages import AgedPage, at_most_ms
+from skerry.models.servers import Server
 from skerry.net.topology import Topology
 
 # A forwarded call is answered within this long, which bounds the age of what it returned.
 LONGEST_CALL_S = 10.0
-# The age of a site that the index does not hold. Only a forwarded write can be from one.
+# The age of a site that a copy does not hold.
 NEVER_MS = 2**62
+# Given to rows from an index's disk that may lack its last minutes.
+UNKNOWN_AGE_S = 10 * 365 * 86_400.0
+
+MixedPage = AgedPage[Server | Rendered]
 
 
-class SortedServers(NamedTuple):
-    """Servers in the query's order."""
+@dataclass(slots=True, frozen=True)
+class Copy:
+    """What one source has of a page. Sets of sites are numbers, with bit n for site n."""
 
+    # In the query's order, unless they are all that there are.
     servers: Sequence[Server | Rendered]
     is_all: bool
+    sites: int
+    ages: Ages = NO_AGES
+    # No later than the moment from which those ages count.
+    asked_at: float = -math.inf
+    # The sites whose rows are linearizable, and so have an age of 0.
+    exact: int = 0
+    # The sites that are named as unavailable whatever their age.
+    doubted: int = 0
+    # It had heard of later changes than it has, so it does not show that any server is absent.
+    is_outdated: bool = False
+
+    def age_ms(self, site: int, now: float) -> int:
+        if self.exact >> site & 1:
+            return 0
+        if not self.sites >> site & 1:
+            return NEVER_MS
+        ages = self.ages
+        return max(ages.by_site.get(site, ages.others) + at_most_ms(now - self.asked_at), 0)
+
+    def has(self, note: Note, now: float) -> bool:
+        """Whether it is as new as the note. Without a revision, its age has to show that."""
+        if (revision := self.ages.revisions.get(note.site)) is not None:
+            return note.revision <= revision
+        return self.age_ms(note.site, now) < (now - note.noted_at + LONGEST_CALL_S) * 1000
+
+    def date(self, sites: int, now: float) -> tuple[int, int]:
+        """The greatest age among those of the sites that are available, and the others."""
+        sites &= ~self.exact
+        stale, others = sites & self.doubted, sites & ~self.doubted
+        if not others:
+            return 0, stale
+        oldest_ms, elapsed_ms = 0, at_most_ms(now - self.asked_at)
+        dated = [(1 << site, age_ms) for site, age_ms in self.ages.by_site.items()]
+        for bits, age_ms in (*dated, (others, self.ages.others)):
+            if bits := bits & others:
+                others ^= bits
+                if (age_ms := age_ms + elapsed_ms) > BOUND_MS:
+                    stale |= bits
+                elif age_ms > oldest_ms:
+                    oldest_ms = age_ms
+        return oldest_ms, stale
 
 
-class Answered(NamedTuple):
-    """An index's answer, with its rows unpacked."""
-
-    answer: Answer
-    asked_at: float
-    batch: SortedServers
-    size_bytes: int
+def exact_copy(site: int, servers: Sequence[Server | Rendered], is_all: bool) -> Copy:
+    return Copy(servers, is_all, 1 << site, exact=1 << site)
 
 
-def read_answer(asked: Asked | None, codec: Codec, held: Answered | None = None) -> Answered | None:
-    if asked is None:
-        return None
-    answer = asked.answer
-    if held and answer.digest and answer.digest == held.answer.digest:
-        batch = SortedServers(held.batch.servers, answer.is_all)
-        return Answered(answer, asked.asked_at, batch, held.size_bytes)
-    unpack = codec.unpack_rendered if answer.is_rendered else codec.unpack_servers
-    batch = SortedServers(unpack(answer.servers), answer.is_all)
-    return Answered(answer, asked.asked_at, batch, frame_content_size(answer.servers))
+def merge(
+    sought: Sought,
+    sites: int,
+    copies: Iterable[Copy],
+    notes: list[Note],
+    topology: Topology,
+    now: float,
+) -> MixedPage:
+    query, winners = sought.query, _winners(copies, sites, now)
+    servers: list[Server | Rendered] = []
+    ends, age_ms, unknown, stale, is_blind = [], 0, sites, 0, False
+    for copy, won in winners:
+        is_whole = won == copy.sites
+        servers += (
+            copy.servers if is_whole else [s for s in copy.servers if won >> site_in(s.id) & 1]
+        )
+        if copy.servers and not copy.is_all:
+            ends.append(query.position(copy.servers[-1]))
+        oldest_ms, late = copy.date(won, now)
+        age_ms, unknown, stale = max(age_ms, oldest_ms), unknown & ~won, stale | late
+        is_blind |= copy.is_outdated or any(
+            copy.age_ms(site, now) >= UNKNOWN_AGE_S * 1000 for site in _numbers(late)
+        )
+    if notes := [note for note in notes if not _winner(winners, note.site).has(note, now)]:
+        servers = _overlay(servers, notes, sought)
+    servers, cursor = query.cut(servers, ends)
+    groups = filter(None, map(topology.site_by_number, _numbers(stale | unknown)))
+    named = [site for site in groups if stale >> site.number & 1 or topology.may_have_served(site)]
+    is_blind |= any(unknown >> site.number & 1 for site in named)
+    freshness = Freshness(age_ms, BOUND_MS, tuple([site.name for site in named]))
+    age_of = partial(_age_of, winners, notes, now)
+    return AgedPage(servers, freshness, cursor, age_of, is_blind)
 
 
 def site_in(server_id: str) -> int:
@@ -59,30 +120,41 @@ def site_in(server_id: str) -> int:
     return int(server_id[19:23], 16) - 0x8000
 
 
-def of_site(listed: list[Server], site: int, query: ListQuery) -> list[Server | Rendered]:
-    """A site is believed only about its own servers, of the project that it was asked for."""
-    return [
-        server
-        for server in listed
-        if site_number_of(server.id) == site and query.project_id in (None, server.project_id)
-    ]
+def _winners(copies: Iterable[Copy], sites: int, now: float) -> list[tuple[Copy, int]]:
+    """Each copy that is the newest of any site, with those sites. The earlier wins a tie."""
+    winners: list[tuple[Copy, int]] = []
+    for copy in copies:
+        won = copy.sites & sites
+        for at, (rival, held) in enumerate(winners):
+            for site in _numbers(held & won):
+                if copy.age_ms(site, now) < rival.age_ms(site, now):
+                    held ^= 1 << site
+            winners[at], won = (rival, held), won & ~held
+        winners.append((copy, won))
+    return [(copy, won) for copy, won in winners if won]
 
 
-def overlay(
-    indexed: Sequence[Server | Rendered],
-    notes: list[Note],
-    revisions: dict[int, int],
-    query: ListQuery,
-    filters: Filters,
-    after: bytes | None,
+_NO_COPY = Copy((), True, 0)
+
+
+def _winner(winners: list[tuple[Copy, int]], site: int) -> Copy:
+    for copy, won in winners:
+        if won >> site & 1:
+            return copy
+    return _NO_COPY
+
+
+def _numbers(sites: int) -> Iterator[int]:
+    while sites:
+        yield (lowest := sites & -sites).bit_length() - 1
+        sites ^= lowest
+
+
+def _overlay(
+    listed: list[Server | Rendered], notes: list[Note], sought: Sought
 ) -> list[Server | Rendered]:
-    """The index's rows with those replaced or removed of which this endpoint knows better."""
-    if not notes:
-        return list(indexed)
-    servers = {server.id: server for server in indexed}
+    query, servers = sought.query, {server.id: server for server in listed}
     for note in notes:
-        if note.revision <= revisions.get(note.site, -1):
-            continue
         if (server := note.server) is None:
             held = servers.get(note.server_id)
             # Only one project's rows come rendered, and the notes are then that project's.
@@ -90,82 +162,18 @@ def overlay(
                 del servers[note.server_id]
         else:
             servers.pop(server.id, None)
-            position = query.position(server)
-            if filters.admit(server) and query.is_past(position, after):
+            if sought.filters.admit(server) and query.is_past(query.position(server), sought.after):
                 servers[server.id] = server
     return list(servers.values())
 
 
-def before_end(found: Found, other: SortedServers, query: ListQuery) -> Found:
-    """The found rows that can still be on the page: those before the other source stops."""
-    if other.is_all or not other.servers:
-        return found
-    end, sort = query.position(other.servers[-1]), query.sort
-    count = bisect_left(
-        found.rows, True, key=lambda r: query.is_past(position_of_row(r, sort), end)
-    )
-    return found if count == len(found.rows) else Found(found.rows[:count], True)
-
-
-def cut_page(
-    servers: list[Server | Rendered], sources: list[SortedServers], query: ListQuery
-) -> tuple[list[Server | Rendered], str | None]:
-    ends = [
-        query.position(each.servers[-1]) for each in sources if each.servers and not each.is_all
-    ]
-    return query.cut(servers, ends)
-
-
-class CurrentAges:
-    """An index's ages, with all the time added that has passed here since it was asked."""
-
-    def __init__(self, ages: Ages, asked_at: float, now: float) -> None:
-        self.revisions = ages.revisions
-        # Unavailable whatever its age.
-        self.doubted_site = NO_SITE
-        self._ages, self._asked_at, self.held = ages, asked_at, int.from_bytes(ages.held)
-        self.move_to(now)
-
-    def move_to(self, now: float) -> None:
-        self._now, self._elapsed_ms = now, at_most_ms(now - self._asked_at)
-
-    def site_age_ms(self, site: int) -> int:
-        if not self.held >> site & 1:
-            return NEVER_MS
-        return max(self._ages.by_site.get(site, self._ages.others) + self._elapsed_ms, 0)
-
-    def has_passed(self, note: Note) -> bool:
-        """Whether every index that does not name the note's site as unavailable has its change."""
-        return (self._now - note.noted_at) * 1000 > BOUND_MS and self.is_newer_than(note)
-
-    def is_newer_than(self, note: Note) -> bool:
-        return self.site_age_ms(note.site) < (self._now - note.noted_at) * 1000
-
-    def age_of(self, notes: list[Note], exact_site: int, server_id: str) -> tuple[int, bool]:
-        """A listed server's age, and whether its site is unavailable."""
-        site = site_in(server_id)
-        age_ms = 0 if site == exact_site else self.site_age_ms(site)
-        if age_ms == NEVER_MS:
-            noted_at = next(note.noted_at for note in notes if note.server_id == server_id)
-            return at_most_ms(self._now - noted_at + LONGEST_CALL_S), True
-        return age_ms, age_ms > BOUND_MS or site == self.doubted_site
-
-    def freshness(self, sites: int, topology: Topology) -> Freshness:
-        """Of the sites whose bits are set in `sites`."""
-        elapsed_ms, stale, others = self._elapsed_ms, sites & ~self.held, sites & self.held
-        if others >> self.doubted_site & 1:
-            others, stale = others ^ 1 << self.doubted_site, stale | 1 << self.doubted_site
-        ages = []
-        for site, age_ms in self._ages.by_site.items():
-            if others & (bit := 1 << site):
-                others ^= bit
-                ages.append(age_ms + elapsed_ms)
-                stale |= bit if ages[-1] > BOUND_MS else 0
-        if others:
-            ages.append(self._ages.others + elapsed_ms)
-            stale |= others if ages[-1] > BOUND_MS else 0
-        age_ms = max((age for age in ages if 0 < age <= BOUND_MS), default=0)
-        names = (
-            [site.name for site in topology.sites() if stale >> site.number & 1] if stale else []
-        )
-        return Freshness(age_ms, BOUND_MS, tuple(names))
+def _age_of(
+    winners: list[tuple[Copy, int]], notes: list[Note], now: float, server_id: str
+) -> tuple[int, bool]:
+    """A listed server's age, and whether its site is unavailable."""
+    copy = _winner(winners, site := site_in(server_id))
+    if copy is _NO_COPY:
+        noted_at = next(note.noted_at for note in notes if note.server_id == server_id)
+        return at_most_ms(now - noted_at + LONGEST_CALL_S), True
+    age_ms = copy.age_ms(site, now)
+    return age_ms, age_ms > BOUND_MS or bool(copy.doubted >> site & 1)

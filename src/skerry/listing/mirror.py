@@ -6,20 +6,26 @@ work, and a server that changed five times meanwhile is packed once.
 
 import asyncio
 import math
+from collections.abc import Iterator
 
-from skerry.listing import rows
-from skerry.listing.filters import Filters
-from skerry.listing.index import Index, SiteCopy, Update
-from skerry.listing.own_changes import sync
-from skerry.listing.query import ListQuery
-from skerry.listing.search import Found, Searcher
+from skerry.listing import deletions, polls, rows
+from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
+from skerry.listing.deletions import Grave
+from skerry.listing.index import Index
+from skerry.listing.rounds import BOUND_S
+from skerry.listing.search import Found, Searcher, Sought
+from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.site_copy import SiteCopy, Update
 from skerry.mapper import Homes
 from skerry.models.servers import Server
-from skerry.runtime.errors import Unavailable
+from skerry.runtime.errors import Invalid, Unavailable
 
 LOAD_ROWS_PER_TURN = 200
-# The first of these that the store's feed reaches back to.
-RECALLED_REVISIONS = (1000, 250, 60, 15)
+# Long enough for an election on machines that are short of CPU. A replica that has been without a
+# leader for longer refuses at once.
+SYNC_TIMEOUT_S = 4.0
+# A reader shares no read that is older, however long ago its own request came.
+SHARE_READ_FOR_S = 0.06
 
 
 class Mirror:
@@ -30,43 +36,87 @@ class Mirror:
         self._searcher = Searcher(homes.runtime, self.index)
         self._is_loaded = False
         self._loading = asyncio.Lock()
+        # When this replica applied its changes, for a poll that finds no index.
+        self._applied, self._dated_revision = Arrivals(), FROM_THE_START
+        homes.runtime.spawn(self._keep_dates(), "date this site's changes")
         # The store keeps a table's feed once it has been asked.
         homes.changes(Server, homes.local.revision)
 
+    async def sync(self, since: float) -> float | None:
+        """A time before which all that was acknowledged is now applied here. None without a quorum.
+
+        A recent read that somebody else began after `since` serves as well as a new one.
+        """
+        now, shared = self._clock.monotonic(), self._homes.replica.synced_from
+        if shared > max(since, now - SHARE_READ_FOR_S):
+            return shared
+        try:
+            await self._homes.sync(SYNC_TIMEOUT_S)
+        except Unavailable:
+            return None
+        return now
+
     async def refresh(self, since: float = math.inf) -> bool:
         """Make it hold all that was acknowledged before `since` or now. False without a quorum."""
-        try:
-            began_at = await sync(self._homes, since)
-            await self.catch_up()
-        except Unavailable:
+        began_at = await self.sync(since)
+        if began_at is None or not await self.catch_up():
             return False
         self.index.hold(self.copy, max(self.copy.as_of, began_at))
         return True
 
-    async def search(
-        self, query: ListQuery, filters: Filters, after: bytes | None, since: float = math.inf
-    ) -> Found | None:
-        """This site's linearizable rows, or None if it has no quorum."""
-        if not await self.refresh(since):
-            return None
-        search = await self._searcher.prepare(query, filters)
-        return await search.run(after, query.limit)
+    async def search(self, sought: Sought, floors: Floors | None = None) -> Found:
+        """Of the rows as they were last caught up. A poll needs its floors."""
+        query, news = sought.query, None
+        if floors and query.updated_at__gte is not None:
+            news = polls.News(query.updated_at__gte, lambda _: floors, floors)
+        found = await self._searcher.find(sought, news)
+        site, copy = self._homes.site, self.copy
+        why = (
+            floors
+            and query.with_deleted
+            and polls.why_incomplete(copy, query.project, floors, site)
+        )
+        if why:
+            raise Invalid(why)
+        return found
 
-    async def catch_up(self) -> None:
-        """Make it hold what this replica has applied, which may be stale."""
-        if not self._follow_feed():
-            async with self._loading:
-                if not self._follow_feed():
-                    await self._load()
+    def floors(self, since: float) -> Floors:
+        self._date()
+        is_future = since > self._clock.monotonic()
+        return polls.NOTHING_NEW if is_future else self._applied.floors(since, self.copy.revision)
+
+    async def catch_up(self) -> bool:
+        """Make it hold what this replica has applied, which may be stale. False if it could not."""
+        if self._follow_feed():
+            return True
+        async with self._loading:
+            return self._follow_feed() or await self._load()
+
+    async def _keep_dates(self) -> None:
+        while True:
+            self._date()
+            await asyncio.sleep(BOUND_S)
+
+    def _date(self) -> None:
+        if (revision := self._homes.local.revision) != self._dated_revision:
+            self._applied.note(self._clock.monotonic(), self._dated_revision)
+            self._dated_revision = revision
 
     def _follow_feed(self) -> bool:
-        changed = self._changed_since(self.copy.revision) if self._is_loaded else None
+        copy, local = self.copy, self._homes.local
+        changed = self._changed_since(copy.revision) if self._is_loaded else None
         if changed is None:
             self._is_loaded = False
             return False
-        self.copy.revision = self._homes.local.revision
+        packed = tuple(filter(None, changed.values()))
+        gone = [server_id for server_id, row in changed.items() if row is None]
+        graves = list(self._graves_after(copy.revision))[::-1] if gone else []
+        if len(graves) < len(gone):
+            copy.lose(EVERY_PROJECT, deletions.forgotten_revision(local))
+        copy.revision = local.revision
         if changed:
-            self._change(changed)
+            digest = copy.digest_after(packed, gone)
+            self.index.change(copy, packed, gone, copy.revision, digest, graves)
         return True
 
     def _changed_since(self, revision: int) -> dict[bytes, rows.Row | None] | None:
@@ -83,38 +133,32 @@ class Mirror:
                 changed[rows.id_bytes(server.id)] = None
         return changed
 
-    def _change(self, changed: dict[bytes, rows.Row | None]) -> None:
-        packed = tuple(row for row in changed.values() if row)
-        gone = [server_id for server_id, row in changed.items() if row is None]
-        digest = self.copy.digest_after(packed, gone)
-        self.index.change(self.copy, packed, gone, self.copy.revision, digest)
+    def _graves_after(self, revision: int) -> Iterator[Grave]:
+        return map(deletions.grave_of, deletions.recorded_after(self._homes.local, revision))
 
-    async def _load(self) -> None:
-        """Read the table in turns, and then the changes that were made meanwhile."""
-        homes = self._homes
+    async def _load(self) -> bool:
+        """Read the tables in turns, and then the changes that were made meanwhile."""
+        homes, local = self._homes, self._homes.local
         homes.runtime.counts["listing_mirror_loads"] += 1
-        revision, cursor = homes.local.revision, None
+        revision, cursor = local.revision, None
+        graves: list[Grave] = []
+        for grave in self._graves_after(FROM_THE_START):
+            graves.append(grave)
+            if len(graves) % LOAD_ROWS_PER_TURN == 0:
+                await asyncio.sleep(0)
         table: dict[bytes, rows.Row | None] = {}
         while True:
-            servers, cursor = homes.local.query(Server).page(LOAD_ROWS_PER_TURN, cursor)
+            servers, cursor = local.query(Server).page(LOAD_ROWS_PER_TURN, cursor)
             table.update((rows.id_bytes(server.id), rows.pack(server)) for server in servers)
             if cursor is None:
                 break
             await asyncio.sleep(0)
-        changed = self._changed_since(revision)
-        if changed is None:
-            raise Unavailable(f"{homes.rpc.name} is reloading its servers. Try again.")
+        if (changed := self._changed_since(revision)) is None:
+            return False
         packed = sorted(filter(None, (table | changed).values()), key=lambda r: r[rows.REVISION])
-        digest = SiteCopy(self.copy.number).digest_after(tuple(packed), [])
-        gone = self._lately_gone()
-        whole = Update(self.copy.number, homes.local.revision, digest, 0, tuple(packed), gone, True)
+        whole = Update(self.copy.number, local.revision, rows.digest_of(packed), 0, tuple(packed))
+        whole.graves = tuple(reversed([*self._graves_after(revision), *graves]))
+        whole.is_whole, whole.forgotten = True, deletions.forgotten_revision(local)
         self.index.install(self.copy, whole)
         self._is_loaded = True
-
-    def _lately_gone(self) -> bytes:
-        """So that a collector that comes from another replica need not fetch every row."""
-        for span in RECALLED_REVISIONS:
-            changed = self._changed_since(max(self._homes.local.revision - span, 0))
-            if changed is not None:
-                return b"".join(server_id for server_id, row in changed.items() if row is None)
-        return b""
+        return True

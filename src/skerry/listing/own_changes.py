@@ -4,8 +4,10 @@ An index's copy of a site is the site's state at one revision. That state and th
 from there on are the site's state now, so most pages need no search of the site's own rows.
 """
 
+from skerry.listing import deletions
 from skerry.listing.forwarded import Note
-from skerry.listing.merge import CurrentAges
+from skerry.listing.merge import Copy
+from skerry.listing.query import ListQuery
 from skerry.mapper import Homes
 from skerry.models.servers import Server
 
@@ -14,23 +16,6 @@ MAX_REVISIONS = 500
 REST_S = 10.0
 # By then an index has usually heard from the site since this process began.
 FIRST_REST_S = 2.0
-# Long enough for an election on machines that are short of CPU. A replica that has been without a
-# leader for longer refuses at once.
-SYNC_TIMEOUT_S = 4.0
-# A reader shares no read that is older, however long ago its own request came.
-SHARE_READ_FOR_S = 0.06
-
-
-async def sync(homes: Homes, since: float) -> float:
-    """Returns a time before which all that was acknowledged is now applied here.
-
-    A recent read that somebody else began after `since` serves as well as a new one.
-    """
-    now, shared = homes.runtime.clock.monotonic(), homes.replica.synced_from
-    if shared > max(since, now - SHARE_READ_FOR_S):
-        return shared
-    await homes.sync(SYNC_TIMEOUT_S)
-    return now
 
 
 class OwnChanges:
@@ -43,18 +28,18 @@ class OwnChanges:
         """A failure costs the index a second request, which one that lags can least afford."""
         return self._clock.monotonic() > self._resting_until
 
-    def since(self, current_ages: CurrentAges, project_id: str) -> list[Note] | None:
-        """The project's changes that are applied here and not at that index. None if unknown."""
-        now, applied = self._clock.monotonic(), self._homes.local.revision
-        revision, changes = current_ages.revisions.get(self._site, 0), None
+    def missing_from(self, indexed: Copy, query: ListQuery) -> list[Note] | None:
+        """The project's changes that are applied here and not in that copy. None if unknown."""
+        now, local = self._clock.monotonic(), self._homes.local
+        revision, changes = min(indexed.ages.revisions.get(self._site, 0), local.revision), None
         # A copy from before this process began may be of another history, with the same revisions.
-        is_this_history = current_ages.site_age_ms(self._site) < (now - self._started_at) * 1000
-        if is_this_history and applied - revision <= MAX_REVISIONS:
-            changes = self._homes.changes(Server, min(revision, applied))
+        is_this_history = indexed.age_ms(self._site, now) < (now - self._started_at) * 1000
+        if is_this_history and local.revision - revision <= MAX_REVISIONS:
+            changes = self._homes.changes(Server, revision)
         if changes is None:
             self._resting_until = now + REST_S
             return None
-        needle = project_id.encode()
+        needle, project_id = query.project, query.project_id or ""
         latest = {
             change.stored.key: change
             for change in changes
@@ -65,4 +50,8 @@ class OwnChanges:
             after = change.after
             if (server := after or change.before) and server.project_id == project_id:
                 notes.append(Note(server.id, self._site, project_id, after, change.revision, now))
+        if query.with_deleted and not all(note.server for note in notes):
+            recorded = deletions.recorded_after(local, revision)
+            for server in (deletions.server_of(d) for d in recorded if d.project_id == project_id):
+                notes.append(Note(server.id, self._site, project_id, server, server.revision, now))
         return notes

@@ -4,8 +4,10 @@ import msgspec
 import zstandard
 
 from skerry.listing import rows
-from skerry.listing.index import EVERY_PROJECT, Update
+from skerry.listing.arrivals import Outage
 from skerry.listing.query import ListQuery, Rendered, SiteSummary
+from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.site_copy import Update
 from skerry.models.servers import Server
 from skerry.net.channel import MALFORMED, encode
 from skerry.net.rpc import Method
@@ -21,6 +23,15 @@ class Subscribe(msgspec.Struct, array_like=True):
     lacking: list[int]
     # To a site: how long after this arrives it should push, to be in step with its collector.
     push_in_s: float | None = None
+    # To an index node: how long ago it last told the subscriber of its omissions.
+    told_s: float = 0.0
+
+
+class Omissions(msgspec.Struct, array_like=True):
+    """What an index node's answers to polls may have lacked, in seconds ago."""
+
+    outages: list[tuple[int, Outage]]
+    retired_s: dict[int, float]
 
 
 class Subscribed(msgspec.Struct, array_like=True):
@@ -29,6 +40,7 @@ class Subscribed(msgspec.Struct, array_like=True):
     clock: float
     # A watermark for each lacking site that the publisher holds.
     offers: list[Update]
+    omissions: Omissions | None = None
 
 
 class Push(msgspec.Struct, array_like=True):
@@ -41,7 +53,7 @@ class Pull(msgspec.Struct, array_like=True):
 
     site: int
     since: int | None
-    # After the first part: the transfer's number, and how many of its rows have arrived.
+    # After the first part: the transfer's number, and how many rows and graves have arrived.
     transfer: int = 0
     offset: int = 0
     # For one project, or else for all but those that are late at the asker.
@@ -49,6 +61,8 @@ class Pull(msgspec.Struct, array_like=True):
     apart: tuple[bytes, ...] = ()
     # The link has shown that it quickly carries a part this many times the least size.
     stretch: int = 1
+    # An index of 0.4.0 does not.
+    reads_graves: bool = False
 
 
 class Part(msgspec.Struct, array_like=True):
@@ -72,11 +86,14 @@ class PageRequest(msgspec.Struct, array_like=True):
     wants_row_ages: bool = True
     # From an asker that keeps answers: the digest of the rows that it has, or b"" for none.
     held_digest: bytes | None = None
+    # Of a poll: at most this long before the request's arrival was the time that it asks for.
+    since_s: float | None = None
 
 
 class LookUp(msgspec.Struct, array_like=True):
     token: str
     server_id: str
+    with_deleted: bool = False
 
 
 class Ages(msgspec.Struct, array_like=True):
@@ -106,6 +123,9 @@ class Answer(msgspec.Struct, array_like=True):
     is_rendered: bool = False
     # Of the rows, if the request had one. If the two are the same, `servers` is empty.
     digest: bytes | None = None
+    # Of a poll: its floors at the site that is left out, or why this node cannot answer it whole.
+    floors: tuple[int, int] | None = None
+    refusal: str | None = None
 
 
 class SitePage(msgspec.Struct, array_like=True):
@@ -146,8 +166,10 @@ PUSH: Method[Push, None] = Method("listing.push", Push, None)
 CONFIRM: Method[None, None] = Method("listing.confirm", None, None)
 PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part)
 PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer, may_shed=True)
+# A page by time of change. It has its own name so that an index of 0.4.0 does not answer it.
+POLL: Method[PageRequest, Answer] = Method("listing.changes", PageRequest, Answer, may_shed=True)
 SITE_PAGE: Method[PageRequest, SitePage] = Method("listing.site_page", PageRequest, SitePage)
-LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer)
+LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer, may_shed=True)
 PROVIDE: Method[Provide, Provided] = Method("listing.provide", Provide, Provided)
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
 

@@ -8,12 +8,13 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from skerry.listing import rounds, rows
 from skerry.listing.index import Index
 from skerry.listing.protocol import NO_AGES, Codec, Provide, Provided, Provision
 from skerry.listing.rows import key_of
-from skerry.listing.shelf import Tally
+from skerry.listing.shelf import Shelf
 from skerry.runtime import Clock
 
 # Of a project's rows at other sites: about 600 ordinary servers.
@@ -23,6 +24,16 @@ MAX_PROJECTS = 1000
 # An answer ends with the project that takes it past this.
 ANSWER_BYTES = 64 << 10
 HOLD_S = 240.0
+
+_NO_ROWS = Shelf()
+
+
+class _Tally(NamedTuple):
+    """Of the rows at every site but one."""
+
+    size_bytes: int
+    digest: int
+    has_rows_at_site: bool
 
 
 @dataclass(slots=True)
@@ -79,12 +90,7 @@ class Provisions:
         """The digest of the rows elsewhere of each of these that is to be kept, smallest first."""
         sized = []
         for key in keys:
-            shelf = self._index.shelves.get(users.get(key, b""))
-            tally = (
-                Tally(0, 0, False)
-                if shelf is None
-                else shelf.tally_without(site, MAX_PROJECT_BYTES)
-            )
+            tally = _tally(self._index.shelves.get(users.get(key, b""), _NO_ROWS), site)
             if tally and tally.has_rows_at_site:
                 sized.append((tally.size_bytes, key, tally.digest))
             elif tally:
@@ -105,3 +111,20 @@ class Provisions:
             users.projects |= {key_of(project): project for project in projects}
             users.revision = copy.revision
         return users.projects
+
+
+def _tally(shelf: Shelf, site: int) -> _Tally | None:
+    """None if those rows are too many to keep."""
+    size, digest, is_used = 0, 0, False
+    for block in shelf.blocks_from(None, descending=False):
+        part = block.summary(_tally_of_block, site)
+        size, digest = size + part.size_bytes, digest ^ part.digest
+        is_used |= part.has_rows_at_site
+        if size > MAX_PROJECT_BYTES:
+            return None
+    return _Tally(size, digest, is_used)
+
+
+def _tally_of_block(held: list[rows.Row], site: int) -> _Tally:
+    others = [row for row in held if rows.site_of(row) != site]
+    return _Tally(sum(map(len, others)), rows.digest_of(others), len(others) < len(held))

@@ -17,7 +17,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from skerry.listing.index import Index, SiteCopy, Update
+from skerry.listing.deletions import Grave
+from skerry.listing.index import Index
 from skerry.listing.protocol import (
     CONFIRM,
     PULL,
@@ -30,7 +31,8 @@ from skerry.listing.protocol import (
     Subscribed,
 )
 from skerry.listing.rounds import LEASE_S, SILENT_S
-from skerry.listing.rows import project_of
+from skerry.listing.rows import Row, project_of
+from skerry.listing.site_copy import SiteCopy, Update
 from skerry.net.rpc import Allow, Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import SkerryError, Unavailable
@@ -55,6 +57,7 @@ def index_nodes(topology: Topology) -> Allow:
 class _Transfer:
     number: int
     update: Update
+    items: list[Row | Grave]
     asked_at: float
 
 
@@ -127,13 +130,13 @@ class Publisher:
             kept, most_bytes = len(updates), 4 * MAX_PUSH_BYTES
             while not (packed := self._pack_within(updates, most_bytes if kept else math.inf)):
                 kept //= 2
-                updates[kept:] = (replace(update, rows=(), gone=b"") for update in updates[kept:])
+                updates[kept:] = map(Update.as_watermark, updates[kept:])
         return Push(self.run, packed)
 
     def _pack_within(self, updates: list[Update], most_bytes: float) -> bytes | None:
         if sum(map(_size, updates)) > MAX_PLAIN_BYTES:
             return None
-        packed = self._codec.pack_updates(updates)
+        packed = self._codec.pack_updates(list(map(_with_gone, updates)))
         return packed if len(packed) <= most_bytes else None
 
     def _push(self, subscriber: str, lease: _Lease, push: Push, now: float) -> None:
@@ -178,13 +181,17 @@ class Publisher:
         return part
 
     def _part(self, transfer: _Transfer, offset: int, size: int) -> Part:
-        update = transfer.update
+        update, items = transfer.update, transfer.items
         start = end = max(offset, 0)
-        while end < len(update.rows) and size > 0:
-            size -= len(update.rows[end])
+        while end < len(items) and size > 0:
+            size -= _size_of(items[end])
             end += 1
-        is_last = end >= len(update.rows)
-        update = replace(update, rows=update.rows[start:end], gone=update.gone * is_last)
+        is_last, part, first_grave = end >= len(items), items[start:end], len(update.rows) - start
+        rows, graves = part[: max(first_grave, 0)], part[max(first_grave, 0) :]
+        update = replace(update, rows=tuple(rows), graves=tuple(graves), gone=update.gone * is_last)
+        copy = self._index.copies.get(update.site)
+        if is_last and update.is_whole and copy and self._rpc.identity.role == "region":
+            update.arrivals = copy.arrivals.to_ages(self._clock.monotonic())
         return Part(self.run, transfer.number, self._codec.pack_updates([update]), is_last)
 
     def _begin(self, pull: Pull) -> _Transfer:
@@ -198,16 +205,29 @@ class Publisher:
         else:
             update = _without_bulk(copy, pull.since, pull.apart)
         self._last_transfer += 1
-        return _Transfer(self._last_transfer, update, self._clock.monotonic())
+        if not pull.reads_graves:
+            update = replace(update if update.is_whole else _with_gone(update), graves=())
+        items: list[Row | Grave] = [*update.rows, *update.graves]
+        return _Transfer(self._last_transfer, update, items, self._clock.monotonic())
 
 
 def _without_bulk(copy: SiteCopy, revision: int, apart: tuple[bytes, ...] = ()) -> Update:
     update, sizes = copy.since(revision, apart=apart), Counter[bytes]()
-    for row in update.rows:
+    for row in (*update.rows, *(grave.row for grave in update.graves if grave.row)):
         sizes[project_of(row)] += len(row)
     bulky = [project for project, size in sizes.most_common() if size > 2 * PART_BYTES]
     return copy.since(revision, apart=[*apart, *bulky]) if bulky else update
 
 
+def _with_gone(update: Update) -> Update:
+    if update.graves:
+        update.gone = b"".join([grave.id for grave in update.graves])
+    return update
+
+
 def _size(update: Update) -> int:
-    return sum(map(len, update.rows)) + len(update.gone)
+    return sum(map(len, update.rows)) + sum(map(_size_of, update.graves))
+
+
+def _size_of(item: Row | Grave) -> int:
+    return len(item) if isinstance(item, bytes) else 2 * len(item.id) + len(item.row)

@@ -22,6 +22,8 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
         *("created_at", "updated_at", "name", "id", "site", "host", "vm_state"),
         "status",  # What an endpoint of 0.4.0 sends for vm_state.
     )
+    # An index finds these fields' values without reading the other rows.
+    looked_up: ClassVar = ("group_id", "port_status")
 
     # None lists every project, which only an admin may.
     project_id: str | None
@@ -43,6 +45,14 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
     tags__lacks_all: tuple[str, ...] = field(default=(), name="not_tags_any")
     updated_at__gte: int | None = field(default=None, name="changes_since_ms")
     updated_at__lte: int | None = field(default=None, name="changes_before_ms")
+    # An index of 0.4.0 ignores these, so whoever sets them also tests the rows that come.
+    group_id__in: tuple[str, ...] = ()
+    port_status__in: tuple[str, ...] = ()
+
+    @property
+    def project(self) -> bytes:
+        """As an index knows it."""
+        return (self.project_id or "").encode()
 
     @property
     def is_by_change(self) -> bool:

@@ -7,14 +7,15 @@ from typing import NamedTuple
 from skerry.directory import Tokens
 from skerry.listing import rows
 from skerry.listing.access import check_query, require_reader
-from skerry.listing.clocks import at_most_ms
 from skerry.listing.collection import Collection
-from skerry.listing.index import EVERY_PROJECT, Index
+from skerry.listing.index import Index
 from skerry.listing.lateness import LAGGING_S, PATIENCE_S
+from skerry.listing.polls import News
 from skerry.listing.protocol import (
     LOOK_UP,
     NO_AGES,
     PAGE,
+    POLL,
     PROVIDE,
     SUMMARIES,
     Ages,
@@ -28,8 +29,11 @@ from skerry.listing.protocol import (
 from skerry.listing.provisions import Provisions
 from skerry.listing.query import BOUND_MS, SiteSummary
 from skerry.listing.renderings import Renderings, Styles
-from skerry.listing.search import Searcher
+from skerry.listing.rounds import DOUBTED_S
+from skerry.listing.search import Searcher, Sought
+from skerry.listing.shelf import EVERY_PROJECT
 from skerry.mapper import Homes
+from skerry.mapper.ages import MAX_DRIFT, at_most_ms
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.net.topology import Identity
@@ -57,12 +61,13 @@ class RegionListing:
         self._codec = Codec()
         self.index = Index(self._clock)
         self.collection = Collection(homes.rpc, self.index, self._codec, disk)
-        self._lateness = self.collection.lateness
+        self._lateness, self._polls = self.collection.lateness, self.collection.polls
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
         self._provisions = Provisions(self._clock, self.index, self._codec)
         homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
         homes.rpc.serve(PAGE, self._serve_page, any_node)
+        homes.rpc.serve(POLL, self._serve_poll, any_node)
         homes.rpc.serve(LOOK_UP, self._serve_look_up, any_node)
         homes.rpc.serve(SUMMARIES, self._serve_summaries, nodes_and_operators)
         gauges = homes.runtime.gauges
@@ -73,39 +78,79 @@ class RegionListing:
 
     async def _serve_page(self, peer: Identity, request: PageRequest) -> Answer:
         arrived_at = self._clock.monotonic()
+        await self._admit(request)
+        return (await self._page(peer, request, arrived_at))[0]
+
+    async def _serve_poll(self, peer: Identity, request: PageRequest) -> Answer:
+        arrived_at, query, lateness = self._clock.monotonic(), request.query, self._lateness
+        await self._admit(request)
+        if request.since_s is None or query.updated_at__gte is None:
+            return (await self._page(peer, request, arrived_at))[0]
+        since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
+        self._require_in_touch(peer, query.project)
+        news = self._polls.news(query.updated_at__gte, since)
+        answer, watermarks = await self._page(peer, request, arrived_at, news)
+        self._require_in_touch(peer, query.project)
+        answer.floors = self._polls.floors(request.without_site, since)
+        sites = lateness.live_sites
+        if query.site is not None:
+            sites = {number: name for number, name in sites.items() if name == query.site}
+        # After the search, as graves may have been dropped during it.
+        if query.with_deleted and (
+            why := self._polls.why_incomplete(query.project, since, sites, query.site is None)
+        ):
+            return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)
+        for site, as_of in watermarks.items():
+            if as_of < arrived_at - DOUBTED_S:
+                self._polls.note_answer_without(site, as_of)
+        for site in lateness.served_sites - watermarks.keys() - {request.without_site}:
+            self._polls.note_answer_without(site, None)
+        return answer
+
+    async def _admit(self, request: PageRequest) -> None:
         self._require_ready()
         require_reader(await self._tokens.authenticate(request.token), request.query.project_id)
-        project = request.query.project_id.encode() if request.query.project_id else None
-        if self._lateness.is_outdated(project):
+
+    def _require_in_touch(self, asker: Identity, project: bytes) -> None:
+        """What this node leaves out of a poll, every other has to list again for all of them."""
+        lateness = self._lateness
+        is_behind = lateness.knows_of_newer(project or None) or lateness.is_away(asker.site)
+        if is_behind or lateness.is_in_minority():
+            raise Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
+
+    async def _page(
+        self, peer: Identity, request: PageRequest, arrived_at: float, news: News | None = None
+    ) -> tuple[Answer, dict[int, float]]:
+        query, standings = request.query, list[_Standing]()
+        if self._lateness.is_outdated(project := query.project or None):
             self._runtime.counts["listing_pages_withheld"] += 1
             nothing = self._codec.pack_servers([])
-            return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True)
-        search = await self._searcher.prepare(request.query, check_query(request.query))
-        # Read before the search's first turn, as that is the state which it lists.
-        standing = self._standing(peer, project, request.about_sites)
-        found = await search.run(request.after, request.count, request.without_site)
+            return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True), {}
+        found = await self._searcher.find(
+            Sought(query, check_query(query), request.after, request.count, request.without_site),
+            news,
+            lambda: standings.append(self._standing(peer, project, request.about_sites)),
+        )
+        (standing,) = standings
         standing.watermarks.pop(request.without_site, None)
         self._runtime.counts["listing_pages_served"] += 1
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
-        is_behind, ages = standing.is_behind, _date(dated, arrived_at, standing)
-        digest = None
+        ages = _date(dated, arrived_at, standing)
+        answer = Answer(self._rpc.name, standing.is_behind, ages, b"", found.is_all)
         if request.held_digest is not None:
             tags = b"".join([row[rows.TAG] for row in found.rows])
-            digest = blake2b(tags, digest_size=16).digest()
-            if digest == request.held_digest:
-                return Answer(self._rpc.name, is_behind, ages, b"", found.is_all, digest=digest)
-        is_rendered = (
-            request.style in self._renderings.styles
-            and sum(map(len, found.rows)) <= MAX_BYTES_TO_RENDER
-        )
-        if is_rendered:
-            rendered = self._renderings.of(found.rows, request.style, request.query)
-            servers = self._codec.pack_rendered(rendered)
-        else:
-            servers = self._codec.pack_servers(found.rows)
-        return Answer(
-            self._rpc.name, is_behind, ages, servers, found.is_all, False, is_rendered, digest
-        )
+            answer.digest = blake2b(tags, digest_size=16).digest()
+        if answer.digest is None or answer.digest != request.held_digest:
+            answer.is_rendered = (
+                request.style in self._renderings.styles
+                and sum(map(len, found.rows)) <= MAX_BYTES_TO_RENDER
+            )
+            answer.servers = (
+                self._codec.pack_rendered(self._renderings.of(found.rows, request.style, query))
+                if answer.is_rendered
+                else self._codec.pack_servers(found.rows)
+            )
+        return answer, standing.watermarks
 
     async def _serve_look_up(self, peer: Identity, request: LookUp) -> Answer:
         arrived_at = self._clock.monotonic()
@@ -114,7 +159,7 @@ class RegionListing:
         site = site_number_of(request.server_id)
         if site is None:
             raise Invalid(f"{request.server_id[:100]!r} is not a server's id.")
-        row = self.index.get(rows.id_bytes(request.server_id))
+        row = self.index.get(rows.id_bytes(request.server_id), request.with_deleted)
         found = [row] if row and caller.has("reader", rows.project_of(row).decode()) else []
         standing = self._standing(peer, rows.project_of(found[0]) if found else None, [site])
         is_behind, ages = standing.is_behind, _date(set(), arrived_at, standing)

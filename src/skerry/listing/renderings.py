@@ -7,6 +7,8 @@ rows changed. A rendering is looked up by the row's own bytes, so it cannot be s
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from skerry.listing import rows
 from skerry.listing.query import ListQuery, Rendered
 from skerry.models.servers import Server
@@ -38,6 +40,8 @@ class Renderings:
         self._pages: dict[tuple[str, ListQuery], _Kept] = {}
 
     def of(self, page: list[rows.Row], style: str, query: ListQuery) -> list[Rendered]:
+        if query.updated_at__gte is not None:
+            query = replace(query, updated_at__gte=0)  # One poll's rows are often the next one's.
         kept = self._pages.pop((style, query), None) or _Kept(len(encode(query)))
         self.size_bytes -= kept.size_bytes
         kept.size_bytes = kept.size_bytes or kept.query_bytes

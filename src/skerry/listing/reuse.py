@@ -12,9 +12,8 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from skerry.listing.asking import Indexes, Patience
-from skerry.listing.merge import Answered, read_answer
-from skerry.listing.protocol import PAGE, Codec, PageRequest
+from skerry.listing.asking import Answered, Indexes, Patience
+from skerry.listing.protocol import PAGE, PageRequest
 from skerry.listing.query import BOUND_MS, ListQuery, Rendered, Showing
 from skerry.listing.renderings import Renderings
 from skerry.listing.rows import Row
@@ -50,9 +49,9 @@ class _Shared:
 
 
 class Reuse:
-    def __init__(self, runtime: Runtime, indexes: Indexes, codec: Codec) -> None:
+    def __init__(self, runtime: Runtime, indexes: Indexes) -> None:
         self._runtime, self._clock = runtime, runtime.clock
-        self._indexes, self._codec = indexes, codec
+        self._indexes = indexes
         self.is_busy = False
         self._renderings: Renderings | None = None
         self._pages, self._counting_since = 0, -math.inf
@@ -74,7 +73,7 @@ class Reuse:
 
     async def ask(self, request: PageRequest, patience: Patience) -> Answered | None:
         if not self.is_busy or request.query.marker is not None:
-            return read_answer(await self._indexes.ask(PAGE, request, patience), self._codec)
+            return await self._indexes.ask(PAGE, request, patience)
         key = _key_of(request)
         shared, now = self._answers.get(key), self._clock.monotonic()
         if shared and now < shared.good_until and shared.covers(request):
@@ -97,8 +96,7 @@ class Reuse:
 
     async def _fetch(self, key: object, shared: _Shared, patience: Patience) -> None:
         try:
-            asked = await self._indexes.ask(PAGE, shared.request, patience)
-            answered = read_answer(asked, self._codec, shared.held)
+            answered = await self._indexes.ask(PAGE, shared.request, patience, shared.held)
         except Exception as error:  # Each page that waits raises it.
             self._forget(key)
             return shared.outcome.set_result(error)
@@ -139,4 +137,4 @@ def _young(answered: Answered) -> float:
         return -math.inf
     ages = answered.answer.ages
     oldest_ms = max(age for age in (0, ages.others, *ages.by_site.values()) if age <= BOUND_MS)
-    return answered.asked_at + (REUSE_UNTIL_MS - oldest_ms) / 1000
+    return answered.copy.asked_at + (REUSE_UNTIL_MS - oldest_ms) / 1000

@@ -14,6 +14,8 @@ RESEND_S = 0.25
 # Whoever has missed three rounds is taken to have failed.
 SILENT_S = 3 * ROUND_S
 BOUND_S = BOUND_MS / 1000
+# An older copy may be past the bound by the time that its answer has reached the asker.
+DOUBTED_S = BOUND_S - 1
 # A subscription is renewed once in the bound. Whatever a peer asked or said is kept this long.
 LEASE_S = 2 * BOUND_S + SILENT_S
 

@@ -6,11 +6,6 @@ from skerry.net.topology import Group, Topology
 NEAR_REGIONS = 2
 
 
-def may_have_servers(site: Group) -> bool:
-    """A site can be in the map for days before any of its nodes enrols, and so gets a key."""
-    return bool(site.revoked or site.valid_from) or any(m.token_keys for m in site.members)
-
-
 def index_members(region: Group) -> list[str]:
     return [member.name for member in region.members if member.keeps_index]
 

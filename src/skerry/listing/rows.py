@@ -6,7 +6,9 @@ The tag is a hash of the body. The label is "\\x01STATUS\\nNAME\\n", so that the
 can rule out a row, or a whole block of them, without decoding it.
 """
 
+from collections.abc import Iterable
 from hashlib import blake2b
+from typing import Any
 
 import msgspec
 
@@ -24,6 +26,14 @@ LABEL_MARK = 1
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Server).decode
 _decode_many = msgspec.msgpack.Decoder(list[Server]).decode
+_BEFORE_STAMP = Server.__struct_fields__[: Server.__struct_fields__.index("updated_at")]
+_Stamped: Any = msgspec.defstruct(
+    "Stamped",
+    [*((name, msgspec.Raw) for name in _BEFORE_STAMP), ("updated_at", int)],
+    array_like=True,
+    gc=False,
+)
+_decode_stamps = msgspec.msgpack.Decoder(list[_Stamped]).decode
 
 
 def pack(server: Server) -> Row:
@@ -80,6 +90,18 @@ def label_of(row: Row) -> bytes:
 
 def body_of(row: Row) -> bytes:
     return row[row[32] << 8 | row[33] :]
+
+
+def digest_of(rows: Iterable[Row]) -> int:
+    digest = 0
+    for row in rows:
+        digest ^= int.from_bytes(row[TAG])
+    return digest
+
+
+def stamps_of(rows: list[Row]) -> list[int]:
+    """Each one's `updated_at`."""
+    return [stamped.updated_at for stamped in _decode_stamps(join_bodies(rows))]
 
 
 def status_label(status: str) -> bytes:

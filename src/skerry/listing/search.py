@@ -1,17 +1,20 @@
 """One page of an index.
 
-A page is the index as it stood when `Search.run` began, even if a rare filter makes the search
-take many turns: rows that change meanwhile are seen as they were.
+A page is the index as it stood at one moment, even if a rare filter makes the search take many
+slices of long work: rows that change meanwhile are seen as they were.
 """
 
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Generator, Iterator
 from itertools import islice
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from skerry.listing.filters import Filters
-from skerry.listing.index import EVERY_PROJECT, Index
-from skerry.listing.pacing import TURN_US, Pacer
+from skerry.listing.index import Index
+from skerry.listing.polls import News
 from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
-from skerry.listing.rows import ID_BYTES, SITE, Row, site_bytes, site_of
+from skerry.listing.rows import ID_BYTES, SITE, Row, site_bytes
 from skerry.listing.shelf import Shelf
 from skerry.listing.views import Views, arranged, position_of_row
 from skerry.runtime import Runtime
@@ -20,8 +23,13 @@ from skerry.runtime.errors import Overloaded
 MAX_FOUND_ROWS = 2 * MAX_PAGE_ROWS
 MAX_PAGE_BYTES = 4 << 20
 MAX_SEARCH_S = 4.0
+MAX_LONG_SEARCHES = 64
+MAX_LONG_SEARCHES_PER_PROJECT = 16
 # No id has room for this number.
 NO_SITE = 0x4000
+
+T = TypeVar("T")
+_NO_ROWS = Shelf()
 
 
 class Found(NamedTuple):
@@ -30,118 +38,130 @@ class Found(NamedTuple):
     is_all: bool
 
 
-def within(found: Found, room_bytes: int) -> Found:
-    """As many of the rows as fit, and at least the first."""
-    count, size = len(found.rows), sum(map(len, found.rows))
-    while size > room_bytes and count > 1:
-        count -= 1
-        size -= len(found.rows[count])
-    return found if count == len(found.rows) else Found(found.rows[:count], False)
+class Sought(NamedTuple):
+    query: ListQuery
+    filters: Filters
+    after: bytes | None
+    most: int
+    without_site: int = NO_SITE
 
 
 class Searcher:
     def __init__(self, runtime: Runtime, index: Index) -> None:
-        self.runtime, self.index, self.pacer = runtime, index, Pacer()
-        self._views = Views(runtime, index, self.pacer)
+        self._runtime = runtime
+        self._living, self._deleted = Views(runtime, index.shelves), Views(runtime, index.graves)
+        self._running: Counter[str] = Counter()
 
-    async def prepare(self, query: ListQuery, filters: Filters) -> "Search":
-        """Run the result before yielding to the event loop."""
-        project = EVERY_PROJECT if query.project_id is None else query.project_id.encode()
-        shelf = await self._views.shelf(project, query.sort)
-        return Search(self, query, filters, project, shelf)
+    async def find(
+        self, sought: Sought, news: News | None = None, on_start: Callable[[], object] = tuple
+    ) -> Found:
+        """`on_start` is called at the moment whose rows the page will have."""
+        query, count = sought.query, max(1, min(sought.most, MAX_FOUND_ROWS))
+        is_plain = sought.filters.is_empty and not (news or query.with_deleted)
+        if is_plain and query.project_id and query.is_by_id:
+            on_start()
+            found = _unfiltered(self._living.shelves.get(query.project, _NO_ROWS), sought, count)
+        else:
+            steps = self._steps(sought._replace(most=count), news, on_start)
+            found = await self.in_slices(query.project_id or "", steps)
+        is_all, size = len(found) < count, sum(map(len, found))
+        while size > MAX_PAGE_BYTES and len(found) > 1:
+            is_all, size = False, size - len(found.pop())
+        return Found(found, is_all)
 
+    async def in_slices(self, owner: str, steps: Generator[None, None, T]) -> T:
+        running = self._running
+        result: list[T] = []
 
-class Search:
-    def __init__(
-        self, searcher: Searcher, query: ListQuery, filters: Filters, project: bytes, shelf: Shelf
-    ) -> None:
-        self._searcher, self._query, self._filters = searcher, query, filters
-        self._project, self._shelf = project, shelf
-        self._found: list[Row] = []
-        self._originals: dict[bytes, Row | None] = {}
-        self._reached: bytes | None = None
+        def until_done() -> Iterator[None]:
+            result.append((yield from steps))
 
-    async def run(self, after: bytes | None, count: int, without_site: int = NO_SITE) -> Found:
-        count = max(1, min(count, MAX_FOUND_ROWS))
-        self._reached = after
-        if self._filters.is_empty:
-            self._take_unfiltered(count, without_site)
-        elif not self._take_turn(count, without_site):
-            await self._take_more_turns(count, without_site)
-            self._restore_changed(after, without_site)
-        return within(Found(self._found[:count], len(self._found) < count), MAX_PAGE_BYTES)
-
-    def _take_unfiltered(self, count: int, without_site: int) -> None:
-        """The common page, with no call for each row. At worst it skips one site's rows."""
-        descending, found = self._query.descending, self._found
-        unwanted = site_bytes(without_site)
-        for block in self._shelf.blocks_from(self._reached, descending):
-            rows = block.rows_past(self._reached, descending)
-            if without_site != NO_SITE:
-                rows = (row for row in rows if row[SITE] != unwanted)
-            found += islice(rows, count - len(found))
-            if len(found) >= count:
-                return
-
-    def _take_turn(self, count: int, without_site: int) -> bool:
-        """Returns whether the search is over. Otherwise it goes on from `_reached`."""
-        query, filters, found, changed = self._query, self._filters, self._found, self._originals
-        for number, block in enumerate(self._shelf.blocks_from(self._reached, query.descending)):
-            candidates = filters.candidates(block, self._reached, query.descending)
-            if number == 0:
-                # The last turn ended in this block. Were it charged again, a costly pattern
-                # would use up every turn here.
-                filters.spent_us = 0
-            for row in candidates:
-                if (
-                    site_of(row) != without_site
-                    and not (changed and row[:ID_BYTES] in changed)
-                    and filters.admit_row(row)
-                ):
-                    found.append(row)
-                    if len(found) >= count:
-                        return True
-                if filters.spent_us > TURN_US:
-                    self._advance(position_of_row(row, query.sort))
-                    return False
-            if filters.spent_us > TURN_US and block.rows:
-                self._advance((min if query.descending else max)(block.rows))
-                return False
-        return True
-
-    def _advance(self, position: bytes) -> None:
-        if self._query.is_past(position, self._reached):
-            self._reached = position
-
-    async def _take_more_turns(self, count: int, without_site: int) -> None:
-        index, pacer, runtime = self._searcher.index, self._searcher.pacer, self._searcher.runtime
-        deadline = runtime.clock.monotonic() + MAX_SEARCH_S
-        runtime.counts["listing_long_searches"] += 1
-        index.watch(self._project, self._note_change)
+        if running[owner] >= MAX_LONG_SEARCHES_PER_PROJECT or running.total() >= MAX_LONG_SEARCHES:
+            raise Overloaded("Too many long searches for servers are running. Try again shortly.")
+        running[owner] += 1
         try:
-            with pacer.admit(self._project):
-                while runtime.clock.monotonic() < deadline:
-                    await pacer.next_turn()
-                    if self._take_turn(count, without_site):
-                        return
+            async with asyncio.timeout(MAX_SEARCH_S):
+                await self._runtime.long_work.collect(owner, until_done())
+        except TimeoutError:
+            raise Overloaded(
+                f"The search took over {MAX_SEARCH_S:.0f} s. Try again, or name a project or site."
+            ) from None
         finally:
-            index.unwatch(self._project, self._note_change)
-        raise Overloaded(
-            f"The search took over {MAX_SEARCH_S:.0f} s. Try again, or name a project or a site."
-        )
+            steps.close()
+            running[owner] -= 1
+            if not running[owner]:
+                del running[owner]
+        return result[0]
 
-    def _note_change(self, server_id: bytes, old: Row | None, _new: Row | None) -> None:
-        self._originals.setdefault(server_id, old)
+    def _steps(
+        self, sought: Sought, news: News | None, on_start: Callable[[], object]
+    ) -> Generator[None, None, list[Row]]:
+        """The deleted come last, so a server that is deleted meanwhile is not missed by both."""
+        found = yield from _search(self._living, sought, news, on_start)
+        if sought.query.with_deleted:
+            deleted = yield from _search(self._deleted, sought, news and news.of_deleted, tuple)
+            by_id = {row[:ID_BYTES]: row for row in (*found, *deleted)}
+            found = arranged(by_id.values(), sought.query)[: sought.most]
+        return found
 
-    def _restore_changed(self, after: bytes | None, without_site: int) -> None:
-        query = self._query
-        rows = {row[:ID_BYTES]: row for row in self._found}
-        for server_id, row in self._originals.items():
-            if (
-                row
-                and site_of(row) != without_site
-                and self._filters.admit_row(row)
-                and query.is_past(position_of_row(row, query.sort), after)
-            ):
-                rows[server_id] = row
-        self._found = arranged(rows.values(), query)
+
+def _unfiltered(shelf: Shelf, sought: Sought, count: int) -> list[Row]:
+    """The common page, with no call for each row. At worst it skips one site's rows."""
+    descending, after, unwanted = (
+        sought.query.descending,
+        sought.after,
+        site_bytes(sought.without_site),
+    )
+    found: list[Row] = []
+    for block in shelf.blocks_from(after, descending):
+        rows = block.rows_past(after, descending)
+        if sought.without_site != NO_SITE:
+            rows = (row for row in rows if row[SITE] != unwanted)
+        found += islice(rows, count - len(found))
+        if len(found) >= count:
+            break
+    return found
+
+
+def _search(
+    views: Views, sought: Sought, news: News | None, on_start: Callable[[], object]
+) -> Generator[None, None, list[Row]]:
+    query, filters, after, count, without_site = sought
+    shelf, unwanted = (yield from views.shelf_for(query)), site_bytes(without_site)
+    on_start()
+    found: dict[bytes, Row] = {}
+    originals: dict[bytes, Row | None] = {}
+
+    def note_change(server_id: bytes, old: Row | None, _new: Row | None) -> None:
+        originals.setdefault(server_id, old)
+
+    views.shelves.watch(query.project, note_change)
+    try:
+        for block in shelf.blocks_from(after, query.descending):
+            chosen = news.among(block) if news else None
+            if chosen is None or chosen:
+                for row in (yield from filters.candidates(block, after, query.descending)):
+                    if (chosen is None or row in chosen) and row[SITE] != unwanted:
+                        if row[:ID_BYTES] not in originals and filters.admit_row(row):
+                            found[row[:ID_BYTES]] = row
+                            if len(found) >= count:
+                                break
+                        yield None
+            if len(found) >= count:
+                break
+            yield None
+    finally:
+        views.shelves.unwatch(query.project, note_change)
+    if not originals:
+        return list(found.values())
+    for server_id, old in originals.items():
+        if (
+            old
+            and old[SITE] != unwanted
+            and filters.admit_row(old)
+            and (news is None or news.has(old))
+            and query.is_past(position_of_row(old, query.sort), after)
+        ):
+            found[server_id] = old
+        yield None
+    return arranged(found.values(), query)[:count]

@@ -6,49 +6,55 @@ of bytes are not tracked by the garbage collector, as the lists of a sorted cont
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Generator, Iterator
+from typing import Any, TypeVar
 
-from skerry.listing.rows import TAG, Row, label_of, site_of
+from skerry.listing.rows import Row, project_of, unpack
+from skerry.models.servers import Server
 
 MAX_BLOCK_ROWS = 256
+EVERY_PROJECT = b""
 
-
-class Tally(NamedTuple):
-    """Of the rows at every site but one."""
-
-    size_bytes: int
-    digest: int
-    has_rows_at_site: bool
+T = TypeVar("T")
+# Called with a row's id, and the row before and after a change.
+Watcher = Callable[[bytes, Row | None, Row | None], None]
 
 
 class Block:
-    __slots__ = ("labels", "positions", "rows", "tallies")
+    __slots__ = ("_known", "positions", "rows")
 
     def __init__(self, rows: dict[bytes, Row]) -> None:
         self.rows = rows
         self.positions: tuple[bytes, ...] | None = None
-        self.labels: bytes | None = None
-        self.tallies: dict[int, Tally] | None = None
+        self._known: dict[object, Any] | None = None
 
     def sorted_positions(self) -> tuple[bytes, ...]:
         if self.positions is None:
             self.positions = tuple(sorted(self.rows))
         return self.positions
 
-    def joined_labels(self) -> bytes:
-        if self.labels is None:
-            self.labels = b"".join(map(label_of, self.rows.values()))
-        return self.labels
+    @property
+    def known(self) -> dict[object, Any]:
+        """What readers have worked out about these rows. A write discards it."""
+        if self._known is None:
+            self._known = {}
+        return self._known
 
-    def tally_without(self, site: int) -> Tally:
-        self.tallies = self.tallies or {}
-        if site not in self.tallies:
-            others, digest = [row for row in self.rows.values() if site_of(row) != site], 0
-            for row in others:
-                digest ^= int.from_bytes(row[TAG])
-            self.tallies[site] = Tally(sum(map(len, others)), digest, len(others) < len(self.rows))
-        return self.tallies[site]
+    def summary(self, of: Callable[..., T], *arguments: object) -> T:
+        known, key = self.known, (of, *arguments)
+        if key not in known:
+            known[key] = of(list(self.rows.values()), *arguments)
+        return known[key]  # type: ignore[no-any-return]
+
+    def rows_by(self, read: Callable[[Server], T]) -> Generator[None, None, dict[T, list[Row]]]:
+        """An index of this block, made at its first use. It is long work, in steps of a row."""
+        if read not in (known := self.known):
+            found: dict[T, list[Row]] = {}
+            for row in list(self.rows.values()):
+                found.setdefault(read(unpack(row)), []).append(row)
+                yield None
+            known[read] = found
+        return known[read]  # type: ignore[no-any-return]
 
     def rows_past(self, after: bytes | None, descending: bool) -> Iterator[Row]:
         positions = self.sorted_positions()
@@ -74,22 +80,11 @@ class Shelf:
     def rows(self) -> list[Row]:
         return [row for block in self._blocks for row in block.rows.values()]
 
-    def tally_without(self, site: int, most_bytes: int) -> Tally | None:
-        """None if those rows take more than that."""
-        size, digest, is_used = 0, 0, False
-        for block in self._blocks:
-            part = block.tally_without(site)
-            size, digest = size + part.size_bytes, digest ^ part.digest
-            is_used |= part.has_rows_at_site
-            if size > most_bytes:
-                return None
-        return Tally(size, digest, is_used)
-
     def put(self, position: bytes, row: Row) -> None:
         at = bisect_right(self._floors, position) - 1
         block = self._blocks[at]
         block.rows[position] = row
-        block.positions = block.labels = block.tallies = None
+        block.positions = block._known = None
         if len(block.rows) > MAX_BLOCK_ROWS:
             self._split(at)
 
@@ -98,7 +93,7 @@ class Shelf:
         at = bisect_right(self._floors, position) - 1
         block = self._blocks[at]
         block.rows.pop(position, None)
-        block.positions = block.labels = block.tallies = None
+        block.positions = block._known = None
         if len(self._blocks) == 1:
             return not block.rows
         lower = max(at - 1, 0)
@@ -109,12 +104,18 @@ class Shelf:
         return False
 
     def blocks_from(self, after: bytes | None, descending: bool) -> Iterator[Block]:
-        """The block that `after` falls in, and those beyond it. Any write ends its validity."""
-        if after is None:
-            return reversed(self._blocks) if descending else iter(self._blocks)
-        at = bisect_right(self._floors, after) - 1
-        span = range(at, -1, -1) if descending else range(at, len(self._blocks))
-        return map(self._blocks.__getitem__, span)
+        """The block that `after` falls in, and those beyond it.
+
+        If the shelf is written between two, rows can come twice, but none is passed over.
+        """
+        floors, blocks = self._floors, self._blocks
+        at = bisect_right(floors, after) - 1 if after else (len(blocks) - 1) * descending
+        while True:
+            edge = floors[at] if descending else floors[at + 1] if at + 1 < len(floors) else b""
+            yield blocks[at]
+            if not edge:
+                return
+            at = (bisect_left if descending else bisect_right)(floors, edge) - 1
 
     def _split(self, at: int) -> None:
         block = self._blocks[at]
@@ -123,3 +124,35 @@ class Shelf:
         halves = positions[:middle], positions[middle:]
         self._blocks[at : at + 1] = [Block({p: block.rows[p] for p in half}) for half in halves]
         self._floors.insert(at + 1, positions[middle])
+
+
+class Shelves(dict[bytes, Shelf]):
+    """By project, each in order of id."""
+
+    def __init__(self) -> None:
+        self._watchers: dict[bytes, list[Watcher]] = {}
+
+    def watch(self, project: bytes, watcher: Watcher) -> None:
+        self._watchers.setdefault(project, []).append(watcher)
+
+    def unwatch(self, project: bytes, watcher: Watcher) -> None:
+        self._watchers[project].remove(watcher)
+        if not self._watchers[project]:
+            del self._watchers[project]
+
+    def change(self, server_id: bytes, old: Row | None, new: Row | None) -> None:
+        """The inner loop of the whole listing system: every index runs it for every change."""
+        project = project_of(new or old or b"")
+        if old and new and project_of(old) != project:
+            self.change(server_id, old, None)
+            old = None
+        if not new:
+            if self[project].discard(server_id):
+                del self[project]
+        elif (shelf := self.get(project)) is not None:
+            shelf.put(server_id, new)
+        else:
+            self.setdefault(project, Shelf()).put(server_id, new)
+        if watchers := self._watchers:
+            for watcher in (*watchers.get(project, ()), *watchers.get(EVERY_PROJECT, ())):
+                watcher(server_id, old, new)

@@ -10,10 +10,14 @@ import math
 
 from skerry.listing import rows
 from skerry.listing.clocks import PeerClock
-from skerry.listing.index import EVERY_PROJECT, MAX_LATE_PROJECTS, Fit, Index, Key, Mark, Update
+from skerry.listing.deletions import Grave
+from skerry.listing.index import Fit, Index, Key
 from skerry.listing.lateness import LAGGING_S, Lateness
+from skerry.listing.polls import Polls
 from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Pull, Push, Subscribe
 from skerry.listing.rounds import BOUND_S, LEASE_S, MARGIN_S, ROUND_S, SILENT_S
+from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.site_copy import MAX_LATE_PROJECTS, Mark, Update
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
@@ -34,6 +38,7 @@ class Intake:
         # This node publishes a whole number of rounds from this time.
         self.beat_at = rpc.runtime.clock.monotonic()
         self.lateness = Lateness(index, rpc.runtime.clock)
+        self.polls = Polls(index, rpc.runtime.clock)
         # For each copy that is being pulled: from whom, and when each was last asked for a part.
         self.pulling: dict[Key, dict[Upstream, float]] = {}
         # Sites heard from directly since this node last published, and those that it waits for.
@@ -59,7 +64,7 @@ class Upstream:
         self.asked_at = self.introduced_at = self.heard_at = -math.inf
         self._shortest_trip_s = math.inf
         self._clock: PeerClock | None = None
-        self._renew_at = -math.inf
+        self._renew_at, self._told_at = -math.inf, self._now()
         self._requests, self._is_subscribing = 0, False
         self._gaps: dict[Key, Mark] = {}
         self._turns = [asyncio.Semaphore(MAX_PULLS_PER_PUBLISHER) for _ in range(2)]
@@ -99,7 +104,8 @@ class Upstream:
     async def _subscribe(self) -> None:
         intake, asked_at = self._intake, self._now()
         if self._only_site is None:
-            request = Subscribe(intake.run, intake.lateness.lacking(LAGGING_S))
+            told_s = asked_at - self._told_at + BOUND_S
+            request = Subscribe(intake.run, intake.lateness.lacking(LAGGING_S), None, told_s)
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
             request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S)
@@ -115,6 +121,9 @@ class Upstream:
                 self.introduced_at = self._now()
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
+            if reply.omissions and self._only_site is None:
+                intake.polls.take_omissions(reply.omissions)
+                self._told_at = asked_at
             if self.publisher in intake.lateness.compared_at:
                 intake.lateness.compared_at[self.publisher] = asked_at
             self._renew_at = asked_at + BOUND_S * self._runtime.random.uniform(0.8, 1)
@@ -191,10 +200,12 @@ class Upstream:
         intake, (site, project) = self._intake, key
         apart = tuple(intake.index.partial[site].late) if site in intake.index.partial else ()
         arrived: list[rows.Row] = []
+        graves: list[Grave] = []
         size = transfer = 0
         while size <= MAX_SITE_BYTES:
             intake.pulling.setdefault(key, {})[self] = asked_at = self._now()
-            request = Pull(site, since, transfer, len(arrived), project, apart, self._stretch)
+            offset = len(arrived) + len(graves)
+            request = Pull(site, since, transfer, offset, project, apart, self._stretch, True)
             part = await intake.rpc.call(self.publisher, PULL, request, LEASE_S)
             if self._now() - asked_at > ROUND_S:
                 self._stretch = max(self._stretch // 2, 1)
@@ -205,13 +216,14 @@ class Upstream:
                 break
             update, transfer = updates[0], part.transfer
             arrived += update.rows
-            size += sum(map(len, update.rows))
+            graves += update.graves
+            size += sum(map(len, update.rows)) + sum(len(g.id) + len(g.row) for g in update.graves)
             if part.is_last:
-                update.rows = tuple(arrived)
+                update.rows, update.graves = tuple(arrived), tuple(graves)
                 if self._only_site is not None and _repeats_an_id(update):
                     break
                 return self._apply(update)
-            if not update.rows:
+            if not (update.rows or update.graves):
                 break
             if not intake.index.is_behind(key, update):
                 return Fit.OUTDATED
@@ -227,7 +239,20 @@ def _is_own(update: Update, site: int) -> bool:
         and all(0 <= mark.revision < MAX_REVISION and math.isfinite(mark.as_of) for mark in marks)
         and len(update.gone) % rows.ID_BYTES == 0
         and all(rows.is_well_formed(row, site) for row in update.rows)
+        and all(0 <= each < MAX_REVISION for each in (update.forgotten or 0, update.omitted))
+        and all(_is_own_grave(grave, site) for grave in update.graves)
+        and update.arrivals is None
         and not _repeats_an_id(update)
+    )
+
+
+def _is_own_grave(grave: Grave, site: int) -> bool:
+    row = grave.row
+    return (
+        len(grave.id) == rows.ID_BYTES
+        and rows.site_of(grave.id) == site
+        and 0 <= grave.revision < MAX_REVISION
+        and (not row or (row.startswith(grave.id) and rows.is_well_formed(row, site)))
     )
 
 

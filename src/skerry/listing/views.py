@@ -1,26 +1,24 @@
 """Shelves that exist only while somebody reads them: other sort orders, and every project at once.
 
-The first page builds one, in turns. After that it follows each change, so a page costs the same
-however many rows the shelf has.
+The first page builds one. After that a change is only noted, and the next page files it, so the
+work falls on whoever reads, and a page costs the same however many rows the shelf has.
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Generator, Iterable, Iterator
 
-from skerry.listing.index import EVERY_PROJECT, Index
-from skerry.listing.pacing import TURN_US, Pacer
 from skerry.listing.query import ListQuery
 from skerry.listing.rows import ID_BYTES, Row, unpack
-from skerry.listing.shelf import Shelf
+from skerry.listing.shelf import EVERY_PROJECT, MAX_BLOCK_ROWS, Shelf, Shelves
 from skerry.mapper.selection import BY_ID, position_of
 from skerry.runtime import Runtime
-from skerry.runtime.errors import Overloaded
 
 MAX_VIEWS = 64
-MAX_VIEWS_OF_EVERY_PROJECT = 3
+# Also of every project at once.
+MAX_VIEWS_OF_A_PROJECT = 3
 KEEP_UNREAD_S = 300.0
-SHELVE_US = 6
-ROWS_PER_TURN = TURN_US // SHELVE_US
+
+_NO_ROWS = Shelf()
 
 
 def position_of_row(row: Row, sort: str) -> bytes:
@@ -32,77 +30,82 @@ def arranged(found: Iterable[Row], query: ListQuery) -> list[Row]:
 
 
 class View:
-    def __init__(self, sort: str) -> None:
-        self.sort = sort
-        self.shelf = Shelf()
-        self.is_built = asyncio.Event()
-        self.read_at = 0.0
+    def __init__(self, shelves: Shelves, project: bytes, sort: str) -> None:
+        self.shelf, self.read_at, self._sort = Shelf(), 0.0, sort
+        names = list(shelves) if project == EVERY_PROJECT else [project]
+        self._unfiled = (row for name in names if name in shelves for row in shelves[name].rows())
+        self._is_built = False
+        # By id: the row as it is on this shelf, and as it is now.
+        self._changed: dict[bytes, tuple[Row | None, Row | None]] = {}
 
-    def follow(self, _server_id: bytes, old: Row | None, new: Row | None) -> None:
-        if old:
-            self.shelf.discard(position_of_row(old, self.sort))
-        if new:
-            self.shelf.put(position_of_row(new, self.sort), new)
+    def note(self, server_id: bytes, old: Row | None, new: Row | None) -> None:
+        filed = self._changed.pop(server_id, (old, None))[0]
+        if filed or new or not self._is_built:
+            self._changed[server_id] = filed, new
+
+    def catch_up(self) -> Iterator[None]:
+        """Long work, which several readers may share."""
+        for row in self._unfiled:
+            if row[:ID_BYTES] not in self._changed:
+                self.shelf.put(position_of_row(row, self._sort), row)
+            yield None
+        self._is_built = True
+        while self._changed:
+            old, new = self._changed.popitem()[1]
+            if old:
+                self.shelf.discard(position_of_row(old, self._sort))
+            if new:
+                self.shelf.put(position_of_row(new, self._sort), new)
+            yield None
 
 
 class Views:
-    def __init__(self, runtime: Runtime, index: Index, pacer: Pacer) -> None:
-        self._runtime, self._index, self._pacer = runtime, index, pacer
+    def __init__(self, runtime: Runtime, shelves: Shelves) -> None:
+        self._runtime, self.shelves = runtime, shelves
+        # Least recently read first.
         self._views: dict[tuple[bytes, str], View] = {}
+        self._is_sweeping = False
 
-    async def shelf(self, project: bytes, sort: str) -> Shelf:
-        sort = "id" if sort in BY_ID else sort
-        if project != EVERY_PROJECT:
-            by_id = self._index.shelves.get(project)
-            if by_id is None or sort == "id":
-                return Shelf() if by_id is None else by_id
-            if len(by_id) <= ROWS_PER_TURN:
-                small = View(sort)
-                for row in by_id.rows():
-                    small.follow(b"", None, row)
-                return small.shelf
+    def shelf_for(self, query: ListQuery) -> Generator[None, None, Shelf]:
+        """Long work. The shelf is current when it ends."""
+        project, sort = key = query.project, "id" if query.is_by_id else query.sort
+        by_id = self.shelves.get(project, _NO_ROWS)
+        if project != EVERY_PROJECT and sort == "id":
+            return by_id
         while True:
-            view = self._views.get((project, sort)) or self._open(project, sort)
+            view = self._views.pop(key) if key in self._views else self._open(project, sort)
+            self._views[key] = view
             view.read_at = self._runtime.clock.monotonic()
-            await view.is_built.wait()
-            if self._views.get((project, sort)) is view:
+            yield from view.catch_up()
+            if self._views.get(key) is view:
                 return view.shelf
 
     def _open(self, project: bytes, sort: str) -> View:
-        is_everything = project == EVERY_PROJECT
-        rivals = [key for key in self._views if (key[0] == EVERY_PROJECT) == is_everything]
-        if len(rivals) >= (MAX_VIEWS_OF_EVERY_PROJECT if is_everything else MAX_VIEWS):
-            built = [key for key in rivals if self._views[key].is_built.is_set()]
-            if not built:
-                raise Overloaded("Too many listings are being sorted. Try again shortly.")
-            self._close(min(built, key=lambda key: self._views[key].read_at))
-        view = self._views[project, sort] = View(sort)
-        self._index.watch(project, view.follow)
+        own = [key for key in self._views if key[0] == project]
+        if len(own) >= MAX_VIEWS_OF_A_PROJECT:
+            self._close(own[0])
+        elif len(self._views) >= MAX_VIEWS:
+            self._close(min(self._views, key=self._worth))
+        view = View(self.shelves, project, sort)
+        self.shelves.watch(project, view.note)
         self._runtime.counts["listing_views_built"] += 1
-        self._runtime.spawn(self._keep(project, view), "keep a listing view")
+        if not self._is_sweeping:
+            self._is_sweeping = True
+            self._runtime.spawn(self._sweep(), "close unread listing views")
         return view
 
+    def _worth(self, key: tuple[bytes, str]) -> bool:
+        """A small project's view goes first, as it is soon made again."""
+        return key[0] == EVERY_PROJECT or len(self.shelves.get(key[0], _NO_ROWS)) > MAX_BLOCK_ROWS
+
     def _close(self, key: tuple[bytes, str]) -> None:
-        view = self._views.pop(key)
-        self._index.unwatch(key[0], view.follow)
-        view.shelf = Shelf()
+        self.shelves.unwatch(key[0], self._views.pop(key).note)
 
-    async def _keep(self, project: bytes, view: View) -> None:
-        await self._fill(project, view)
-        view.is_built.set()
-        while self._views.get((project, view.sort)) is view:
-            left_s = view.read_at + KEEP_UNREAD_S - self._runtime.clock.monotonic()
-            if left_s <= 0:
-                return self._close((project, view.sort))
-            await asyncio.sleep(max(left_s, 1))
-
-    async def _fill(self, project: bytes, view: View) -> None:
-        index, shelved = self._index, 0
-        for name in list(index.shelves) if project == EVERY_PROJECT else [project]:
-            for row in index.shelves.get(name, Shelf()).rows():
-                # A row that has changed meanwhile reached the view through `follow`.
-                if index.get(row[:ID_BYTES]) is row:
-                    view.follow(b"", None, row)
-                shelved += 1
-                if shelved % ROWS_PER_TURN == 0:
-                    await self._pacer.next_turn()
+    async def _sweep(self) -> None:
+        while self._views:
+            key, view = next(iter(self._views.items()))
+            if (left_s := view.read_at + KEEP_UNREAD_S - self._runtime.clock.monotonic()) > 0:
+                await asyncio.sleep(max(left_s, 1))
+            else:
+                self._close(key)
+        self._is_sweeping = False

@@ -65,6 +65,8 @@ def body_of(rows: list[bytes], members: dict[str, object], base_url: str) -> byt
 
 
 def _as_unknown(row: bytes) -> bytes:
-    """A brief row has no status until now."""
+    """A brief row has no status until now. A deleted server stays so, whatever its site does."""
+    if row.startswith(_STATUS + b'"DELETED"', _AFTER_ID):
+        return row
     rest_at = row.index(b",", _AFTER_ID) + 1 if row.startswith(_STATUS, _AFTER_ID) else _AFTER_ID
     return b'%b"status":"UNKNOWN",%b' % (row[:_AFTER_ID], row[rest_at:])

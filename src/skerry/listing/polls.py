@@ -1,0 +1,160 @@
+"""Listings by time of change. What one poll leaves out its client never asks for again.
+
+A poll asks for the time at which the last one was sent, less the bound. If that one did not name a
+site, it had all that the site had committed by that time, so whatever it lacked reached every index
+later. A row is therefore listed if it *arrived* since then, as well as if it was stamped since.
+
+If that one named the site, other nodes may have had the missing changes for long. So a node tells
+its peers of each outage in which it has answered polls, and they list those changes again.
+"""
+
+import math
+from collections.abc import Callable
+from functools import cached_property
+
+from skerry.listing import rows
+from skerry.listing.arrivals import FROM_THE_START, Floors, Outage
+from skerry.listing.index import Index
+from skerry.listing.protocol import Omissions
+from skerry.listing.rounds import DOUBTED_S
+from skerry.listing.shelf import EVERY_PROJECT, Block
+from skerry.listing.site_copy import SiteCopy
+from skerry.runtime import Clock
+
+MAX_OUTAGES_TO_TELL = 4096
+# For a time that is still to come.
+NOTHING_NEW = Floors(2**63, 2**63)
+
+_START_OVER = "Not every change can be listed, so list all the servers, and poll on from there."
+
+
+class News(dict[bytes, bytes]):
+    """Which rows a poll lists. By a row's site, the revision that it must be after."""
+
+    def __init__(
+        self,
+        stamp_ms: int,
+        floors_of: Callable[[int], Floors],
+        rank: tuple[float, float] | None,
+        is_of_deleted: bool = False,
+    ) -> None:
+        """A poll of a higher `rank` has no lower floors, for the living and for the deleted."""
+        self._stamp_ms, self._floors_of, self._rank = stamp_ms, floors_of, rank
+        self._side = int(is_of_deleted)
+
+    def __bool__(self) -> bool:
+        return True
+
+    def __missing__(self, site: bytes) -> bytes:
+        floor = self._floors_of(rows.site_of(bytes(8) + site))[self._side]
+        self[site] = b"" if floor == FROM_THE_START else floor.to_bytes(8)
+        return self[site]
+
+    @cached_property
+    def of_deleted(self) -> "News":
+        return News(self._stamp_ms, self._floors_of, self._rank, is_of_deleted=True)
+
+    def has(self, row: rows.Row) -> bool:
+        is_late = row[rows.REVISION] > self[row[rows.SITE]]
+        return is_late or rows.stamps_of([row])[0] >= self._stamp_ms
+
+    def among(self, block: Block) -> set[rows.Row]:
+        """Most blocks have not been written since an earlier poll found nothing in them."""
+        rank, held = self._rank and self._rank[self._side], block.rows.values()
+        found = set()
+        if rank is None or rank < block.known.get(News, math.inf):
+            found = {row for row in held if row[rows.REVISION] > self[row[rows.SITE]]}
+            if rank is not None and not found:
+                block.known[News] = rank
+        if len(found) < len(held) and block.summary(_newest_stamp) >= self._stamp_ms:
+            stamped = zip(held, block.summary(rows.stamps_of), strict=True)
+            found.update(row for row, stamp_ms in stamped if stamp_ms >= self._stamp_ms)
+        return found
+
+
+def _newest_stamp(held: list[rows.Row]) -> int:
+    return max(rows.stamps_of(held))
+
+
+def why_incomplete(copy: SiteCopy, project: bytes, floors: Floors, site_name: str) -> str | None:
+    losses = copy.losses
+    lost = max(losses.get(project, 0), losses.get(EVERY_PROJECT, 0)) if project else copy.forgotten
+    if lost > max(floors.deleted, 0):
+        return (
+            f"Since that time {site_name} was restored, or deleted more than is kept. {_START_OVER}"
+        )
+    return None
+
+
+class Polls:
+    """An index node's part."""
+
+    def __init__(self, index: Index, clock: Clock) -> None:
+        self._index, self._now = index, clock.monotonic
+        self._started_at = self._now()
+        # By site and start, least recently extended first.
+        self._to_tell: dict[tuple[int, float], Outage] = {}
+        # No earlier than each site's retirement.
+        self._retired_at: dict[int, float] = {}
+        self._seen_retiring: set[int] = set()
+
+    def news(self, stamp_ms: int, since: float) -> News:
+        rank = (since, since) if since > self._index.stirred_at else None
+        return News(stamp_ms, lambda site: self.floors(site, since), rank)
+
+    def floors(self, site: int, since: float) -> Floors:
+        copy, now = self._index.copies.get(site), self._now()
+        if since > now:
+            return NOTHING_NEW
+        if copy is None:
+            return Floors(FROM_THE_START, FROM_THE_START)
+        return copy.arrivals.floors(since, copy.revision, copy.as_of >= now - DOUBTED_S)
+
+    def why_incomplete(
+        self, project: bytes, since: float, sites: dict[int, str], is_of_all: bool
+    ) -> str | None:
+        """Why some deletion may be missing."""
+        if is_of_all and since <= max(self._retired_at.values(), default=-math.inf):
+            return f"Since that time a site was retired, with any servers there. {_START_OVER}"
+        copies = self._index.copies
+        for site in sites.keys() & copies.keys() if since <= self._index.stirred_at else ():
+            if why := why_incomplete(copies[site], project, self.floors(site, since), sites[site]):
+                return why
+        return None
+
+    def note_retired(self, site: int) -> None:
+        self._retired_at.setdefault(site, self._now())
+        if site in self._index.copies:
+            self._seen_retiring.add(site)
+
+    def note_answer_without(self, site: int, as_of: float | None) -> None:
+        """A poll was answered with no change at that site since that time, or with none at all."""
+        began, revision = self._started_at, FROM_THE_START
+        if as_of is not None and (copy := self._index.copies.get(site)):
+            began, revision = as_of, copy.arrivals.floor(as_of + DOUBTED_S, copy.oldest().revision)
+        self._to_tell.pop((site, began), None)
+        self._to_tell[site, began] = Outage(began, self._now(), revision)
+        if len(self._to_tell) > MAX_OUTAGES_TO_TELL:
+            del self._to_tell[next(iter(self._to_tell))]
+
+    def omissions(self, in_last_s: float) -> Omissions:
+        now, outages = self._now(), []
+        for (site, _), outage in reversed(self._to_tell.items()):
+            if outage.ended < now - in_last_s:
+                break
+            outages.append((site, outage.to_ages(now)))
+        return Omissions(outages, {site: now - at for site, at in self._retired_at.items()})
+
+    def take_omissions(self, omissions: Omissions) -> None:
+        now = self._now()
+        for site, ages in omissions.outages:
+            copy, outage = self._index.copies.get(site), ages.to_times(now)
+            # A copy that is as far behind will have an outage of its own.
+            if copy is None or (copy.revision <= outage.revision and copy.as_of < now - DOUBTED_S):
+                continue
+            if not copy.arrivals.covers(outage):
+                # Until now, as this node may have answered those polls' successors already.
+                self._index.note_outage(copy, Outage(outage.began, now, outage.revision))
+        for site, age_s in omissions.retired_s.items():
+            if site in self._retired_at and site not in self._seen_retiring:
+                self._retired_at[site] = min(self._retired_at[site], now - age_s)

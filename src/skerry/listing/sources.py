@@ -1,0 +1,270 @@
+"""The copies from which a site's node makes a page, and the order in which it gets them.
+
+This site's own rows are read last, after every wait for an index, so that their age of 0 is true.
+"""
+
+from bisect import bisect_left
+from contextlib import suppress
+from dataclasses import replace
+from typing import NamedTuple
+
+from skerry.directory import Caller
+from skerry.listing import rows
+from skerry.listing.access import check_query
+from skerry.listing.arrivals import Floors
+from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Answered, Indexes, Patience
+from skerry.listing.forwarded import Forwarded, Note
+from skerry.listing.kept import KeptRows
+from skerry.listing.merge import Copy, MixedPage, exact_copy, merge
+from skerry.listing.mirror import Mirror
+from skerry.listing.own_changes import OwnChanges
+from skerry.listing.protocol import LOOK_UP, POLL, SITE_PAGE, Codec, LookUp, PageRequest
+from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
+from skerry.listing.reuse import Reuse
+from skerry.listing.search import NO_SITE, Sought
+from skerry.listing.views import position_of_row
+from skerry.mapper import Homes
+from skerry.models.servers import Server, site_number_of
+from skerry.net.topology import Group
+from skerry.runtime.errors import Invalid, Unavailable
+
+SITE_TIMEOUT_S = 3.0
+HEDGE_AFTER_S = 1.0
+# A page is fetched again if waiting this long for its own site has put others past the bound.
+AGED_AFTER_S = 1.0
+# For rows of this site that turn out to have been deleted since the index heard from it.
+SPARE_ROWS = 3
+# An index counts a poll's time back from the request's arrival, which is allowed to take this long.
+POLL_TRIP_S = 0.5
+
+
+class Wanted(NamedTuple):
+    caller: Caller
+    sought: Sought
+    showing: Showing
+    sites: int
+    # A poll's time, on this node's monotonic clock.
+    since: float | None = None
+
+
+class _Indexed(NamedTuple):
+    """An index's answer, or what stands in for it, and the notes that it has not overtaken."""
+
+    copies: list[Copy]
+    notes: list[Note]
+    answered: Answered | None
+
+
+class Sources:
+    def __init__(
+        self, homes: Homes, mirror: Mirror, indexes: Indexes, forwarded: Forwarded, codec: Codec
+    ) -> None:
+        self._homes, self._now = homes, homes.runtime.clock.monotonic
+        self._number, self._own = mirror.copy.number, 1 << mirror.copy.number
+        self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
+        self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
+        self.kept = KeptRows(homes, indexes, codec)
+        self.reuse = Reuse(homes.runtime, indexes)
+        self._read_fleet_map()
+        homes.topology.watch(lambda _: self._read_fleet_map())
+
+    def _read_fleet_map(self) -> None:
+        topology = self._homes.topology
+        self.every_site = sum(1 << site.number for site in topology.sites())
+        self._served_elsewhere = sum(1 << s.number for s in topology.served_sites()) & ~self._own
+
+    def merge(self, wanted: Wanted, copies: list[Copy], notes: list[Note]) -> MixedPage:
+        now = self._now()
+        if wanted.since is not None and any(
+            copy.date(copy.sites, now)[1]
+            != copy.date(copy.sites, min(copy.asked_at + 0.99, now))[1]
+            for copy in copies
+        ):
+            # The index did not know that this site would be named, and so will not list it again.
+            raise Unavailable(
+                "The listing index answered too slowly. Ask again with the same times."
+            )
+        return merge(wanted.sought, wanted.sites, copies, notes, self._homes.topology, now)
+
+    async def look_up(self, caller: Caller, server_id: str, with_deleted: bool) -> Listed | None:
+        query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
+        notes = self._forwarded.of_project(query.project_id)
+        notes = [n for n in notes if n.server_id == server_id and (n.server or not with_deleted)]
+        request, sought = (
+            LookUp(caller.token, server_id, with_deleted),
+            Sought(query, check_query(query), None, 1),
+        )
+        answered = await self._indexes.ask(LOOK_UP, request, FOR_A_PAGE)
+        copies = [answered.copy] if answered else await self.kept.copies(sought)
+        page = self.merge(Wanted(caller, sought, AS_STORED, self.every_site), copies, notes)
+        found = (s for s in page.rows if s.id == server_id and isinstance(s, Server))
+        return next((Listed(server, *page.age_of(server_id)) for server in found), None)
+
+    async def from_site(self, wanted: Wanted, site: Group) -> MixedPage | None:
+        """Another site's own answer. It is believed only about its servers of that project."""
+        query = wanted.sought.query
+        request = PageRequest(
+            wanted.caller.token, query, wanted.sought.after, query.limit, NO_SITE, []
+        )
+        try:
+            call = self._homes.rpc.call_group
+            reply = await call(site.name, SITE_PAGE, request, SITE_TIMEOUT_S, HEDGE_AFTER_S)
+        except NO_ANSWER:
+            return None
+        servers = [
+            server
+            for server in self._codec.unpack_servers(reply.servers)
+            if site_number_of(server.id) == site.number
+            and query.project_id in (None, server.project_id)
+        ]
+        return self.merge(wanted, [exact_copy(site.number, servers, reply.is_all)], [])
+
+    async def with_own_rows(self, wanted: Wanted) -> MixedPage | None:
+        """With this site exact. None if it has no quorum."""
+        began_at, query = self._now(), wanted.sought.query
+        # A busy site's rows change too fast to patch, and an answer without them lasts longer.
+        may_patch = not self.reuse.is_busy and self._own_changes.is_worth_trying()
+        may_patch &= query.project_id is not None and wanted.sites != self._own
+        indexed = await self._ask(wanted, NO_SITE if may_patch else self._number)
+        answered_at = self._now()
+        if await self._mirror.sync(began_at) is None:
+            return None
+        if self._has_aged(wanted, indexed, answered_at):
+            self._homes.runtime.counts["listing_pages_asked_twice"] += 1
+            with suppress(Unavailable):
+                again = await self._ask(wanted, self._number)
+                indexed = again._replace(copies=again.copies + indexed.copies)
+        elif may_patch and indexed.answered:
+            if page := self._patched(wanted, indexed):
+                return page
+            self._homes.runtime.counts["listing_pages_asked_twice"] += 1
+            indexed = await self._ask(wanted, self._number)
+        if not await self._mirror.refresh(began_at):
+            return None
+        own = await self._from_mirror(wanted, indexed)
+        return self.merge(wanted, [own, *indexed.copies], indexed.notes)
+
+    async def from_index_alone(self, wanted: Wanted) -> MixedPage | None:
+        """For when a site cannot answer for itself. None if no index answers either."""
+        copies, notes, answered = await self._ask(wanted, NO_SITE)
+        if answered is None:
+            return None
+        if wanted.sites & self._own and wanted.since is None:
+            # A client counts on seeing at its own site what it just did there. Without a quorum
+            # that cannot be promised, so the site is named, and this replica adds what it can.
+            copies[0] = replace(copies[0], doubted=self._own)
+            notes += await self._applied_after(copies[0], wanted)
+        return self.merge(wanted, copies, notes)
+
+    def _standing_notes(self, notes: list[Note], indexed: Copy) -> list[Note]:
+        """A note is dropped once every index that does not name its site has its change."""
+        now, standing = self._now(), []
+        for note in notes:
+            if indexed.age_ms(note.site, now) < (now - note.noted_at) * 1000 > BOUND_MS:
+                self._forwarded.drop(note)
+            else:
+                standing.append(note)
+        return standing
+
+    async def _ask(self, wanted: Wanted, without_site: int) -> _Indexed:
+        caller, (query, filters, after, *_), showing, sites, since = wanted
+        if sites == 1 << without_site and since is None:
+            return _Indexed([], [], None)
+        notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
+        if query.is_by_change:
+            # Only the index has a deleted server's row. What it has yet to get is as new as now.
+            is_due = since is None or since <= self._now()
+            notes = [note for note in notes if note.server and is_due]
+        home = sites.bit_length() - 1 if sites.bit_count() == 1 else self._number
+        about = sorted({home, *(note.site for note in notes)})
+        # A note can take a row out of the page, so the index is asked for one more for each.
+        count = query.limit + len(notes) + SPARE_ROWS * (without_site == NO_SITE)
+        shown = showing.style, showing.wants_row_ages
+        request = PageRequest(caller.token, query, after, count, without_site, about, *shown)
+        is_quick = filters.is_quick and query.project_id and query.is_by_id
+        patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
+        if query.is_by_change:
+            answered = await self._poll(request, patience, wanted)
+        else:
+            answered = await self.reuse.ask(request, patience)
+        if answered and answered.answer.is_outdated:
+            raise Unavailable(
+                f"Cannot list servers: {answered.answer.index} is catching up with the other "
+                "listing indexes, and would leave some out. Try again shortly, or at another site."
+            )
+        copies = [answered.copy] if answered else []
+        if answered:
+            notes = self._standing_notes(notes, answered.copy)
+        lacking = sites & self._served_elsewhere & ~(answered.copy.sites if answered else 0)
+        if lacking and not query.is_by_change:
+            copies += await self.kept.copies(wanted.sought)
+        return _Indexed(copies, notes, answered)
+
+    async def _poll(
+        self, request: PageRequest, patience: Patience, wanted: Wanted
+    ) -> Answered | None:
+        allowed_s, since = POLL_TRIP_S, wanted.since
+        while True:
+            began_at = self._now()
+            request.since_s = None if since is None else began_at - since + allowed_s
+            asked = await self._indexes.ask(POLL, request, patience)
+            if asked is None:
+                if wanted.sites == self._own:
+                    return None
+                raise Unavailable(
+                    "No listing index that is in touch with the fleet answers, so some changes "
+                    "could be missed. Ask again later with the same times."
+                )
+            if asked.answer.refusal:
+                raise Invalid(asked.answer.refusal)
+            if (took_s := self._now() - began_at) <= allowed_s or since is None:
+                return asked
+            allowed_s = 2 * took_s
+
+    def _patched(self, wanted: Wanted, indexed: _Indexed) -> MixedPage | None:
+        """With this site's latest changes. None if they are unknown, or leave the page short."""
+        (first, *rest), query = indexed.copies, wanted.sought.query
+        own = self._own_changes.missing_from(first, query)
+        if own is None:
+            return None
+        if wanted.since is not None and wanted.since > self._now():
+            own = [
+                n for n in own if n.server and n.server.updated_at >= (query.updated_at__gte or 0)
+            ]
+        page = self.merge(wanted, [replace(first, exact=self._own), *rest], indexed.notes + own)
+        return None if page.cursor and len(page.rows) < query.limit else page
+
+    async def _from_mirror(self, wanted: Wanted, indexed: _Indexed) -> Copy:
+        sought, showing, floors = wanted.sought, wanted.showing, None
+        if wanted.since is not None:
+            told = indexed.answered and indexed.answered.answer.floors
+            floors = Floors(*told) if told else self._mirror.floors(wanted.since)
+        (found, is_all), query = await self._mirror.search(sought, floors), sought.query
+        if len(indexed.copies) == 1 and not (other := indexed.copies[0]).is_all and other.servers:
+            # Rows past the end of the index's cannot be on the page, so they are not decoded.
+            end = query.position(other.servers[-1])
+            count = bisect_left(
+                found, True, key=lambda row: query.is_past(position_of_row(row, query.sort), end)
+            )
+            if count < len(found) and other.sites & wanted.sites & ~self._own:
+                found, is_all = found[:count], True
+        if self.reuse.is_busy and showing.style:
+            return exact_copy(self._number, self.reuse.render(found, showing, query), is_all)
+        return exact_copy(self._number, rows.split_bodies(rows.join_bodies(found)), is_all)
+
+    def _has_aged(self, wanted: Wanted, indexed: _Indexed, answered_at: float) -> bool:
+        now, others = self._now(), wanted.sites & ~self._own
+        return now - answered_at > AGED_AFTER_S and any(
+            copy.date(copy.sites & others, answered_at)[1] != copy.date(copy.sites & others, now)[1]
+            for copy in indexed.copies
+        )
+
+    async def _applied_after(self, indexed: Copy, wanted: Wanted) -> list[Note]:
+        revision, now = indexed.ages.revisions.get(self._number), self._now()
+        if revision is None or not await self._mirror.catch_up():
+            return []
+        return [
+            Note(server.id, self._number, server.project_id, server, server.revision, now)
+            for server in map(rows.unpack, self._mirror.copy.since(revision).rows)
+            if wanted.sought.query.project_id in (None, server.project_id)
+        ]
