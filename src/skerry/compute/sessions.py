@@ -307,9 +307,13 @@ def require_leader(homes: Homes) -> None:
         raise Elsewhere(f"{homes.rpc.name} does not lead its site.", homes.leader)
 
 
-def require_hosts(peer: Identity, names: frozenset[str]) -> None:
+def speaks_for(peer: Identity, names: frozenset[str]) -> bool:
     """An agent's certificate names one host, or is "SITE/..." and covers all of a site's."""
-    if not names or not (peer.name.startswith(f"{peer.site}/") or names == {peer.name}):
+    return bool(names) and (peer.name.startswith(f"{peer.site}/") or names == {peer.name})
+
+
+def require_hosts(peer: Identity, names: frozenset[str]) -> None:
+    if not speaks_for(peer, names):
         raise Forbidden(f"The certificate of {peer.name} is not for those hosts.")
 
 
