@@ -68,6 +68,9 @@ class OneReplicaStore:
             return None
         return list(takewhile(lambda change: change.revision > after, reversed(self._feed)))[::-1]
 
+    def watch(self, *_table) -> None:
+        """No project here has a reserve."""
+
     async def sync(self, _timeout_s: float) -> None:
         await asyncio.sleep(READ_INDEX_S)
 

@@ -5,6 +5,7 @@ import pytest
 from skerry.listing import kept, provisions
 from skerry.net.topology import Group, Member
 from tests.listing.test_faults import reboot_every_index_node
+from tests.quota.test_reserves import reserve
 
 CUT = "site-003"
 NODES = [f"{CUT}/node-{number}" for number in (1, 2, 3)]
@@ -69,6 +70,24 @@ def test_a_cut_site_still_creates_a_server_whose_name_it_knew_to_be_free(fleet):
     tenant = fleet.tenant.at(CUT)
     assert found(tenant.list("name=shop")) == {}
     tenant.launch(name="shop").expect(202)
+
+
+@pytest.mark.parametrize("has_shop", [False, True])
+def test_a_cut_site_answers_the_searches_of_a_project_that_has_only_a_reserve_there(
+    fleet, has_shop
+):
+    tenant = fleet.new_tenant("chain", cores=20)
+    if has_shop:
+        tenant.at("site-001").boot(site="site-001", name="shop")
+    fleet.world.run_for(20)
+    reserve(tenant, CUT, 4, via="site-001").expect(200)
+    fleet.world.run_for(1)
+    fleet.cut(CUT)
+    fleet.world.run_for(6)
+    for node in NODES:
+        assert found(tenant.at(node).list("name=shop")) == ({"shop": "UNKNOWN"} if has_shop else {})
+        assert found(tenant.at(node).list("name=till")) == {}
+    tenant.at(CUT).boot(site=CUT, name="till")
 
 
 def test_a_search_that_finds_nothing_is_refused_where_nothing_is_kept(fleet):

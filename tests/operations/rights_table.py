@@ -92,6 +92,7 @@ RIGHTS = {
     "compute.move_pin": NODES | USER,
     "compute.leave_site": NODES | USER,
     "listing.page": NODES | USER,
+    "listing.use": NODES | USER,
     "listing.look_up": NODES | USER,
     "listing.find": NODES | USER,
     "listing.site_page": NODES | USER,

@@ -14,11 +14,12 @@ import msgspec
 from skerry.listing.asking import Indexes, Patience
 from skerry.listing.merge import LONGEST_CALL_S, Copy
 from skerry.listing.protocol import PROVIDE, Ages, Codec, Provide, Provided
-from skerry.listing.provisions import HOLD_S
+from skerry.listing.provisions import HOLD_S, MAX_PROJECTS
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.rows import key_of
 from skerry.listing.search import Sought
 from skerry.mapper import Homes
+from skerry.models.quota import ReserveHolder
 from skerry.net.channel import encode
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
@@ -56,7 +57,9 @@ class KeptRows:
         self._site = homes.topology.group(homes.site).number
         # By the project's key, least recently sent first.
         self._projects: dict[int, Kept] = {}
+        self._local, self._reserves_changed = homes.local, asyncio.Event()
         if not homes.is_worker:
+            homes.watch(ReserveHolder, lambda _: self._reserves_changed.set())
             rpc.serve(KEPT, self._serve_kept, lambda peer: peer.name == rpc.name)
             rpc.runtime.spawn(self._follow(), "keep the rows of this site's projects")
 
@@ -85,13 +88,14 @@ class KeptRows:
     async def _follow(self) -> None:
         clock, paid_at = self._runtime.clock, -math.inf
         while True:
-            asked_at, news = clock.monotonic(), None
+            self._reserves_changed.clear()
+            asked_at, holders = clock.monotonic(), self._local.query(ReserveHolder)
             held = {key: kept.digest for key, kept in self._projects.items()}
-            request = Provide(held, max(paid_at - asked_at, 0.0))
-            with suppress(SkerryError):
-                news = await self._indexes.ask_any(
-                    PROVIDE, request, Patience(HOLD_S + BOUND_S, None)
-                )
+            reserved = tuple(holder.project_id for holder in holders.limit(MAX_PROJECTS))
+            request = Provide(held, max(paid_at - asked_at, 0.0), reserved)
+            news = await self._ask(request)
+            if self._reserves_changed.is_set():
+                continue
             if news is None:
                 await asyncio.sleep(BOUND_S)
                 continue
@@ -101,6 +105,25 @@ class KeptRows:
             per_s = BYTES_PER_S * max((current + 1) / (len(held) + 1), LEAST_SHARE)
             paid_at = max(paid_at, clock.monotonic() - SAVED_S) + size / per_s
             self._take(news, asked_at)
+
+    async def _ask(self, request: Provide) -> Provided | None:
+        """It gives up once the site's reserves change, as the request is then out of date."""
+
+        async def ask() -> Provided | None:
+            with suppress(SkerryError):
+                return await self._indexes.ask_any(
+                    PROVIDE, request, Patience(HOLD_S + BOUND_S, None)
+                )
+            return None
+
+        async with asyncio.TaskGroup() as tasks:
+            asking, changed = (
+                tasks.create_task(ask()),
+                tasks.create_task(self._reserves_changed.wait()),
+            )
+            asking.add_done_callback(lambda _: changed.cancel())
+            changed.add_done_callback(lambda _: asking.cancel())
+        return None if asking.cancelled() else asking.result()
 
     def _take(self, news: Provided, asked_at: float) -> None:
         projects = self._projects

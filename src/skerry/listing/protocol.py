@@ -138,6 +138,8 @@ class Provide(msgspec.Struct, array_like=True):
     held: dict[int, int | None]
     # Until then it can afford to learn that rows are outdated, but not to be sent new ones.
     rows_in_s: float
+    # Projects that have a reserve at the site. Their rows are kept even if they have none there.
+    reserved: tuple[str, ...] = ()
 
 
 class Provision(msgspec.Struct, array_like=True):
@@ -170,6 +172,8 @@ PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer, 
 POLL: Method[PageRequest, Answer] = Method("listing.changes", PageRequest, Answer, may_shed=True)
 SITE_PAGE: Method[PageRequest, SitePage] = Method("listing.site_page", PageRequest, SitePage)
 LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer, may_shed=True)
+# It takes a token and a project. For each site it has one Rendered: some server's id, and a Size.
+USE = Method[tuple[str, str], Answer]("listing.use", tuple[str, str], Answer, may_shed=True)
 PROVIDE: Method[Provide, Provided] = Method("listing.provide", Provide, Provided)
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
 

@@ -1,4 +1,4 @@
-"""What an index node gives a site to keep: the rows elsewhere of the projects that have rows there.
+"""What an index node gives a site to keep: the rows elsewhere of the projects that use that site.
 
 A site's node says what it holds, and the answer waits until that is out of date. So a site whose
 projects do not change is sent nothing.
@@ -6,7 +6,7 @@ projects do not change is sent nothing.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -53,6 +53,7 @@ class Provisions:
         """`check` raises once this node's silence would no longer show that nothing changed."""
         began_at, held, seen = self._clock.monotonic(), request.held, None
         current = [key for key, digest in held.items() if digest is not None]
+        reserved = {key_of(p): p for p in map(str.encode, request.reserved[:MAX_PROJECTS])}
         if not current and request.rows_in_s > 0:
             await asyncio.sleep(min(request.rows_in_s, HOLD_S))
         while True:
@@ -62,10 +63,12 @@ class Provisions:
             late = [key_of(each) for copy in self._index.partial.values() for each in copy.late]
             if seen != (seen := (self._index.changes, late, may_send, is_overdue)):
                 users = self._users_of(site)
+                users |= reserved
                 # The busy projects are the costly ones to look at, and are known to be outdated.
-                due = self._due(site, users, list(users) if may_send else current)
+                due = self._due(site, users, list(users) if may_send else current, reserved)
                 # First what the site lacks, and then what it has held longest.
                 in_turn = [k for k in due if k not in held] + [k for k in held if k in due]
+                in_turn.sort(key=lambda key: key not in reserved)
                 wanted = [key for key in in_turn if held.get(key) != due[key] or key in late]
                 fit = [key for key in wanted if may_send and key not in late]
                 sent = self._pack(site, [(users[key], due[key]) for key in fit])
@@ -80,23 +83,29 @@ class Provisions:
     def _pack(self, site: int, wanted: list[tuple[bytes, int]]) -> list[Provision]:
         provisions, size = [], 0
         for project, digest in wanted:
-            found = [r for r in self._index.shelves[project].rows() if rows.site_of(r) != site]
+            found = [
+                r
+                for r in self._index.shelves.get(project, _NO_ROWS).rows()
+                if rows.site_of(r) != site
+            ]
             provisions.append(Provision(project.decode(), digest, self._codec.pack_servers(found)))
             if (size := size + sum(map(len, found))) >= ANSWER_BYTES:
                 break
         return provisions
 
-    def _due(self, site: int, users: dict[int, bytes], keys: list[int]) -> dict[int, int]:
+    def _due(
+        self, site: int, users: dict[int, bytes], keys: list[int], reserved: Container[int]
+    ) -> dict[int, int]:
         """The digest of the rows elsewhere of each of these that is to be kept, smallest first."""
         sized = []
         for key in keys:
             tally = _tally(self._index.shelves.get(users.get(key, b""), _NO_ROWS), site)
-            if tally and tally.has_rows_at_site:
-                sized.append((tally.size_bytes, key, tally.digest))
+            if tally and (tally.has_rows_at_site or key in reserved):
+                sized.append((key not in reserved, tally.size_bytes, key, tally.digest))
             elif tally:
                 users.pop(key, None)
         due, room = {}, MAX_SITE_BYTES
-        for size, key, digest in sorted(sized)[:MAX_PROJECTS]:
+        for _, size, key, digest in sorted(sized)[:MAX_PROJECTS]:
             if (room := room - size) >= 0:
                 due[key] = digest
         return due

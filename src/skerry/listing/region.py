@@ -5,11 +5,12 @@ from hashlib import blake2b
 from typing import NamedTuple
 
 from skerry.directory import Tokens
-from skerry.listing import rows
+from skerry.listing import rows, use
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.collection import Collection
 from skerry.listing.index import Index
 from skerry.listing.lateness import LAGGING_S, PATIENCE_S
+from skerry.listing.merge import site_in
 from skerry.listing.polls import News
 from skerry.listing.protocol import (
     LOOK_UP,
@@ -18,6 +19,7 @@ from skerry.listing.protocol import (
     POLL,
     PROVIDE,
     SUMMARIES,
+    USE,
     Ages,
     Answer,
     Codec,
@@ -69,6 +71,7 @@ class RegionListing:
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(POLL, self._serve_poll, any_node)
         homes.rpc.serve(LOOK_UP, self._serve_look_up, any_node)
+        homes.rpc.serve(USE, self._serve_use, any_node)
         homes.rpc.serve(SUMMARIES, self._serve_summaries, nodes_and_operators)
         gauges = homes.runtime.gauges
         gauges["listing_index_servers"] = lambda: len(self.index)
@@ -166,6 +169,19 @@ class RegionListing:
         # A peer's copy of the site may be newer, and have the row.
         is_behind |= not found and ages.by_site.get(site, math.inf) > LAGGING_S * 1000
         return Answer(self._rpc.name, is_behind, ages, self._codec.pack_servers(found), True)
+
+    async def _serve_use(self, peer: Identity, request: tuple[str, str]) -> Answer:
+        arrived_at, (token, project_id) = self._clock.monotonic(), request
+        self._require_ready()
+        require_reader(await self._tokens.authenticate(token), project_id)
+        if self._lateness.is_outdated(project := project_id.encode()):
+            raise Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
+        standing = self._standing(peer, project, [])
+        shelf = self.index.shelves.get(project)
+        totals = await self._searcher.in_slices(project_id, use.by_site(shelf)) if shelf else []
+        ages = _date({site_in(total.id) for total in totals}, arrived_at, standing)
+        packed = self._codec.pack_rendered(totals)
+        return Answer(self._rpc.name, standing.is_behind, ages, packed, True, is_rendered=True)
 
     async def _serve_provide(self, peer: Identity, request: Provide) -> Provided:
         arrived_at, site = self._clock.monotonic(), self._rpc.topology.group(peer.site).number

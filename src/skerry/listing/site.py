@@ -1,19 +1,22 @@
 """Listings at a site's node: which source answers a query, and what stands in if that cannot."""
 
 import asyncio
+from collections.abc import AsyncIterator, Container
+from contextlib import asynccontextmanager
 from functools import partial
 from typing import cast
 
 from msgspec.structs import replace
 
 from skerry.directory import Caller, Tokens
+from skerry.listing import use
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import Indexes
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import LAST_REVISION, Forwarded
 from skerry.listing.markers import Markers
-from skerry.listing.merge import MixedPage
+from skerry.listing.merge import MixedPage, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import SITE_PAGE, SUMMARIES, Codec, PageRequest, SitePage
 from skerry.listing.publisher import Publisher
@@ -24,12 +27,21 @@ from skerry.mapper import Homes
 from skerry.mapper.ages import AgedPage, Freshness, at_most_ms, some_of
 from skerry.mapper.fleet import FleetReader, Source
 from skerry.models.servers import Server, site_number_of
+from skerry.models.size import Size
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
+from skerry.runtime import Clock
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Elsewhere, Unavailable
 
-_TOO_SLOW = "No listing index answered in time. Try again."
+
+@asynccontextmanager
+async def _in_time(clock: Clock) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(time_left(clock)):
+            yield
+    except TimeoutError:
+        raise Unavailable("No listing index answered in time. Try again.") from None
 
 
 class SiteListing:
@@ -64,26 +76,36 @@ class SiteListing:
         require_reader(caller, query.project_id)
         filters = self._check(query)
         self._sources.reuse.count_page()
-        try:
-            async with asyncio.timeout(time_left(self._clock)):
-                page = await self._page(caller, query, filters, showing)
-                if names := page.freshness.unavailable_sites:
-                    self._counts["listing_partial_pages"] += 1
-                    if why := await self._why_refused(caller, page, query, filters):
-                        raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
-                return page
-        except TimeoutError:
-            raise Unavailable(_TOO_SLOW) from None
+        async with _in_time(self._clock):
+            page = await self._page(caller, query, filters, showing)
+            if names := page.freshness.unavailable_sites:
+                self._counts["listing_partial_pages"] += 1
+                if why := await self._why_refused(caller, page, query, filters):
+                    raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
+        return page
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
         """Those that a listing from here would name."""
         query = ListQuery(project_id=caller.project_id, limit=1)
-        try:
-            async with asyncio.timeout(time_left(self._clock)):
-                page = await self._page(caller, query, check_query(query), AS_STORED)
-        except TimeoutError:
-            raise Unavailable(_TOO_SLOW) from None
+        async with _in_time(self._clock):
+            page = await self._page(caller, query, check_query(query), AS_STORED)
         return page.freshness.unavailable_sites
+
+    async def last_known_use(
+        self, caller: Caller, project_id: str, but: Container[str]
+    ) -> tuple[dict[str, tuple[Size, int]], Freshness]:
+        """What the project's listed servers take at each of the other sites, and its age."""
+        require_reader(caller, project_id)
+        names = {site.number: site.name for site in self._topology.sites() if site.name not in but}
+        async with _in_time(self._clock):
+            page = await self._sources.use(caller, project_id, sum(1 << n for n in names))
+        if page.is_blind:
+            raise Unavailable("This site does not know what it was when contact ended, either.")
+        found: dict[str, tuple[Size, int]] = {}
+        for row in page.rows:
+            used = found.get(site := names[site_in(row.id)], (Size(), 0))[0]
+            found[site] = used + use.size_of(row), page.age_of(row.id)[0]
+        return found, page.freshness
 
     async def last_known(self, caller: Caller, server_id: str) -> Listed | None:
         """A server whose home is out of reach. None does not mean that it does not exist."""

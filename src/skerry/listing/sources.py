@@ -3,6 +3,7 @@
 This site's own rows are read last, after every wait for an index, so that their age of 0 is true.
 """
 
+import sys
 from bisect import bisect_left
 from contextlib import suppress
 from dataclasses import replace
@@ -10,15 +11,15 @@ from typing import NamedTuple
 
 from skerry.directory import Caller
 from skerry.listing import rows
-from skerry.listing.access import check_query
 from skerry.listing.arrivals import Floors
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Answered, Indexes, Patience
+from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
 from skerry.listing.kept import KeptRows
-from skerry.listing.merge import Copy, MixedPage, exact_copy, merge
+from skerry.listing.merge import Copy, MixedPage, exact_copy, merge, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges
-from skerry.listing.protocol import LOOK_UP, POLL, SITE_PAGE, Codec, LookUp, PageRequest
+from skerry.listing.protocol import LOOK_UP, POLL, SITE_PAGE, USE, Codec, LookUp, PageRequest
 from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
 from skerry.listing.reuse import Reuse
 from skerry.listing.search import NO_SITE, Sought
@@ -63,7 +64,7 @@ class Sources:
         self._number, self._own = mirror.copy.number, 1 << mirror.copy.number
         self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
-        self.kept = KeptRows(homes, indexes, codec)
+        self._kept = KeptRows(homes, indexes, codec)
         self.reuse = Reuse(homes.runtime, indexes)
         self._read_fleet_map()
         homes.topology.watch(lambda _: self._read_fleet_map())
@@ -92,13 +93,21 @@ class Sources:
         notes = [n for n in notes if n.server_id == server_id and (n.server or not with_deleted)]
         request, sought = (
             LookUp(caller.token, server_id, with_deleted),
-            Sought(query, check_query(query), None, 1),
+            Sought(query, Filters(query), None, 1),
         )
         answered = await self._indexes.ask(LOOK_UP, request, FOR_A_PAGE)
-        copies = [answered.copy] if answered else await self.kept.copies(sought)
+        copies = await self._with_kept(answered, sought, 1 << site_in(server_id))
         page = self.merge(Wanted(caller, sought, AS_STORED, self.every_site), copies, notes)
         found = (s for s in page.rows if s.id == server_id and isinstance(s, Server))
         return next((Listed(server, *page.age_of(server_id)) for server in found), None)
+
+    async def use(self, caller: Caller, project_id: str, sites: int) -> MixedPage:
+        """An index's total for each site, or else the rows that were kept."""
+        query = ListQuery(project_id=project_id, limit=sys.maxsize)
+        sought = Sought(query, Filters(query), None, query.limit)
+        answered = await self._indexes.ask(USE, (caller.token, project_id), FOR_A_SEARCH)
+        copies = await self._with_kept(answered, sought, sites)
+        return self.merge(Wanted(caller, sought, AS_STORED, sites), copies, [])
 
     async def from_site(self, wanted: Wanted, site: Group) -> MixedPage | None:
         """Another site's own answer. It is believed only about its servers of that project."""
@@ -192,13 +201,19 @@ class Sources:
                 f"Cannot list servers: {answered.answer.index} is catching up with the other "
                 "listing indexes, and would leave some out. Try again shortly, or at another site."
             )
-        copies = [answered.copy] if answered else []
         if answered:
             notes = self._standing_notes(notes, answered.copy)
-        lacking = sites & self._served_elsewhere & ~(answered.copy.sites if answered else 0)
-        if lacking and not query.is_by_change:
-            copies += await self.kept.copies(wanted.sought)
-        return _Indexed(copies, notes, answered)
+        wanted_of_kept = 0 if query.is_by_change else sites
+        return _Indexed(
+            await self._with_kept(answered, wanted.sought, wanted_of_kept), notes, answered
+        )
+
+    async def _with_kept(self, answered: Answered | None, sought: Sought, sites: int) -> list[Copy]:
+        """The index's copy, and this node's own if the index lacks any of those sites."""
+        copies = [answered.copy] if answered else []
+        if sites & self._served_elsewhere & ~(answered.copy.sites if answered else 0):
+            copies += await self._kept.copies(sought)
+        return copies
 
     async def _poll(
         self, request: PageRequest, patience: Patience, wanted: Wanted

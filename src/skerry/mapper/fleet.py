@@ -42,6 +42,8 @@ class FleetReader:
         self._long_work, self._owner = runtime.long_work, owner
         self.now, self.source = runtime.clock.monotonic, source
         self.unavailable_sites: set[str] = set()
+        # Whether any row at all may be at one of those.
+        self.is_blind = False
         # The age that each read had, and when. An exact read stays true of the time of the request.
         self._ages: list[tuple[int, float]] = []
 
@@ -53,7 +55,7 @@ class FleetReader:
     async def answer(self, read: Callable[["FleetReader"], Awaitable[T]]) -> tuple[T, Freshness]:
         """For several reads. If the first ages past the bound meanwhile, all are made again."""
         for _ in range(2):
-            self.unavailable_sites, self._ages = set(), []
+            self.unavailable_sites, self._ages, self.is_blind = set(), [], False
             found = await read(self)
             if (freshness := self.freshness).age_ms <= BOUND_MS:
                 return found, freshness
@@ -77,6 +79,7 @@ class FleetReader:
     async def read(self, selection: Selection) -> AgedPage[Any]:
         page = await self.source.read(selection)
         self.unavailable_sites.update(page.freshness.unavailable_sites)
+        self.is_blind |= page.is_blind
         if page.freshness.age_ms:
             self._ages.append((page.freshness.age_ms, self.now()))
         return page

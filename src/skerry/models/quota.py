@@ -94,6 +94,13 @@ class Rights(Record, kw_only=True, frozen=True):
         return self.spared if self.spared_in == self.era.number else NOTHING
 
 
+@model("reserve_holder", home="site", key=("project_id",))
+class ReserveHolder(Record, kw_only=True, frozen=True):
+    """A project that has a reserve here, or had one before a restore. It decides no right."""
+
+    project_id: str
+
+
 @model("rights_pair", home="site", key=("project_id", "era", "peer"))
 class Pair(Record, kw_only=True, frozen=True):
     """What has passed between this site and one incarnation of another. Both totals only rise."""

@@ -206,6 +206,11 @@ class Server(Record, kw_only=True, frozen=True):
         return self.group.id if self.group else None
 
     @property
+    def port_status(self) -> str | None:
+        """Only a server with an address has a port."""
+        return self.address and ("ACTIVE" if self.power == "running" else "DOWN")
+
+    @property
     def reservation_id(self) -> str:
         return "r-" + self.request_id[-12:]
 

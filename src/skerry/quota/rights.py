@@ -15,7 +15,7 @@ import logging
 
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.directory import Project
-from skerry.models.quota import NOTHING, Appointment, Era, Keeps, Pair, Rights
+from skerry.models.quota import NOTHING, Appointment, Era, Keeps, Pair, ReserveHolder, Rights
 from skerry.models.size import Size
 from skerry.quota.notes import Notice, Pay, Statement, are_totals
 
@@ -76,6 +76,7 @@ class Purse:
     def forget(self) -> None:
         self._drop_pairs()
         self._tx.delete(self.rights)
+        self._tx.delete(ReserveHolder(project_id=self.rights.project_id))
 
     def release(self, size: Size) -> None:
         rights = self.rights
@@ -145,6 +146,9 @@ class Purse:
             return NOTHING
         amount = notice.minted.beyond(rights.minted)
         if notice.stamp > rights.heard:
+            if bool(notice.reserve) != bool(rights.reserve):
+                note = self._tx.put if notice.reserve else self._tx.delete
+                note(ReserveHolder(project_id=rights.project_id))
             rights = replace(rights, heard=notice.stamp, reserve=notice.reserve)
             self._drop_pairs(before_era=notice.counted_era)
         if notice.spared:

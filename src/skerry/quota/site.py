@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from skerry.directory import Caller, Tokens, project_region
 from skerry.directory.opening import is_open
 from skerry.mapper import Homes, Parked, Reader, Transaction
 from skerry.models.directory import Project
-from skerry.models.quota import DEFAULT_LIMIT, Keeps, Rights
+from skerry.models.quota import DEFAULT_LIMIT, Keeps, ReserveHolder, Rights
 from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota import upgrade
@@ -20,7 +21,7 @@ from skerry.quota.rights import read_rights
 from skerry.quota.runner import Runner
 from skerry.quota.step import Site
 from skerry.quota.usage import CHECK_EVERY_S, READ_SITE, Inquirer, Limits, site_view, watch
-from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, Unavailable
+from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, SkerryError, Unavailable
 
 ROWS_A_TURN = 100
 
@@ -161,5 +162,15 @@ class SiteQuota:
                 is_deleted = homes.local.row(Project, rights.project_id) is None
                 if is_restored or is_deleted or rights.awaits_ledger:
                     self._runner.wake_by(rights.project_id)
+            # 0.4.0 did not list them.
+            holders = [ReserveHolder(project_id=r.project_id) for r in rows if r.reserve]
+            if new := [h for h in holders if not homes.local.row(ReserveHolder, h.project_id)]:
+                with suppress(SkerryError):
+                    await homes.write_now(partial(_put_all, new))
             after = rows[-1].project_id
             await asyncio.sleep(CHECK_EVERY_S)
+
+
+def _put_all(holders: list[ReserveHolder], tx: Transaction) -> None:
+    for holder in holders:
+        tx.put(holder)

@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from skerry.api.compute import server_groups
+from skerry.listing import rows
 from skerry.listing.site import SiteListing
 from skerry.mapper import fleet as fleet_queries
 from tests.api.network.test_networks import NETWORK, network_of
@@ -155,7 +156,7 @@ def test_an_answer_of_many_reads_is_as_old_as_its_first_or_is_refused(
         return await page(*arguments, **options)
 
     monkeypatch.setattr(SiteListing, "page", slow_page)
-    monkeypatch.setattr(server_groups, "MAX_LOOKUPS_AT_ONCE", 1)
+    monkeypatch.setattr(server_groups, "MAX_VALUES", 1)
     reply = fleet.tenant.get(GROUPS).expect(status)
     assert status == 503 or 2000 < int(reply.headers["skerry-age-ms"]) <= 5000
 
@@ -167,3 +168,43 @@ def test_a_cut_site_never_says_that_a_group_with_members_elsewhere_is_empty(flee
     fleet.world.run_for(20)
     for path in (GROUPS, f"{GROUPS}/{group}"):
         assert "Nothing recent" in fleet.tenant.at("site-004").get(path).expect(503).body.decode()
+
+
+def test_a_cut_site_never_says_that_one_of_several_groups_is_empty(fleet):
+    group_with_members(fleet.tenant, "site-002")
+    group_with_members(fleet.tenant, "site-004")
+    fleet.cut("site-004")
+    fleet["site-004/node-1"].kill()
+    fleet["site-004/node-1"].start()
+    fleet.world.run_for(20)
+    fleet.tenant.at("site-004/node-1").get(GROUPS).expect(503)
+
+
+def test_members_ports_and_use_are_looked_up_and_not_scanned(fleet, monkeypatch):
+    monkeypatch.setattr(fleet_queries, "MAX_PAGE_ROWS", 3)
+    monkeypatch.setattr(fleet_queries, "MAX_PAGES_READ", 2)
+    tenant = fleet.new_tenant("web", cores=60, instances=60)
+    stopped = boot(tenant, "site-004")
+    tenant.act(stopped, "os-stop").expect(202)
+    groups = dict(group_with_members(tenant, *["site-002"] * (n < 2)) for n in range(20))
+    for _ in range(20):
+        boot(tenant, "site-003")
+    fleet.world.run_for(2)
+    fleet.cut("site-004")
+    fleet.world.run_for(20)
+
+    def read_all():
+        listed = tenant.get(GROUPS).expect(200).json["server_groups"]
+        assert {group["id"]: group["members"] for group in listed} == groups
+        assert devices(tenant, "status=DOWN") == [stopped]
+        limits = tenant.get("/compute/v2.1/limits").expect(200).json["limits"]["absolute"]
+        assert limits["totalInstancesUsed"] == 23
+
+    read_all()
+    decoded, decode, decode_many = [], rows._decode, rows._decode_many
+    monkeypatch.setattr(rows, "_decode", lambda body: decoded.append(1) or decode(body))
+    monkeypatch.setattr(
+        rows, "_decode_many", lambda body: decoded.extend(found := decode_many(body)) or found
+    )
+    read_all()
+    assert len(decoded) < 15

@@ -12,12 +12,9 @@ from msgspec.structs import astuple, replace
 from skerry.api.compute.ages import aged_response, wants_every_site
 from skerry.api.messages import Request, Response
 from skerry.api.services import Services
-from skerry.mapper.ages import Freshness, at_most_ms, some_of
-from skerry.mapper.fleet import FleetReader
-from skerry.mapper.selection import MAX_PAGE_ROWS
+from skerry.mapper.ages import Freshness, some_of
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED
-from skerry.models.servers import Server
 from skerry.models.size import Size
 from skerry.monitoring.quota_survey import Usage, survey
 from skerry.quota.usage import Holding, Limits, shown
@@ -52,14 +49,15 @@ async def known_use(
             f"The project's use cannot be counted without {some_of(usage.unavailable)}. Leave out "
             "complete=true to get the last known use."
         )
-    fleet = services.listing.fleet(request.caller, False)
+    exact = {holding.holder for holding in usage.holdings if not holding.is_unavailable}
     try:
-        listed, freshness = await fleet.answer(lambda reader: _listed_use(reader, project_id))
+        known, freshness = await services.listing.last_known_use(request.caller, project_id, exact)
     except Unavailable as error:
         cause = fault or f"{some_of(usage.unavailable)} did not answer."
         silent = usage.unavailable or {*inquirer.atlas.sites()} - {services.homes.site}
         doubt = f"The project's use cannot be counted. {cause} {error}"
         return KnownUse(usage, Freshness(unavailable_sites=tuple(sorted(silent))), fault, doubt)
+    listed = {s: Holding(s, used, NOTHING, age_ms=age_ms) for s, (used, age_ms) in known.items()}
     return _filled_in(usage, listed, freshness, fault is None)._replace(fault=fault)
 
 
@@ -74,27 +72,6 @@ def use_response(request: Request, body: dict[str, Any], found: KnownUse) -> Res
     if ages := [h.age_ms for h in found.usage.holdings if h.is_unavailable and h.age_ms]:
         reply.headers["Skerry-Last-Known-Age-Ms"] = str(max(ages))
     return reply
-
-
-async def _listed_use(fleet: FleetReader, project_id: str) -> dict[str, Holding]:
-    query, cursor = fleet.query(Server).where(project_id=project_id), None
-    used: dict[str, Size] = {}
-    true_at: dict[str, float] = {}
-    while True:
-        page = await query.page(MAX_PAGE_ROWS, cursor)
-        if page.is_blind:
-            raise Unavailable("This site does not know what it was when contact ended, either.")
-        now = fleet.now()
-        for server in page.rows:
-            used[server.site] = used.get(server.site, NOTHING) + server.charge
-            at = now - page.age_of(server.id)[0] / 1000
-            true_at[server.site] = min(at, true_at.get(server.site, at))
-        if not (cursor := page.cursor):
-            break
-    return {
-        site: Holding(site, size, NOTHING, age_ms=at_most_ms(now - true_at[site]))
-        for site, size in used.items()
-    }
 
 
 def _filled_in(

@@ -12,11 +12,13 @@ from skerry.api.compute.fields import Count, Fields, Key, Name, Numeral, Text, n
 from skerry.api.messages import Response, json_response
 from skerry.api.network.selection import next_link
 from skerry.api.routing import Access
+from skerry.mapper.ages import some_of
+from skerry.mapper.conditions import MAX_VALUES
 from skerry.mapper.fleet import FleetReader
 from skerry.mapper.selection import MAX_PAGE_ROWS
 from skerry.models.directory import ServerGroup
 from skerry.models.servers import Server
-from skerry.runtime.errors import Invalid
+from skerry.runtime.errors import Invalid, Unavailable
 
 MAX_LOOKUPS_AT_ONCE = 25
 
@@ -120,14 +122,32 @@ async def delete(call: Call) -> Response:
 
 
 async def _rows(call: Call, groups: list[ServerGroup], fleet: FleetReader) -> list[dict[str, Any]]:
-    async def row(group: ServerGroup) -> dict[str, Any]:
-        members = fleet.query(Server).where(project_id=group.project_id, group_id=group.id)
-        return _render(call, group, [server.id for server in await members.all()])
+    members: dict[str | None, list[str]] = {group.id: [] for group in groups}
+    by_project: dict[str, list[str]] = {}
+    for group in groups:
+        by_project.setdefault(group.project_id, []).append(group.id)
 
-    rows: list[dict[str, Any]] = []
-    for start in range(0, len(groups), MAX_LOOKUPS_AT_ONCE):
-        rows += await asyncio.gather(*map(row, groups[start : start + MAX_LOOKUPS_AT_ONCE]))
-    return rows
+    async def look_up(project_id: str) -> None:
+        ids, servers = by_project[project_id], fleet.query(Server).where(project_id=project_id)
+        for start in range(0, len(ids), MAX_VALUES):
+            wanted = tuple(ids[start : start + MAX_VALUES])
+            query = servers.where(group_id__in=wanted).keep(partial(_is_in, set(wanted)))
+            for server in await query.all():
+                members[server.group_id].append(server.id)
+
+    projects = list(by_project)
+    for start in range(0, len(projects), MAX_LOOKUPS_AT_ONCE):
+        await asyncio.gather(*map(look_up, projects[start : start + MAX_LOOKUPS_AT_ONCE]))
+    if fleet.is_blind and not all(members.values()):
+        raise Unavailable(
+            f"Nothing recent is known of {some_of(sorted(fleet.unavailable_sites))}, so a group "
+            "that has no members here may have some there. Try again later."
+        )
+    return [_render(call, group, members[group.id]) for group in groups]
+
+
+def _is_in(group_ids: set[str], server: Server) -> bool:
+    return server.group_id in group_ids
 
 
 def _render(call: Call, group: ServerGroup, members: list[str]) -> dict[str, Any]:

@@ -116,7 +116,10 @@ class _Search:
 
     def _query(self, fleet: FleetReader) -> FleetQuery[Server]:
         caller, filters = self._request.caller, self._filters
-        query = fleet.query(Server).keep(self._has_match)
+        statuses = tuple(s for s in ("ACTIVE", "DOWN") if self._allows({"status": s}))
+        query = fleet.query(Server).where(port_status__in=statuses).keep(self._has_match)
+        if not statuses:
+            return query.where(project_id__in=[])
         if named := filters.get("project_id") or filters.get("tenant_id"):
             query = query.where(project_id__in=[p for p in named if p and caller.has("reader", p)])
         elif not caller.is_admin:  # As in Neutron, an admin lists every project's ports.
@@ -139,7 +142,7 @@ class _Search:
         return {
             "id": _port_of_server(server.id),
             "device_id": server.id,
-            "status": "ACTIVE" if server.power == "running" else "DOWN",
+            "status": server.port_status,
             "fixed_ips": [{"subnet_id": model.subnet_id(site), "ip_address": server.address}],
             "security_groups": [] if server.left_default_group else [group_id],
             "tags": [],
