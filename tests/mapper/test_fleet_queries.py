@@ -9,8 +9,10 @@ import pytest
 
 from skerry.listing import ListQuery
 from skerry.mapper import UnindexedQuery
+from skerry.mapper import fleet as fleet_queries
 from skerry.models.directory import Flavor
 from skerry.models.servers import Server
+from skerry.runtime.errors import Invalid
 
 NODE = "site-001/node-1"
 COLUMNS = {"display_name": "name", "availability_zone": "site", "vm_state": "status", "uuid": "id"}
@@ -70,6 +72,15 @@ def test_sites_conditions_tests_and_order_all_come_before_paging(fleet, table, s
         if (cursor := page.cursor) is None:
             break
     assert listed == expected and len(expected) > 3
+
+
+def test_a_test_at_the_endpoint_that_passes_too_few_rows_is_refused(fleet, monkeypatch):
+    monkeypatch.setattr(fleet_queries, "MAX_PAGE_ROWS", 2)
+    monkeypatch.setattr(fleet_queries, "MAX_PAGES_READ", 2)
+    for _ in range(5):
+        fleet.tenant.at(NODE).boot()
+    with pytest.raises(Invalid, match="Narrow the search"):
+        fleet[NODE].run(servers_of(fleet).keep(lambda _: False).page(1))
 
 
 def test_explain_shows_the_index_and_the_hops(fleet):

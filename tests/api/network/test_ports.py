@@ -75,7 +75,7 @@ def test_filters_come_before_paging(fleet, monkeypatch):
     assert devices(tenant, f"limit=1&network_id={network_of(tenant, 'site-003')['id']}") == [oldest]
 
     monkeypatch.setattr(fleet_queries, "MAX_PAGES_READ", 2)
-    tenant.get(f"{PORTS}?limit=1&status=DOWN").expect(400)
+    assert devices(tenant, "limit=1&status=DOWN") == [oldest]
 
 
 @pytest.mark.parametrize("query", ["colour=red", "marker=web", "complete=maybe", "limit=-1"])
