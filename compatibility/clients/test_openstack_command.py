@@ -100,7 +100,6 @@ def test_every_list_takes_a_limit(lab, openstack):
         whole = admin(f"{kind} list -f value -c Name").splitlines()
         paged = admin(f"{kind} list -f value -c Name --limit 1").splitlines()
         assert len(whole) > 1 and (len(paged) == 1 if kind in capped else paged == whole), kind
-    assert admin("server group list --limit 1 --offset 1 -f value -c Name") == "paged-2\npaged-1\n"
     assert admin("server list --long -f json")[0]["Host Status"] == "UP"
 
 

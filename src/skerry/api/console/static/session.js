@@ -57,6 +57,7 @@ export const loginState = () => get("/fleet/v1/login");
 export async function projectNames() {
   const { isAdmin, project } = session();
   const projects = isAdmin ? (await get("/identity/v3/projects")).projects : [project];
+  projects.sort((one, other) => one.name.localeCompare(other.name));
   return new Map(projects.map(({ id, name }) => [id, name]));
 }
 
