@@ -54,11 +54,13 @@ def sites_missing(directory: Path, cut_by_hand: str | None = None) -> Iterator[N
 
 
 def _import_unbuilt_site(lab: Lab, plan: Plan) -> None:
-    """It lies beside the first site, at an address of the lab's own on which nothing listens."""
-    beside, ip = plan.sites[0], plan.block.ip(MAX_SITES + 1)
+    """It lies beside the first site, at addresses of the lab's own on which nothing listens."""
+    beside, block = plan.sites[0], plan.block
     place = f"{UNBUILT},{beside.region},{beside.position[0]},{beside.position[1]}"
     rows = ["site,region,x_ms,y_ms,kind,name,address"]
-    rows += [f"{place},node,node-{n},{ip}:{plan.block.first_port + n}" for n in (1, 2, 3)]
+    rows += [
+        f"{place},node,node-{n},{block.ip(MAX_SITES + n)}:{block.first_port}" for n in (1, 2, 3)
+    ]
     with tempfile.NamedTemporaryFile("w", suffix=".csv") as inventory:
         print(*rows, sep="\n", file=inventory, flush=True)
         _command(lab, "fleet", "import", f"--fleet={lab.folder.fleet}", inventory.name)
