@@ -1,5 +1,9 @@
 # Real guests
 
+Guests run under a libvirt session daemon with its own unit, and every step is safe to repeat after a kill. How their
+images and disks travel is in [Moving images and disks](moving-disks.md), which replaces this entry's one daemon for each
+of a lab's sites.
+
 ## The problem
 
 Tried as an operator would try it, Skerry's first fault was that it ran no VM. The fake driver takes each
@@ -53,6 +57,18 @@ Hosts fetch from inside a site's network, and hand what they get to `qemu-img`. 
 image's home enforces it. A list of allowed prefixes for tenants would have to cope with redirects, and nobody has
 asked for it. Plain properties would have needed no change to the record, but a tenant could have set them before
 the upgrade. They are fields, which old records cannot have.
+
+## Hosts that cannot run a guest
+
+A fake host took real images, and a host with no bridge gave out addresses that had no NIC. A warning would have left
+both as the default, and a refusal by the driver would have cost up to three failed boots. So placement asks for the
+kind of host, from a field that the launch already carries past its image. A launch of an image with no data tests one
+empty string. The lab's guests still need addresses and must have no way out, which `unplugged` gives them. libvirt's
+`user` interface would have been a route off the machine.
+
+A host whose daemon is dead keeps its session and is marked down. Ending the session would have left the launches that
+were already placed there waiting. The daemon is asked over a connection and a thread of their own, so that slow jobs do
+not pass for its death.
 
 ## Wrong guesses
 

@@ -61,7 +61,10 @@ def domains_at(socket: Path):
 class ImageServer(http.server.ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("127.0.0.1", 0), _Handler)
-        self.replies, self.asked = {}, []
+        self.replies, self.asked, self.bytes_sent = {}, [], 0
+        # It sends at most so many bytes in a reply, and then waits for `go_on` before it hangs up.
+        self.most_bytes, self.go_on, self.resumes = None, threading.Event(), False
+        self.go_on.set()
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
 
     def offer(self, data, disk_format="raw", status=200, headers=None):
@@ -75,11 +78,17 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         self.server.asked.append(self.path)
         status, headers, data = self.server.replies[self.path]
+        if self.server.resumes and (asked := self.headers.get("Range")):
+            data = data[int(asked.removeprefix("bytes=").rstrip("-")) :]
+            status, headers = (206 if data else 416), {"Content-Length": len(data)}
         self.send_response(status)
         for name, value in headers.items():
             self.send_header(name, str(value))
         self.end_headers()
-        self.wfile.write(data)
+        self.wfile.write(sent := data[: self.server.most_bytes])
+        self.server.bytes_sent += len(sent)
+        if sent != data:
+            self.server.go_on.wait()
 
     def log_message(self, *_):
         pass

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.libvirt.images import ImageCache
+from skerry.agent.libvirt.images import PARTIAL, ImageCache
 from skerry.runtime import real_runtime
 
 
@@ -20,13 +20,26 @@ def fetch(cache):
 
     async def fetch_all(images):
         fetcher = ImageCache(real_runtime(), cache, 25)
-        return (await asyncio.gather(*map(fetcher.fetch, images)))[0]
+        return (await asyncio.gather(*(fetched(fetcher, image) for image in images)))[0]
 
     return lambda *images: asyncio.run(fetch_all(images))
 
 
+async def fetched(fetcher, image):
+    async with fetcher.holding(image) as path:
+        return path
+
+
 def held(cache):
-    return sorted(path.read_bytes()[:1] for path in cache.iterdir())
+    return sorted(path.read_bytes()[:1] for path in cache.iterdir() if path.suffix != PARTIAL)
+
+
+async def under_way(fetcher, image):
+    download = asyncio.ensure_future(fetched(fetcher, image))
+    part = fetcher.path_of(image.sha256 + PARTIAL)
+    while not (part.exists() and part.stat().st_size):
+        await asyncio.sleep(0.001)
+    return download
 
 
 def test_an_image_is_fetched_once(fetch, image_server):
@@ -41,7 +54,7 @@ def test_a_redirect_is_followed(fetch, image_server):
     assert fetch(replace(image, location=mirror.location)).read_bytes() == b"a"
 
 
-def test_a_failure_names_its_cause_and_leaves_nothing(fetch, image_server, cache, tmp_path):
+def test_a_failure_names_its_cause_and_leaves_no_image(fetch, image_server, cache, tmp_path):
     offer = image_server.offer
     (tmp_path / "file").write_bytes(b"a")
     for image, cause in (
@@ -60,13 +73,80 @@ def test_a_failure_names_its_cause_and_leaves_nothing(fetch, image_server, cache
 def test_a_full_disk_is_named_and_the_next_launch_tries_again(image_server, cache):
     async def story():
         fetcher, image = ImageCache(real_runtime(), cache, 25), image_server.offer(b"a")
-        (cache / "download").symlink_to("/dev/full")
+        (cache / (image.sha256 + PARTIAL)).symlink_to("/dev/full")
         with pytest.raises(GuestFailure, match="No space left"):
-            await fetcher.fetch(image)
-        await fetcher.fetch(image)
+            await fetched(fetcher, image)
+        await fetched(fetcher, image)
 
     asyncio.run(story())
     assert held(cache) == [b"a"]
+
+
+def test_a_download_that_keeps_breaking_off_sends_each_byte_once(fetch, image_server):
+    image_server.most_bytes, image_server.resumes = 3, True
+    assert fetch(image_server.offer(b"0123456789")).read_bytes() == b"0123456789"
+    assert image_server.bytes_sent == 10
+
+
+@pytest.mark.parametrize("resumes", [True, False])
+@pytest.mark.parametrize("left", [b"0123", b"0123456789", b"XXXX", b"X" * 12])
+def test_whatever_an_earlier_process_left_ends_as_the_image(
+    fetch, image_server, cache, left, resumes
+):
+    image, image_server.resumes = image_server.offer(b"0123456789"), resumes
+    cache.mkdir()
+    (cache / (image.sha256 + PARTIAL)).write_bytes(left)
+    assert fetch(image).read_bytes() == b"0123456789"
+    if resumes and left.startswith(b"0"):
+        assert image_server.bytes_sent == 10 - len(left)
+
+
+def test_a_stalled_download_blocks_no_other_and_ends_with_its_last_caller(image_server, cache):
+    slow, quick = image_server.offer(b"s" * 10), image_server.offer(b"q")
+    image_server.most_bytes, image_server.resumes = 3, True
+    image_server.go_on.clear()
+
+    async def story():
+        fetcher = ImageCache(real_runtime(), cache, 25)
+        stalled = await under_way(fetcher, slow)
+        await fetched(fetcher, quick)
+        assert stalled.cancel()
+        image_server.go_on.set()
+        await asyncio.sleep(0.1)
+        assert (held(cache), len(image_server.asked), fetcher.demands) == ([b"q"], 2, {})
+        await fetched(fetcher, slow)
+
+    asyncio.run(story())
+    assert image_server.bytes_sent == 11
+
+
+def test_downloads_at_once_stay_within_the_bound_together(image_server, cache):
+    first, second = image_server.offer(b"a" * 15), image_server.offer(b"b" * 15)
+    image_server.most_bytes, image_server.resumes = 3, True
+    image_server.go_on.clear()
+
+    async def story():
+        fetcher = ImageCache(real_runtime(), cache, 25)
+        download = await under_way(fetcher, first)
+        with pytest.raises(GuestFailure, match="does not fit"):
+            await fetched(fetcher, second)
+        image_server.go_on.set()
+        await download
+
+    asyncio.run(story())
+
+
+def test_a_failure_is_shared_only_by_those_who_waited_for_the_same_location(image_server, cache):
+    good = image_server.offer(b"a")
+    bad = replace(good, location=image_server.offer(b"gone", status=404).location)
+
+    async def story():
+        fetcher = ImageCache(real_runtime(), cache, 25)
+        fetches = (fetched(fetcher, image) for image in (bad, bad, good))
+        return await asyncio.gather(*fetches, return_exceptions=True)
+
+    assert [isinstance(end, GuestFailure) for end in asyncio.run(story())] == [True, True, False]
+    assert len(image_server.asked) == 2
 
 
 def test_the_longest_unused_image_goes_first_and_one_in_use_never(fetch, image_server, cache):

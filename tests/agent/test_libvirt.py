@@ -3,7 +3,9 @@
 import asyncio
 import json
 import re
+import shutil
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -155,6 +157,54 @@ def test_a_dead_daemon_is_reported_fails_launches_at_once_and_is_used_again_at_o
         pass
     host.do(guest, "pause")
     assert qemus(host.machine.pid) == emulators
+
+
+def sent_by_a_neighbour(host, tmp_path):
+    """An arrival, and the disks that it will be given."""
+    guest, sent = host.apply(host.new(power="stopped")), tmp_path / "sent"
+    shutil.copytree(host.directory / "guests" / "h" / guest.server_id, sent)
+    host.do(guest, "delete")
+
+    async def fetch_guest(_key, incoming, _held):
+        shutil.copytree(sent, incoming.directory, dirs_exist_ok=True)
+        return host.directory / "images" / host.blueprint.image.sha256
+
+    host.driver._neighbours = SimpleNamespace(fetch_guest=fetch_guest)
+    return replace(guest, generation=3, task="resize_finish", power="running"), sent
+
+
+def test_an_arrival_that_has_started_is_kept_although_its_agent_then_dies(real_host, tmp_path):
+    host = real_host
+    arrival, _ = sent_by_a_neighbour(host, tmp_path)
+    record, has_died = host.driver._record, asyncio.Event()
+
+    async def die_once_running(key, guest):
+        if guest.power == "running":
+            has_died.set()
+            await asyncio.Event().wait()
+        await record(key, guest)
+
+    async def arrive():
+        asyncio.ensure_future(host.applying(arrival))  # noqa: RUF006 (it never ends)
+        await has_died.wait()
+
+    host.driver._record = die_once_running
+    host.run(arrive())
+    emulators = qemus(host.machine.pid)
+    host.restart()
+    host.apply(arrival)
+    assert host.driver.guests("h") == [arrival]
+    assert emulators and qemus(host.machine.pid) == emulators
+
+
+def test_a_disk_that_arrives_cannot_give_a_guest_a_file_of_the_hosts(real_host, tmp_path):
+    arrival, sent = sent_by_a_neighbour(real_host, tmp_path)
+    (tmp_path / "other").write_bytes(bytes(1 << 20))
+    rebase = ["qemu-img", "rebase", "-u", "-F", "raw", "-b", tmp_path / "other"]
+    subprocess.run([*rebase, sent / "disk.qcow2"], check=True)
+    with pytest.raises(GuestFailure, match="refers to another file"):
+        real_host.apply(arrival)
+    real_host.assert_empty()
 
 
 def test_a_full_disk_fails_a_launch_cleanly_and_a_rebuild_harmlessly(real_host):

@@ -1,6 +1,5 @@
 """A lab with real guests, through its API, while its processes are killed."""
 
-import base64
 import os
 import signal
 from pathlib import Path
@@ -8,61 +7,15 @@ from pathlib import Path
 import psutil
 import pytest
 
-from skerry.lab.catalog import BOOTABLE_IMAGE, IMAGES
+from skerry.lab.catalog import IMAGES
 from skerry.lab.client import SERVERS
 from skerry.lab.plan import Plan
-from skerry.lab.real_guests import image_source, socket_in
-from tests.agent.machines import domains_at, need_real_guests, qemus
+from skerry.lab.real_guests import image_source
+from tests.agent.machines import need_real_guests
+from tests.lab.guests import AGENT, MACHINE, SITE, Guests
 from tests.lab.waiting import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.slow
-
-SITE, AGENT, MACHINE = "site-001", "site-001/agent", "site-001/libvirt"
-
-
-class Guests:
-    def __init__(self, fleet):
-        self.lab, self.admin, self.tenant = fleet.lab, fleet.admin, fleet.new_tenant("guests")
-        self.directory = self.lab.folder.data_dir(AGENT) / "guests" / "site-001-host-01"
-
-    def launch(self, user_data="", image=BOOTABLE_IMAGE):
-        server = {"name": "vm", "flavorRef": "42", "imageRef": image, "availability_zone": SITE}
-        server["user_data"] = base64.b64encode(user_data.encode()).decode()
-        reply = self.tenant.at(SITE).send("POST", SERVERS, {"server": server})
-        return reply.expect(202).json["server"]["id"]
-
-    def boot(self, user_data=""):
-        server_id = self.launch(user_data)
-        self.wait_for(server_id, "ACTIVE", "boot 1")
-        return server_id
-
-    def act(self, server_id, action, argument=None):
-        path = f"{SERVERS}/{server_id}/action"
-        return self.tenant.at(SITE).send("POST", path, {action: argument})
-
-    def console(self, server_id):
-        return self.act(server_id, "os-getConsoleOutput").expect(200, 409).json.get("output", "")
-
-    def wait_for(self, server_id, status, text=""):
-        self.tenant.wait_for(SITE, server_id, status)
-        if text:
-            eventually(lambda: text in self.console(server_id))
-
-    def fault(self, server_id):
-        self.wait_for(server_id, "ERROR")
-        return self.tenant.show(SITE, server_id).json["server"]["fault"]["message"]
-
-    def emulators(self, server_id=""):
-        return qemus(self.lab.processes(MACHINE)[0].pid, server_id)
-
-    def assert_only(self, *server_ids):
-        """By the processes, by libvirt, by the disks and by the site's books."""
-        libvirt = domains_at(socket_in(self.lab.folder.libvirt(SITE))).connection
-        assert {domain.UUIDString() for domain in libvirt.listAllDomains()} == set(server_ids)
-        assert {path.name for path in self.directory.glob("*")} == set(server_ids)
-        assert len(self.emulators()) == len(server_ids)
-        hosts = self.admin.get("/compute/v2.1/os-hypervisors/detail").json["hypervisors"]
-        assert sum(host["vcpus_used"] for host in hosts) == len(server_ids)
 
 
 @pytest.fixture

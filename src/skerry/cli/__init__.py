@@ -15,6 +15,7 @@ COMMANDS = {
     "enrol": ("skerry.cli.enrol:enrol", "Join this machine to a fleet, with a token."),
     "group": ("skerry.cli.group:group", "Repair, resize, back up and restore a site or a region."),
     "host": ("skerry.cli.host:host", "Disable, drain, fence and evacuate hosts."),
+    "image": ("skerry.cli.image:image", "Keep images at sites, so that they boot in a cut."),
     "site": ("skerry.cli.site:site", "Change a site's settings, or retire it."),
     "quota": ("skerry.cli.quota:quota", "Reserve quota, and see what a cut site could launch."),
     "restart": ("skerry.cli.restart:restart", "Restart or upgrade nodes one at a time."),

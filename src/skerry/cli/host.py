@@ -7,7 +7,7 @@ from typing import TypeVar
 import click
 
 from skerry.cli.fleet import fleet_option
-from skerry.cli.output import echo_json, echo_table, json_option
+from skerry.cli.output import echo_json, echo_table, json_option, progress
 from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with_crew, yes_option
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Emptied, HostChange
@@ -101,7 +101,10 @@ def unfence(fleet_dir: Path, as_json: bool, name: str) -> None:
 @wait_option
 @host_argument
 def drain(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
-    """Disable HOST, and move its guests to other hosts at its site. Each one reboots."""
+    """Disable HOST, and move its guests to other hosts at its site. Each one reboots.
+
+    A real guest is stopped while its disk is copied.
+    """
     _empty(fleet_dir, as_json, patience_s, name, lambda admin, found: admin.drain(None, found))
 
 
@@ -113,7 +116,10 @@ def drain(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
 @host_argument
 def evacuate(fleet_dir: Path, as_json: bool, patience_s: int, yes: bool, name: str) -> None:
     """Rebuild a fenced HOST's guests on other hosts at its site. Their local disks are lost."""
-    confirm(yes, f"Boot the guests of {name} afresh from their images, and lose their local disks?")
+    loss = f"The local disks of its guests stay behind on {name}, which erases them if it returns."
+    confirm(yes, f"{loss} Boot them afresh from their images?")
+    if yes:
+        progress()(loss)
     _empty(fleet_dir, as_json, patience_s, name, lambda admin, found: admin.evacuate(None, found))
 
 

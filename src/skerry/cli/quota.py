@@ -28,6 +28,7 @@ BOUNDS = {
     "room": "the hosts' room",
     "hosts": "no host in service",
     "flavors": "no flavor to use",
+    "images": "no image at the site",
     "disabled": "a disabled project",
 }
 AMOUNT = click.IntRange(1, MAX_LIMIT)
@@ -64,7 +65,9 @@ def if_cut(fleet_dir: Path, as_json: bool, site: str) -> None:
     if as_json:
         echo_json(list(map(spelt_out, rows)))
     elif rows:
-        columns = ("project", "could launch", "bound by", "idle quota", "in use", "reserve")
+        columns = ["project", "could launch", "bound by", "idle quota", "in use", "reserve"]
+        if rows[0].images is not None:
+            columns.append("images")
         echo_table(columns, map(_forecast_row, rows))
     else:
         click.echo(f"No project could launch at {site}. `skerry quota reserve` changes that.")
@@ -130,7 +133,8 @@ def _with_reserves(fleet_dir: Path, project: str, use: Callable[[Reserves], Awai
 def _forecast_row(row: Headroom) -> list[str | None]:
     reserve = _words(row.reserve) if row.is_reserve_held else f"{_words(row.reserve)}, not filled"
     sizes = [_words(row.idle), _words(row.used), reserve]
-    return [_safe(row.project), *_forecast(row.could_launch), *sizes]
+    images = [] if row.images is None else [", ".join(map(_safe, row.images)) or None]
+    return [_safe(row.project), *_forecast(row.could_launch), *sizes, *images]
 
 
 def _forecast(forecast: Forecast | None) -> tuple[str, str | None]:

@@ -4,6 +4,7 @@ import asyncio
 import os
 import sys
 from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,15 +19,16 @@ from skerry.node.repair.crew import PATIENCE_S, Crew
 T = TypeVar("T")
 
 yes_option = click.option("--yes", is_flag=True, help="Do not ask for confirmation.")
-wait_option = click.option(
+wait_option_of = partial(
+    click.option,
     "--wait",
     "patience_s",
     type=click.IntRange(1, 86_400),
-    default=int(PATIENCE_S),
     show_default=True,
     metavar="SECONDS",
     help="How long to wait for each step.",
 )
+wait_option = wait_option_of(default=int(PATIENCE_S))
 group_argument = click.argument("name", metavar="GROUP")
 groups_argument = click.argument("names", metavar="[GROUP]...", nargs=-1)
 _EVEN_IF_OLD = "skerry.even_if_old"

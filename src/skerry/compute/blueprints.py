@@ -1,11 +1,13 @@
 """What a site tells a hypervisor that builds real guests, beyond the instruction itself."""
 
-from skerry.compute import addresses
-from skerry.compute.protocol import BLUEPRINT, Blueprint, ImageSource
+from skerry.compute import addresses, images
+from skerry.compute.claims import host_named
+from skerry.compute.lifecycle import ARRIVING
+from skerry.compute.protocol import BLUEPRINT, Blueprint
 from skerry.compute.sessions import is_agent_of, require_hosts
 from skerry.compute.settings import settings_of
 from skerry.directory import Tokens
-from skerry.mapper import Homes
+from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
 from skerry.models.hosts import Claim
 from skerry.models.servers import Server
@@ -22,12 +24,13 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
         if claim is None or claim.unknown or claim.tombstone or server is None:
             raise Conflict(f"{host} holds no claim for that server.")
         flavor = server.move.new_flavor if server.move else server.flavor
+        move = server.move if server.task == ARRIVING else None
+        sender = images.as_neighbour(host_named(reader, move.source)) if move else None
         site = homes.topology.group(homes.site)
         network = addresses.network_of(settings_of(reader, site.name), site.number)
         image = await tokens.copy.find(Image, server.image_id) if wants_image else None
-        source = None
-        if image and image.location and image.sha256 and image.disk_format:
-            source = ImageSource(image.location, image.sha256, image.disk_format)
+        if source := images.source_of(image):
+            source = replace(source, neighbours=images.holders(homes.local, source.sha256))
         return Blueprint(
             name=server.name,
             site=server.site,
@@ -39,6 +42,8 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
             launch_index=server.launch_index,
             first_name=server.first_name,
             has_more_disks=bool(flavor.ephemeral_gb or flavor.swap_mb),
+            comes_from=sender,
+            goes_to=move.target if move else None,
         )
 
     homes.rpc.serve(BLUEPRINT, blueprint, is_agent_of(homes.site))

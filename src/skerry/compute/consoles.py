@@ -1,6 +1,6 @@
 """How a console's log gets from a host to the API. It is never stored at the site.
 
-An agent listens on no port, so it keeps a poll open at its leader. The poll's reply asks for a
+No node calls an agent, so it keeps a poll open at its leader. The poll's reply asks for a
 log, and the next poll carries it.
 """
 

@@ -7,7 +7,7 @@ from skerry.compute.orders import HostChange, HostDetail, HostSpec
 from skerry.compute.progress import Progress, is_awaited
 from skerry.compute.settings import next_serial, settings_of
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate, Claim, Host
+from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate, Claim, Host, HostImages
 from skerry.models.servers import Server
 from skerry.net.topology import Group
 from skerry.runtime.errors import Conflict, Invalid, NotFound
@@ -115,6 +115,7 @@ def remove(tx: Transaction, name: str) -> None:
         tx.delete(tombstone)
     for aggregate in tx.query(Aggregate).keep(lambda found: name in found.hosts).all():
         tx.put(replace(aggregate, hosts=tuple(h for h in aggregate.hosts if h != name)))
+    tx.delete(HostImages(host=name))
     tx.delete(host)
 
 

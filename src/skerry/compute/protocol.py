@@ -9,7 +9,7 @@ from typing import Annotated
 import msgspec
 
 from skerry.compute.orders import HostSpec
-from skerry.models.hosts import Guest, Ratios
+from skerry.models.hosts import Guest, HostImages, Ratios
 from skerry.models.servers import Power
 from skerry.net.rpc import Method
 
@@ -70,11 +70,19 @@ class Setup(msgspec.Struct, frozen=True):
     admin_password: str | None
 
 
+class Neighbour(msgspec.Struct, frozen=True):
+    host: str
+    address: str
+
+
 class ImageSource(msgspec.Struct, frozen=True):
+    # Empty if only a neighbour can give it.
     location: str
     # It names a file on the host.
     sha256: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
     disk_format: str
+    # The site's hosts that hold it.
+    neighbours: tuple[Neighbour, ...] = ()
 
 
 class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
@@ -91,6 +99,22 @@ class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
     launch_index: int = 0
     first_name: str | None = None
     has_more_disks: bool = False
+    # The two ends of its move, while its disk is to cross. The first is None if it cannot send.
+    comes_from: Neighbour | None = None
+    goes_to: str | None = None
+
+
+class Stock(msgspec.Struct, frozen=True):
+    hosts: list[HostImages]
+    # The servers that wait for an image, each with the generation of its instruction.
+    waiting: dict[str, int]
+
+
+class StageOrder(msgspec.Struct, frozen=True):
+    image: ImageSource
+    asked_at: int
+    # False while another host fetches it across the WAN.
+    may_fetch: bool
 
 
 class ConsoleAsk(msgspec.Struct, frozen=True):
@@ -115,6 +139,7 @@ EXCHANGE = Method[Exchange, News]("agent.exchange", Exchange, News)
 BLUEPRINT = Method[tuple[str, str, bool], Blueprint](
     "agent.blueprint", tuple[str, str, bool], Blueprint
 )
+STOCK = Method[Stock, list[StageOrder]]("agent.stock", Stock, list[StageOrder])
 CONSOLE_POLL = Method[ConsolePoll, ConsoleAsk | None](
     "agent.console_poll", ConsolePoll, ConsoleAsk | None
 )

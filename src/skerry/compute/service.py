@@ -11,6 +11,7 @@ from skerry.compute.aggregates import Aggregates, serve_aggregates
 from skerry.compute.blueprints import serve_blueprints
 from skerry.compute.consoles import CONSOLE, Consoles
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
+from skerry.compute.images import serve_images
 from skerry.compute.key_life import KeyLife
 from skerry.compute.launch import RECALL, Launch, Launches, Recall
 from skerry.compute.limits import check_order
@@ -74,6 +75,7 @@ class Compute:
         Actions(homes, tokens, progress)
         sessions = Sessions(homes, tokens, progress, Reconciler(progress))
         serve_blueprints(homes, tokens)
+        serve_images(homes, gate, progress)
         Consoles(homes, tokens)
         Upkeep(homes, progress)
         KeyLife(homes)

@@ -19,8 +19,8 @@ def write_cluster_file(
 ) -> None:
     """A pid is null while its process is not running on this machine."""
     nodes: defaultdict[str, list[dict[str, Any]]] = defaultdict(list)
-    agents: dict[str, dict[str, Any]] = {}
-    hosts: dict[str, object] = {}
+    agents: defaultdict[str, list[dict[str, Any]]] = defaultdict(list)
+    hosts: defaultdict[str, list[object]] = defaultdict(list)
     for machine in plan.processes:
         process = running.get(machine.name)
         entry = {
@@ -33,7 +33,8 @@ def write_cluster_file(
             "log": str(folder.log(machine.name)),
         }
         if machine.role == "agent":
-            agents[machine.site], hosts[machine.site] = entry, machine.hosts
+            agents[machine.site].append(entry | {"hosts": [host.name for host in machine.hosts]})
+            hosts[machine.site] += machine.hosts
         else:
             nodes[machine.group].append(entry | ({"api": machine.api} if machine.api else {}))
     accounts, cacert = _accounts(folder, plan)
@@ -50,13 +51,13 @@ def write_cluster_file(
                 "position": site.position,
                 "api": [node["api"] for node in nodes[site.name]],
                 "nodes": nodes[site.name],
-                "agent": agents[site.name],
+                "agent": agents[site.name][0],
                 "hosts": hosts[site.name],
             }
             for site in plan.sites
         ],
         "regions": [{"name": region, "nodes": nodes[region]} for region in plan.regions],
-        "agents": list(agents.values()),
+        "agents": [agent for at_site in agents.values() for agent in at_site],
         "relays": [{"name": p.name, "pid": p.pid} for p in running.values() if p.role == "relay"],
     }
     write_private(folder.cluster, msgspec.json.format(msgspec.json.encode(cluster)), sync=False)

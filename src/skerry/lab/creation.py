@@ -70,9 +70,11 @@ def enrol(
             fleet_map = directory / os.path.relpath(folder.fleet_map, directory)
             settings: dict[str, Any] = {"fleet_map": fleet_map}
             if machine.role == "agent" and plan.settings.driver == "libvirt":
-                socket = real_guests.socket_in(folder.libvirt(machine.site))
+                socket = real_guests.socket_in(folder.machines / real_guests.daemon_of(machine))
                 socket = directory / os.path.relpath(socket, directory)
-                libvirt = LibvirtSettings(socket=socket, unplugged=True)
+                libvirt = LibvirtSettings(
+                    socket=socket, unplugged=True, source_host=source_ips[machine.site]
+                )
                 settings |= {"driver": "libvirt", "libvirt": libvirt}
             elif machine.role == "agent":
                 settings["faults"] = Faults(boot_ms=plan.settings.boot_ms)

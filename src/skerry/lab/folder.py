@@ -31,9 +31,6 @@ class Folder:
     def data_dir(self, name: str) -> Path:
         return self.machines / name / "data"
 
-    def libvirt(self, site: str) -> Path:
-        return self.machines / site / "libvirt"
-
     def log(self, name: str) -> Path:
         return self.logs / f"{name.replace('/', '.')}.log"
 

@@ -132,9 +132,12 @@ class _Builder:
             HostSpec(f"{site.name}-host-{number:02}", *self._settings.host_size)
             for number in range(1, self._settings.hosts + 1)
         )
-        agent = Machine(f"{site.name}/agent", "agent", site.name, hosts=hosts)
-        self._plan.processes.append(agent)
-        self._plan.machine_of[agent.name] = self._numbers[site.name] % self._machine_count
+        # A real host has an agent, a cache and a daemon of its own.
+        shares = [(host,) for host in hosts] if self._settings.driver == "libvirt" else [hosts]
+        for number, share in enumerate(shares, 1):
+            name = f"{site.name}/agent" + f"-{number}" * (number > 1)
+            self._plan.processes.append(Machine(name, "agent", site.name, hosts=share))
+            self._plan.machine_of[name] = self._numbers[site.name] % self._machine_count
 
     def add_region(self, region: str, centre: geography.Position) -> None:
         """Its nodes stand at its most central sites. A tiny region borrows its neighbours'."""

@@ -1,25 +1,30 @@
-"""What a lab with real guests adds: a libvirt daemon for each site, and a server for its image."""
+"""What a lab with real guests adds: a libvirt daemon for each host, and a server for its image."""
 
 import hashlib
 import http.server
 import os
+import re
 import shutil
 import subprocess
 import time
-from functools import partial
+from contextlib import suppress
+from http import HTTPStatus
 from importlib.util import find_spec
 from pathlib import Path
 
 from skerry.lab.folder import Folder
 from skerry.lab.guest_image import build_image
 from skerry.lab.reservations import AddressBlock
+from skerry.lab.wan.control import load_wan
 from skerry.node import process as node
+from skerry.node.install.inventory import Machine
 from skerry.runtime.errors import Conflict, Invalid
 
 IMAGE_SERVER = "images"
 IMAGE_FILE = "busybox.raw"
 LIBVIRTD = "/usr/sbin/libvirtd"
 LOOK_EVERY_S = 0.05
+CHUNK_BYTES = 1 << 20
 # Any but root's, so that libvirt runs a session and touches nothing of the machine's own.
 SESSION_USER = 65534
 
@@ -39,19 +44,55 @@ def add_image(folder: Folder) -> None:
     build_image(folder.images / IMAGE_FILE)
 
 
-def image_source(folder: Folder, block: AddressBlock) -> dict[str, str]:
+def image_source(folder: Folder, block: AddressBlock, name: str = IMAGE_FILE) -> dict[str, str]:
     """As the image API takes it."""
     return {
-        "skerry_location": f"http://{block.ip(0)}:{block.first_port}/{IMAGE_FILE}",
-        "skerry_sha256": hashlib.sha256((folder.images / IMAGE_FILE).read_bytes()).hexdigest(),
+        "skerry_location": f"http://{block.ip(0)}:{block.first_port}/{name}",
+        "skerry_sha256": hashlib.sha256((folder.images / name).read_bytes()).hexdigest(),
     }
 
 
 def serve_images(folder: Folder, block: AddressBlock) -> None:
-    handler = partial(http.server.SimpleHTTPRequestHandler, directory=str(folder.images))
-    server = http.server.ThreadingHTTPServer((block.ip(0), block.first_port), handler)
+    """It serves the files of `folder.images`, and falls silent for a site while that is cut."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self._await_link()
+            path = folder.images / Path(self.path).name
+            if not path.is_file():
+                return self.send_error(HTTPStatus.NOT_FOUND)
+            size = path.stat().st_size
+            asked = re.fullmatch(r"bytes=(\d+)-", self.headers.get("Range", ""))
+            first = int(asked[1]) if asked else 0
+            if asked and first >= size:
+                return self.send_error(HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE)
+            self.send_response(HTTPStatus.PARTIAL_CONTENT if asked else HTTPStatus.OK)
+            if asked:
+                self.send_header("Content-Range", f"bytes {first}-{size - 1}/{size}")
+            self.send_header("Content-Length", str(size - first))
+            self.end_headers()
+            with path.open("rb") as file, suppress(ConnectionError):
+                file.seek(first)
+                while data := file.read(CHUNK_BYTES):
+                    self._await_link()
+                    self.wfile.write(data)
+
+        def _await_link(self) -> None:
+            while self._is_cut():
+                time.sleep(LOOK_EVERY_S)
+
+        def _is_cut(self) -> bool:
+            wan, client = load_wan(folder), self.client_address[0]
+            return any(p.name in wan.cut and p.source_ip == client for p in wan.places)
+
+    server = http.server.ThreadingHTTPServer((block.ip(0), block.first_port), Handler)
     node.notify(node.READY)
     server.serve_forever()
+
+
+def daemon_of(agent: Machine) -> str:
+    """Its name as a process of the lab, such as site-001/libvirt-2 for site-001/agent-2."""
+    return agent.name.replace("/agent", "/libvirt")
 
 
 def socket_in(directory: Path) -> Path:

@@ -46,6 +46,7 @@ class Supervisor:
         self._reservations = Reservations()
         self._plan: Plan | None = None
         self._processes: dict[str, Process] = {}
+        self._of_host: dict[str, tuple[str, ...]] = {}
         self._by_pid: dict[int, Process] = {}
         self._marks: dict[str, Path] = {}
         self._socket_inode = 0
@@ -116,7 +117,9 @@ class Supervisor:
         here = [Process(p.name, p.role, p.site) for p in self._plan.on_machine(self._machine)]
         if self._plan.settings.driver == "libvirt":
             here.append(Process(real_guests.IMAGE_SERVER, "images", ""))
-            here += [Process(f"{s.name}/libvirt", "libvirt", s.name) for s in self._plan.sites]
+            for agent in (p for p in self._plan.on_machine(self._machine) if p.role == "agent"):
+                here.append(Process(daemon := real_guests.daemon_of(agent), "libvirt", agent.site))
+                self._of_host |= {host.name: (daemon, agent.name) for host in agent.hosts}
         for process in relays + here:
             self._processes.setdefault(process.name, process)
         self._is_changed = True
@@ -126,6 +129,8 @@ class Supervisor:
         for name in names:
             if name in self._processes:
                 found[name] = self._processes[name]
+            elif name in self._of_host:
+                found |= {part: self._processes[part] for part in self._of_host[name]}
             elif several := {
                 p.name: p
                 for p in self._processes.values()
@@ -204,7 +209,7 @@ class Supervisor:
             assert self._plan is not None
             real_guests.serve_images(self._folder, self._plan.block)
         elif process.role == "libvirt":
-            real_guests.run_libvirt(self._folder.libvirt(process.site))
+            real_guests.run_libvirt(self._folder.machines / process.name)
         elif process.role == "agent":
             node.run_agent(self._folder.config(process.name))
         else:

@@ -165,6 +165,34 @@ class Claim(Record, kw_only=True, frozen=True):
         return self.guest is not None and self.guest.power == "absent"
 
 
+class Download(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How far a host has come with a staged image."""
+
+    # The revision of the staging that it answers.
+    asked_at: int
+    received: int
+    # 0 if it is not known.
+    size: int
+    error: str | None = None
+    lacks_room: bool = False
+
+
+@model("host_images", home="site", key=("host",))
+class HostImages(Record, kw_only=True, frozen=True):
+    """What a host last said of its cache. Images go by their SHA-256."""
+
+    host: str
+    held: tuple[str, ...] = ()
+    # Those that it will not evict, as they are staged.
+    kept: tuple[str, ...] = ()
+    downloads: dict[str, Download] = {}  # noqa: RUF012 (msgspec copies it)
+
+
+@model("staged_image", home="site", key=("image_id",))
+class StagedImage(Record, kw_only=True, frozen=True):
+    image_id: str
+
+
 @model("stranded", home="site", key=("server_id",), relations={"server_id": Server})
 class Stranded(Record, kw_only=True, frozen=True):
     """A server whose evacuation failed. It is on no host, and keeps its address for another try."""

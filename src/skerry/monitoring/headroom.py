@@ -9,11 +9,12 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from skerry.compute import images
 from skerry.compute.demands import promised
 from skerry.compute.placement import _fitting, suits
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, replace
-from skerry.models.directory import Flavor, Project
+from skerry.models.directory import Flavor, Image, Project
 from skerry.models.hosts import Host
 from skerry.models.quota import Rights
 from skerry.models.servers import ServerFlavor
@@ -28,7 +29,7 @@ ROWS_A_PAGE = 500
 
 MAX_FLAVORS = 64
 
-Bound = Literal["instances", "cores", "ram", "room", "hosts", "flavors", "disabled"]
+Bound = Literal["instances", "cores", "ram", "room", "hosts", "flavors", "images", "disabled"]
 _QUOTAS: tuple[Bound, ...] = ("instances", "cores", "ram")
 
 
@@ -49,6 +50,8 @@ class Headroom(Struct, frozen=True):
     is_reserve_held: bool = True
     # None from a site that runs 0.4.0.
     could_launch: Forecast | None = None
+    # The names of the images that it could boot there. None if the site's hosts need no data.
+    images: tuple[str, ...] | None = None
 
 
 class PageAsk(Struct, frozen=True):
@@ -88,12 +91,27 @@ class _Forecaster:
         self._reader, self._hosts = reader, reader.query(Host).all()
         self._flavors = list(islice(_smallest_first(reader), MAX_FLAVORS))
         self._room: dict[str, int] = {}
+        self._images: list[Image] | None = None
+        if any(map(images.as_neighbour, self._hosts)):
+            held = (reader.get(Image, row.id) for row in images.at_site(reader) if row.hosts)
+            self._images = [image for image in held if image and image.status == "active"]
+
+    def images_of(self, project_id: str) -> tuple[str, ...] | None:
+        if self._images is None:
+            return None
+        return tuple(
+            image.name or image.id
+            for image in self._images
+            if image.visibility in ("public", "community") or image.owner == project_id
+        )
 
     def of(self, row: Headroom) -> Forecast:
         """The smallest flavor that launches at all, or else why the smallest does not."""
         project = self._reader.get(Project, row.project_id)
         if project is None or not project.enabled:
             return Forecast(0, "disabled")
+        if self.images_of(project.id) == ():
+            return Forecast(0, "images")
         smallest = None
         for listed, flavor in self._flavors:
             if listed.is_public or project.id in listed.access:
@@ -125,4 +143,7 @@ def _smallest_first(reader: Reader) -> Iterator[tuple[Flavor, ServerFlavor]]:
 def _page(tokens: Tokens, reader: Reader, ask: PageAsk) -> list[Headroom]:
     require(tokens, reader, ask.token, "admin")
     forecaster, rows = _Forecaster(reader), headrooms(reader, ask.after_project)
-    return [replace(row, could_launch=forecaster.of(row)) for row in islice(rows, ROWS_A_PAGE)]
+    return [
+        replace(row, could_launch=forecaster.of(row), images=forecaster.images_of(row.project_id))
+        for row in islice(rows, ROWS_A_PAGE)
+    ]

@@ -52,6 +52,11 @@ class TlsNetwork:
         welcome = partial(self._welcome, accept)
         self._listeners.append(Listener(address, welcome, MAX_HANDSHAKES))
 
+    @property
+    def ports(self) -> list[int]:
+        """Where it listens, in the order of the calls to `listen`."""
+        return [listener.sockets[0].getsockname()[1] for listener in self._listeners]
+
     async def connect(self, address: str) -> Link:
         with await addresses.connect(address, self._source_host) as plain:
             return await self._secure(plain, self._client)

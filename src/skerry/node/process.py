@@ -201,9 +201,8 @@ def _serve_api(node: SiteNode, api: Api, log_level: str, caretaker: NodeCaretake
 async def _agent(
     path: Path, config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
 ) -> AsyncIterator[Caretaker]:
-    hypervisor = await _open_driver(config, runtime)
     rpc = Rpc(runtime, network, topology)
-    agent = Agent(rpc, hypervisor)
+    agent = Agent(rpc, await _open_driver(config, rpc))
     caretaker = Caretaker(rpc, network, config, path)
     runtime.spawn(take_orders(rpc, caretaker), "take orders")
 
@@ -215,14 +214,15 @@ async def _agent(
     yield caretaker
 
 
-async def _open_driver(config: AgentConfig, runtime: Runtime) -> Driver:
+async def _open_driver(config: AgentConfig, rpc: Rpc) -> Driver:
     hosts = list(config.hosts)
     if config.libvirt is None:
         return FakeHypervisor(hosts, config.data_dir, config.faults)
     from skerry.agent.libvirt.hypervisor import LibvirtHypervisor
 
-    hypervisor = LibvirtHypervisor(runtime, hosts, config.data_dir, config.libvirt)
+    hypervisor = LibvirtHypervisor(rpc.runtime, hosts, config.data_dir, config.libvirt)
     await hypervisor.open()
+    await hypervisor.join(rpc)
     return hypervisor
 
 

@@ -20,6 +20,7 @@ from skerry.models.hosts import Guest
 from skerry.runtime.disk import sync_directory
 
 QEMU_IMG_TIMEOUT_S = 300
+BASE = "image-"
 BEFORE_RESIZE = "before-resize-"
 # How files begin that are often registered as raw, which is the clients' default.
 NOT_RAW = {
@@ -61,22 +62,33 @@ class GuestFiles:
 
     def draft_disks(self, image: Path, image_format: str, size_gb: int, drive: bytes) -> None:
         """Make new disks beside any that are in use. A size of 0 takes the image's own."""
-        self.directory.mkdir(parents=True, exist_ok=True)
-        base = self.directory / f"image-{image.name}"
-        with contextlib.suppress(FileExistsError):
-            os.link(image, base)
+        base = self._hold(image)
         if image_format == "raw":
             _check_is_raw(base)
-        found = _info(base, image_format)
-        specific = found.get("format-specific", {}).get("data", {})
-        if "backing-filename" in found or "data-file" in specific:
-            raise GuestFailure("The image refers to another file, which a guest may not read.")
+        found = _checked_info(base, image_format, None)
         if 0 < size_gb << 30 < found["virtual-size"]:
             raise GuestFailure(f"The image is larger than the flavor's disk of {size_gb} GB.")
         size = size_gb << 30 or found["virtual-size"]
         backing = "-b", base.name, "-F", image_format
         _qemu_img("create", "-f", "qcow2", *backing, _draft_of(self.disk), str(size))
         self._drafted(self.config_drive, drive)
+
+    def draft_arrival(self, incoming: "GuestFiles", image: Path, size_gb: int) -> None:
+        """Take the disks that another host sent as the drafts. The sender keeps its own."""
+        base = self._hold(image)
+        found = _checked_info(incoming.disk, "qcow2", base.name)
+        if (image_format := found.get("backing-filename-format")) not in ("raw", "qcow2"):
+            raise GuestFailure("The disk does not say what format its image has.")
+        _checked_info(base, image_format, None)
+        if 0 < size_gb << 30 < found["virtual-size"]:
+            raise GuestFailure("A real guest's disk cannot shrink.")
+        incoming.config_drive.replace(_draft_of(self.config_drive))
+        incoming.disk.replace(_draft_of(self.disk))
+        if size_gb << 30 > found["virtual-size"]:
+            _qemu_img("resize", "-f", "qcow2", _draft_of(self.disk), f"{size_gb}G")
+
+    def image_sha256(self) -> str:
+        return str(_info(self.disk)["backing-filename"]).removeprefix(BASE)
 
     def install_disks(self) -> None:
         """Replace the old disks with the drafts. The guest must be off."""
@@ -87,8 +99,8 @@ class GuestFiles:
         """Drop any drafts, and let go of every image that the disk is not made from."""
         for path in (self.disk, self.config_drive):
             _draft_of(path).unlink(missing_ok=True)
-        in_use = _info(self.disk)["backing-filename"]
-        for base in self.directory.glob("image-*"):
+        in_use = BASE + self.image_sha256()
+        for base in self.directory.glob(f"{BASE}*"):
             if base.name != in_use:
                 base.unlink()
 
@@ -123,6 +135,13 @@ class GuestFiles:
                 tail = file.read(wanted) + tail
         return tail
 
+    def _hold(self, image: Path) -> Path:
+        self.directory.mkdir(parents=True, exist_ok=True)
+        base = self.directory / f"{BASE}{image.name}"
+        with contextlib.suppress(FileExistsError):
+            os.link(image, base)
+        return base
+
     def _snapshots(self) -> list[str]:
         names = (snapshot["name"] for snapshot in _info(self.disk).get("snapshots", ()))
         return [name for name in names if name.startswith(BEFORE_RESIZE)]
@@ -148,6 +167,15 @@ def _check_is_raw(image: Path) -> None:
     for magic, kind in NOT_RAW.items():
         if start.startswith(magic):
             raise GuestFailure(f"The image is registered as raw, but it is a {kind} file.")
+
+
+def _checked_info(path: Path, image_format: str, base: str | None) -> Any:
+    """For a file that was made elsewhere, and may refer to no other but `base`."""
+    found = _info(path, image_format)
+    specific = found.get("format-specific", {}).get("data", {})
+    if found.get("backing-filename") != base or "data-file" in specific:
+        raise GuestFailure("The image refers to another file, which a guest may not read.")
+    return found
 
 
 def _info(path: Path, image_format: str = "qcow2") -> Any:

@@ -7,9 +7,11 @@ has no record is removed at the next start. A guest has one job at a time, which
 
 import asyncio
 import logging
+import shutil
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -21,17 +23,22 @@ from skerry.agent.libvirt.config_drive import config_drive
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.images import ImageCache
+from skerry.agent.libvirt.neighbours import Neighbours
 from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.agent.libvirt.staging import Staging
 from skerry.compute.lifecycle import ARRIVING, STEPS
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import Guest, GuestOptions, Hypervisor, Ratios
 from skerry.models.servers import Power, Shape
+from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
-from skerry.runtime.errors import Unavailable
+from skerry.runtime.errors import Unavailable, cause_of
 
 T = TypeVar("T")
 Key = tuple[str, str]
+# Puts a guest's new disks beside any that it has. It blocks.
+Draft = Callable[[], None]
 
 LOOK_EVERY_S = 1.0
 # A daemon that takes longer than this over a trivial call counts as dead.
@@ -56,21 +63,30 @@ class LibvirtHypervisor:
         self._domains = Domains(settings)
         # A connection and a thread of their own, so that slow jobs cannot pass for a dead daemon.
         self._spare_line, self._pinger = Domains(settings), ThreadPoolExecutor(1)
-        self._cache = ImageCache(runtime, directory / "images", settings.cache_mb << 20)
+        self._cache = ImageCache(
+            runtime, directory / "images", settings.cache_mb << 20, settings.source_host
+        )
         self._physical = {host.name: host.shape for host in hosts}
         self._ratios = Ratios()
         self._guests: dict[Key, Guest] = {}
         # The room that each guest's job may come to need, and the job. Its result is its error.
         self._jobs: dict[Key, tuple[Shape, asyncio.Task[str | None]]] = {}
         self._abandoned: set[Key] = set()
+        # Those that are to be removed, and so must not start again after the machine's restart.
+        self._unwanted: set[Key] = set()
+        self._awaiting_image: dict[str, int] = {}
+        self._neighbours: Neighbours | None = None
+        self._address: str | None = None
         self._has_news = False
 
     @property
     def hosts(self) -> list[HostSpec]:
-        machine = Hypervisor(self._domains.kind == "kvm", self._settings.has_network, self._trouble)
+        has_kvm, has_network = self._domains.kind == "kvm", self._settings.has_network
+        machine = Hypervisor(has_kvm, has_network, self._trouble, self._address)
         return [replace(spec, real_guests=True, hypervisor=machine) for spec in self._specs]
 
     async def open(self) -> None:
+        shutil.rmtree(self._directory / "incoming", ignore_errors=True)
         try:
             if await self._call(self._domains.can_run, "kvm", self._directory):
                 self._domains.kind = "kvm"
@@ -84,6 +100,20 @@ class LibvirtHypervisor:
                         await self._remove((host, path.name))
         except GuestFailure as failure:
             raise Unavailable(f"Cannot use libvirt at {self._settings.socket}: {failure}") from None
+
+    async def join(self, rpc: Rpc) -> None:
+        """Begin to exchange images and disks with the site's other hosts."""
+        self._neighbours = Neighbours(rpc, self._cache, self.guest, self._files)
+        try:
+            self._address = await self._neighbours.listen(
+                self._settings.address, self._settings.port
+            )
+        except OSError as error:
+            raise Unavailable(
+                f"Cannot listen for the site's other hosts: {cause_of(error)}."
+            ) from None
+        links = self._directory / "staged"
+        Staging(rpc, list(self._physical), self._cache, links, self._awaiting_image)
 
     def guests(self, host: str) -> list[Guest]:
         return [guest for key, guest in self._guests.items() if key[0] == host]
@@ -117,35 +147,30 @@ class LibvirtHypervisor:
     ) -> None:
         key = host, wanted.server_id
         if wanted.power == "absent":
+            self._unwanted.add(key)
+            await self._await_daemon(may_give_up=False)
             await self.settle(*key)
             await self._run(key, Shape(), self._remove(key))
             return
         assert blueprint is not None
         _check_supported(wanted, blueprint)
-        found, image = self._guests.get(key), None
+        found = self._guests.get(key)
         if found is None and wanted.address and not self._settings.has_network:
-            raise GuestFailure(
-                "The host has no `bridge`, so the guest's address would have no NIC."
-            )
+            raise GuestFailure("The host has no `bridge`, so the guest would have no NIC.")
         await self._await_daemon(may_give_up=found is None)
-        if found is None or (wanted.task == _REBUILD and found.generation != wanted.generation):
-            if blueprint.image is None:
-                raise GuestFailure(f"Image {wanted.image_id} is deleted, or has no location.")
-            image = await self._cache.fetch(blueprint.image)
-            await self._await_daemon(may_give_up=found is None)
-        await self.settle(*key)
-        self._check_room(key, wanted)
-
-        async def job() -> None:
-            try:
-                if image is not None:
-                    await self._draft_disks(key, wanted, image, blueprint, setup)
-                await self._change(key, found, wanted, has_new_disks=image is not None)
-            except GuestFailure:
-                await (self._restore(key, wanted) if found else self._clear_away(key))
-                raise
-
-        await self._run(key, wanted.shape, job())
+        async with AsyncExitStack() as held:
+            draft = None
+            if found is None and wanted.task == ARRIVING:
+                draft = await self._fetch_disks(held, key, wanted)
+            elif found is None or (
+                wanted.task == _REBUILD and found.generation != wanted.generation
+            ):
+                draft = await self._fetch_image(held, key, wanted, blueprint, setup)
+            if draft is not None:
+                await self._await_daemon(may_give_up=found is None)
+            await self.settle(*key)
+            self._check_room(key, wanted)
+            await self._run(key, wanted.shape, self._carry_out(key, found, wanted, draft))
 
     async def watch(self) -> None:
         while True:
@@ -210,13 +235,40 @@ class LibvirtHypervisor:
         if error is not None:
             raise GuestFailure(error)
 
-    async def _draft_disks(
-        self, key: Key, wanted: Guest, image: Path, blueprint: Blueprint, setup: Setup | None
+    async def _fetch_image(
+        self, held: AsyncExitStack, key: Key, wanted: Guest, plan: Blueprint, setup: Setup | None
+    ) -> Draft:
+        source, files = plan.image, self._files(key)
+        if source is None:
+            raise GuestFailure(f"Image {wanted.image_id} is deleted, or has no location.")
+        self._awaiting_image[key[1]] = wanted.generation
+        try:
+            image = await held.enter_async_context(self._cache.holding(source))
+        finally:
+            self._awaiting_image.pop(key[1], None)
+        drive = await self._call(config_drive, wanted, plan, setup, self._settings.has_network)
+        return partial(files.draft_disks, image, source.disk_format, wanted.shape.disk_gb, drive)
+
+    async def _fetch_disks(self, held: AsyncExitStack, key: Key, wanted: Guest) -> Draft:
+        if self._neighbours is None:
+            raise GuestFailure("This host cannot fetch a disk from another host.")
+        incoming = GuestFiles(self._directory / "incoming" / f"{key[1]}-{wanted.generation}")
+        held.callback(shutil.rmtree, incoming.directory, ignore_errors=True)
+        await self._call(partial(incoming.directory.mkdir, parents=True, exist_ok=True))
+        image = await self._neighbours.fetch_guest(key, incoming, held)
+        return partial(self._files(key).draft_arrival, incoming, image, wanted.shape.disk_gb)
+
+    async def _carry_out(
+        self, key: Key, found: Guest | None, wanted: Guest, draft: Draft | None
     ) -> None:
-        assert blueprint.image is not None
-        drive = await self._call(config_drive, wanted, blueprint, setup, self._settings.has_network)
-        sizes = image, blueprint.image.disk_format, wanted.shape.disk_gb
-        await self._call(self._files(key).draft_disks, *sizes, drive)
+        self._unwanted.discard(key)
+        try:
+            if draft is not None:
+                await self._call(draft)
+            await self._change(key, found, wanted, has_new_disks=draft is not None)
+        except GuestFailure:
+            await (self._restore(key, wanted) if found else self._clear_away(key))
+            raise
 
     async def _change(
         self, key: Key, found: Guest | None, wanted: Guest, has_new_disks: bool
@@ -235,8 +287,8 @@ class LibvirtHypervisor:
                 await self._call(files.undo_growth if wanted.task == _REVERT else files.keep_growth)
         if has_new_disks:
             await self._call(files.install_disks)
-            if found:
-                # The old disk is gone, whether or not the guest starts.
+            if found or wanted.task == ARRIVING:
+                # A rebuild's old disk is gone, and what an arrival writes must outlive a kill.
                 await self._record(key, replace(wanted, power="stopped"))
                 await self._call(files.tidy)
         await self._call(self._domains.set_power, key[0], wanted, files)
@@ -277,10 +329,13 @@ class LibvirtHypervisor:
         await self._call(self._domains.remove, *key)
         await self._call(self._files(key).remove)
         self._guests.pop(key, None)
+        self._unwanted.discard(key)
 
     async def _look(self, key: Key) -> None:
         guest = self._guests[key]
         power: Power | None = await self._call(self._domains.power, *key)
+        if power is None and key in self._unwanted:
+            return
         if power is None and guest.power == "running":
             try:
                 return await self._call(self._domains.set_power, key[0], guest, self._files(key))
@@ -316,8 +371,6 @@ class LibvirtHypervisor:
 
 
 def _check_supported(wanted: Guest, blueprint: Blueprint) -> None:
-    if wanted.task == ARRIVING:
-        raise GuestFailure("A real guest cannot arrive from another host, as its disk would not.")
     options = wanted.options or GuestOptions()
     lacking = [name for name, _ in options.extra_specs if name.startswith(UNSUPPORTED_SPECS)]
     if options.rxtx_factor != 1:

@@ -1,118 +1,143 @@
 """A machine's cache of images, each in a file named for its SHA-256.
 
-A file gets that name only once it is verified and synced. Together with the download under way,
-the files never exceed the bound. A guest holds its image by a hard link, so the link count says
-which are in use, and those are never evicted.
+A file gets that name only once it is verified and synced. Together with the downloads, whole or
+broken off, the files never exceed the bound. A guest holds its image by a hard link, as does
+staging, so the link count says which are in use, and those are never evicted.
 """
 
 import asyncio
-import hashlib
+import errno
 import os
-import urllib.request
-from collections.abc import Iterator
-from http.client import HTTPException
+from collections import Counter
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from skerry.agent.driver import GuestFailure
-from skerry.compute.protocol import ImageSource
+from skerry.agent.libvirt.downloads import FAILURES, Chunk, Source, download, from_web
+from skerry.compute.protocol import ImageSource, Neighbour
 from skerry.runtime import Runtime
 
-CHUNK_BYTES = 1 << 20
-SILENCE_S = 30.0
-DOWNLOAD_S = 3600.0
+NEIGHBOURS_TRIED = 4
+PARTIAL = ".part"
+
+
+class NoRoom(GuestFailure):
+    pass
+
+
+@dataclass
+class Demand:
+    """The callers that want one image. They download it in turn, each from where the last ended."""
+
+    callers: int = 0
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    received: int = 0
+    size: int = 0
+    # The room that has been made for its download.
+    room: int = 0
+    # How often each location has failed, and how it last did. Those who waited share a failure.
+    failures: Counter[str] = field(default_factory=Counter)
+    last_failure: dict[str, GuestFailure] = field(default_factory=dict)
 
 
 class ImageCache:
-    def __init__(self, runtime: Runtime, directory: Path, limit_bytes: int) -> None:
+    def __init__(
+        self, runtime: Runtime, directory: Path, limit_bytes: int, source_host: str | None = None
+    ) -> None:
         self._runtime, self._directory, self._limit_bytes = runtime, directory, limit_bytes
-        self._draft = directory / "download"
-        self._one_at_a_time = asyncio.Lock()
-        self._downloads: dict[str, asyncio.Task[str | None]] = {}
+        self._source_host = source_host
+        self.demands: dict[str, Demand] = {}
+        self.from_neighbour: Callable[[Neighbour, str], Source] | None = None
+        self.has_changed = asyncio.Event()
         directory.mkdir(parents=True, exist_ok=True)
-        self._draft.unlink(missing_ok=True)
 
-    async def fetch(self, image: ImageSource) -> Path:
-        """Callers share a download, and it goes on if they are cancelled."""
-        path = self._directory / image.sha256
-        try:
-            os.utime(path)
-        except FileNotFoundError:
-            if image.sha256 not in self._downloads:
-                download = self._download(image, path)
-                self._downloads[image.sha256] = self._runtime.spawn(download, "fetch an image")
-            if cause := await asyncio.shield(self._downloads[image.sha256]):
-                raise GuestFailure(f"Cannot fetch the image: {cause}.") from None
-        return path
+    def path_of(self, sha256: str) -> Path:
+        return self._directory / sha256
 
-    async def _download(self, image: ImageSource, path: Path) -> str | None:
-        """Why it failed, if it did."""
+    def held(self) -> tuple[str, ...]:
+        return tuple(sorted(path.name for path in self._directory.glob("[0-9a-f]" * 64)))
+
+    @asynccontextmanager
+    async def holding(self, image: ImageSource) -> AsyncIterator[Path]:
+        """Fetch it if need be, and keep it meanwhile. A cancelled download can be resumed."""
+        path, location = self.path_of(image.sha256), image.location
+        demand = self.demands.setdefault(image.sha256, Demand())
+        demand.callers, failures = demand.callers + 1, demand.failures[location]
         try:
-            async with self._one_at_a_time:
-                await self._runtime.offload(self._save, image, path)
-        except (OSError, HTTPException, ValueError) as error:
-            return str(error)
+            async with demand.turn:
+                if path.exists():
+                    os.utime(path)
+                elif demand.failures[location] > failures:
+                    raise demand.last_failure[location]
+                else:
+                    await self._fetch(image, demand)
+            yield path
         finally:
-            del self._downloads[image.sha256]
-        return None
+            demand.callers -= 1
+            if not demand.callers:
+                del self.demands[image.sha256]
 
-    def _save(self, image: ImageSource, path: Path) -> None:
-        digest, size, room = hashlib.sha256(), 0, 0
+    async def _fetch(self, image: ImageSource, demand: Demand) -> None:
+        draft = self.path_of(image.sha256 + PARTIAL)
+
+        def admit(chunk: Chunk) -> None:
+            demand.received, demand.size = chunk.offset + len(chunk.data), chunk.size
+            if (needed := max(demand.received, chunk.size)) > demand.room:
+                self._make_room(image.sha256, needed)
+                demand.room = needed
+
+        failure = GuestFailure("Cannot fetch the image: no other host has it.")
+        self.has_changed.set()
         try:
-            with self._draft.open("wb") as file:
-                for chunk, announced in self._chunks(image.location):
-                    size += len(chunk)
-                    if max(size, announced) > room:
-                        room = self._make_room(max(size, announced))
-                    digest.update(chunk)
-                    file.write(chunk)
-                file.flush()
-                os.fsync(file.fileno())
-            if digest.hexdigest() != image.sha256:
-                raise ValueError(f"its checksum is {digest.hexdigest()}, not {image.sha256}")
-            self._draft.replace(path)
+            for source in self._sources(image):
+                try:
+                    await download(draft, image.sha256, source, admit)
+                    draft.replace(self.path_of(image.sha256))
+                    return
+                except FAILURES as error:
+                    if isinstance(error, OSError) and error.errno == errno.ENOSPC:
+                        draft.unlink(missing_ok=True)
+                        failure = NoRoom(f"Cannot fetch the image: {error.strerror}.")
+                        break
+                    failure = GuestFailure(f"Cannot fetch the image: {str(error).rstrip('.')}.")
+            demand.failures[image.location] += 1
+            demand.last_failure[image.location] = failure
+            raise failure
         finally:
-            self._draft.unlink(missing_ok=True)
+            demand.room = 0
+            self.has_changed.set()
 
-    def _chunks(self, location: str) -> Iterator[tuple[bytes, int]]:
-        """Each comes with the length of the whole, or 0 if the server gave none."""
-        clock = self._runtime.clock
-        deadline = clock.monotonic() + DOWNLOAD_S
-        with _web_only().open(location, timeout=SILENCE_S) as reply:
-            announced = reply.length or 0
-            while chunk := reply.read1(CHUNK_BYTES):
-                if clock.monotonic() > deadline:
-                    raise TimeoutError(f"it took more than {DOWNLOAD_S:.0f} s")
-                yield chunk, announced
-            if reply.length:
-                raise ConnectionError(f"the connection ended {reply.length} bytes early")
+    def _sources(self, image: ImageSource) -> list[Source]:
+        sources = []
+        if self.from_neighbour is not None:
+            count = min(NEIGHBOURS_TRIED, len(image.neighbours))
+            neighbours = self._runtime.random.sample(image.neighbours, count)
+            sources = [self.from_neighbour(neighbour, image.sha256) for neighbour in neighbours]
+        if image.location:
+            sources.append(partial(from_web, image.location, self._source_host))
+        return sources
 
-    def _make_room(self, size: int) -> int:
-        """Evict the least recently used until that much fits. Returns how much now does."""
-        files = {path: path.stat() for path in self._directory.iterdir() if path != self._draft}
-        idle = sorted((s.st_mtime_ns, path) for path, s in files.items() if s.st_nlink == 1)
-        room = self._limit_bytes - sum(s.st_size for s in files.values())
-        if room + sum(files[path].st_size for _, path in idle) < size:
-            raise ValueError(
+    def _make_room(self, sha256: str, size: int) -> None:
+        """Evict what has gone unused longest, until that image fits beside the other downloads."""
+        room, idle = self._limit_bytes, []
+        for path in self._directory.iterdir():
+            name, stat = path.name.removesuffix(PARTIAL), path.stat()
+            if name == sha256:
+                continue
+            demand = self.demands.get(name)
+            room -= max(stat.st_size, demand.room if demand else 0)
+            if demand is None and stat.st_nlink == 1:
+                idle.append((stat.st_mtime_ns, path, stat.st_size))
+        if room + sum(freed for *_, freed in idle) < size:
+            raise OSError(
+                errno.ENOSPC,
                 f"it does not fit in the host's cache of {self._limit_bytes >> 20} MB, "
-                "beside the images that guests use"
+                "beside the images that guests use or that are staged",
             )
-        while room < size:
-            _, path = idle.pop(0)
-            path.unlink()
-            room += files[path].st_size
-        return room
-
-
-def _web_only() -> urllib.request.OpenerDirector:
-    """The usual opener also reads files and FTP, and obeys proxies in the environment."""
-    opener = urllib.request.OpenerDirector()
-    for handler in (
-        urllib.request.HTTPHandler,
-        urllib.request.HTTPSHandler,
-        urllib.request.HTTPRedirectHandler,
-        urllib.request.HTTPErrorProcessor,
-        urllib.request.HTTPDefaultErrorHandler,
-        urllib.request.UnknownHandler,
-    ):
-        opener.add_handler(handler())
-    return opener
+        for _, path, freed in sorted(idle):
+            if room < size:
+                path.unlink()
+                room += freed

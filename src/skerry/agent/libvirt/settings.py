@@ -1,5 +1,6 @@
 """The `libvirt` table of an agent's configuration."""
 
+import ipaddress
 from pathlib import Path
 from typing import Annotated
 
@@ -18,10 +19,18 @@ class LibvirtSettings(
     cache_mb: Annotated[int, Meta(gt=0)] = 20_480
     # How long a guest has to obey its power button, before its power is cut.
     shutdown_s: Annotated[int, Meta(ge=0, le=3600)] = 60
+    # Where the site's other hosts reach this one. By default, any port on the way to the site.
+    address: str | None = None
+    port: Annotated[int, Meta(ge=0, le=65_535)] = 0
+    # The address that downloads from the web come from, if it matters.
+    source_host: str | None = None
 
     def __post_init__(self) -> None:
         if self.bridge and self.unplugged:
             raise ValueError("Give `bridge` or `unplugged`, but not both")
+        for address in filter(None, (self.address, self.source_host)):
+            if ipaddress.ip_address(address).is_unspecified:
+                raise ValueError(f"{address} is not the address of one machine")
 
     @property
     def has_network(self) -> bool:

@@ -110,6 +110,8 @@ def _host(host: Host) -> dict[str, Any]:
         "name": host.name,
         "state": next((state for state, holds in states.items() if holds), "up"),
         "disabled_reason": host.disabled_reason,
+        "driver": host.driver,
+        "has_kvm": host.hypervisor.has_kvm if host.hypervisor else None,
         "guests": host.guests,
         "capacity": asdict(host.capacity),
         "used": asdict(host.used),

@@ -1,4 +1,4 @@
-"""How orders and changes to its site's members reach an agent, which listens on no port.
+"""How orders and changes to its site's members reach an agent, which no node calls.
 
 The agent keeps one long poll open at its site's leader. An order that is lost with a poll is
 simply sent again, since all of them are safe to repeat.

@@ -97,15 +97,17 @@ function replicas(nodes) {
 }
 
 function hosts(all) {
-  const rows = all.map(({ name, state, disabled_reason: reason, guests, used, capacity }) => [
+  const speed = { true: ", KVM", false: ", emulated" };
+  const rows = all.map(({ name, state, guests, used, capacity, ...host }) => [
     name,
-    [badge(state), reason && span("note", ` ${reason}`)],
+    [badge(state), host.disabled_reason && span("note", ` ${host.disabled_reason}`)],
+    host.driver + (speed[host.has_kvm] ?? ""),
     number(guests),
     gauge(used.vcpus, capacity.vcpus),
     gauge(gib(used.ram_mb), gib(capacity.ram_mb)),
     gauge(used.disk_gb, capacity.disk_gb),
   ]);
-  const headings = ["Host", "State", "#Guests", "Cores", "Memory, GiB", "Disk, GB"];
+  const headings = ["Host", "State", "Driver", "#Guests", "Cores", "Memory, GiB", "Disk, GB"];
   return table(headings, rows, "No host has registered yet.");
 }
 

@@ -16,6 +16,7 @@ const BOUNDS = {
   room: "the hosts' room",
   hosts: "no host in service",
   flavors: "no flavor to use",
+  images: "no image at the site",
   disabled: "a disabled project",
 };
 

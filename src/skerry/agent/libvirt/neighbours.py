@@ -1,0 +1,228 @@
+"""What the hosts of a site fetch from each other, over mutual TLS: images, and moving disks.
+
+Any of them may read a cached image. A guest's disks go only to the host that the site names as
+its move's target, and only while the guest is stopped for that move. The sender changes nothing,
+so either end may die at any moment.
+"""
+
+import asyncio
+import logging
+import socket
+from collections.abc import AsyncGenerator, Callable
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
+from functools import partial
+from pathlib import Path
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta, Struct
+
+from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt.downloads import (
+    CHUNK_BYTES,
+    FAILURES,
+    SILENCE_S,
+    Chunk,
+    checksum,
+    download,
+)
+from skerry.agent.libvirt.files import GuestFiles
+from skerry.agent.libvirt.images import ImageCache, NoRoom
+from skerry.compute.lifecycle import STEPS
+from skerry.compute.protocol import BLUEPRINT, Blueprint, ImageSource, Neighbour
+from skerry.compute.sessions import is_agent_of, speaks_for
+from skerry.models.directory import Sha256
+from skerry.models.hosts import Guest
+from skerry.net.addresses import split_address
+from skerry.net.direct import Line, line_to
+from skerry.net.rpc import Method, Rpc
+from skerry.net.tls import TlsNetwork
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Conflict, Forbidden, NotFound
+
+Key = tuple[str, str]
+
+# A move fails, and its guest starts again where it was, if its disk makes no headway for so long.
+GIVE_UP_AFTER_S = 60.0
+RETRY_S = 1.0
+HOLD_S = 2.0
+SITE_TIMEOUT_S = 3.0
+
+log = logging.getLogger(__name__)
+
+
+class Manifest(Struct, frozen=True):
+    """The checksums of a guest's files."""
+
+    image: Sha256
+    disk: Sha256
+    config_drive: Sha256
+
+
+class Piece(Struct, frozen=True):
+    sha256: Sha256
+    offset: Annotated[int, Meta(ge=0)]
+    # The host and the server whose file it is; None for a cached image.
+    guest: Key | None = None
+
+
+# None while the checksums are still being worked out.
+OFFER = Method[Key, Manifest | None]("neighbour.offer", Key, Manifest | None)
+# The piece, and the size of the whole file.
+READ = Method[Piece, tuple[bytes, int]]("neighbour.read", Piece, tuple[bytes, int])
+
+
+class _Offer(NamedTuple):
+    taker: str
+    guest: Guest
+    # Its result is the cause if a file cannot be read.
+    manifest: asyncio.Task[Manifest | str]
+
+
+class Neighbours:
+    def __init__(
+        self,
+        rpc: Rpc,
+        cache: ImageCache,
+        guest: Callable[[str, str], Guest | None],
+        files: Callable[[Key], GuestFiles],
+    ) -> None:
+        self._rpc, self._runtime, self._cache = rpc, rpc.runtime, cache
+        self._guest, self._files = guest, files
+        self._offers: dict[Key, _Offer] = {}
+        self._is_neighbour = is_agent_of(rpc.site)
+        cache.from_neighbour = lambda holder, sha256: partial(self._read_from, holder, sha256, None)
+        rpc.serve(OFFER, self._offer, self._is_neighbour)
+        rpc.serve(READ, self._read, self._is_neighbour)
+
+    async def listen(self, host: str | None, port: int) -> str:
+        """Returns the address. The default host is the one from which it reaches its site."""
+        rpc = self._rpc
+        assert isinstance(rpc.network, TlsNetwork)
+        if host is None:
+            nodes = [member.lan for member in rpc.topology.group(rpc.site).members]
+            host = await self._runtime.offload(_facing, nodes)
+        host = f"[{host}]" if ":" in host else host
+        await rpc.listen(f"{host}:{port}")
+        return f"{host}:{rpc.network.ports[-1]}"
+
+    # Taking a guest.
+
+    async def fetch_guest(self, key: Key, incoming: GuestFiles, held: AsyncExitStack) -> Path:
+        """Copy its disks, and return the image that they lie on, which `held` then keeps."""
+        clock, copied = self._runtime.clock, -1
+        deadline = clock.monotonic() + GIVE_UP_AFTER_S
+        while True:
+            try:
+                image = await self._copy(key, incoming)
+                return await held.enter_async_context(self._cache.holding(image))
+            except Conflict as refusal:
+                raise GuestFailure(f"Cannot copy the disk: {refusal}") from None
+            except (*FAILURES, GuestFailure) as error:
+                size = incoming.disk.stat().st_size if incoming.disk.exists() else 0
+                if size > copied:
+                    copied, deadline = size, clock.monotonic() + GIVE_UP_AFTER_S
+                # These come from this host's own disk, or from a wrong checksum.
+                if isinstance(error, OSError | NoRoom | ValueError) or clock.monotonic() > deadline:
+                    raise GuestFailure(f"Cannot copy the disk: {error}") from None
+                log.info("cannot copy the disk of %s yet: %s", key[1], error)
+            await asyncio.sleep(RETRY_S)
+
+    async def _copy(self, key: Key, incoming: GuestFiles) -> ImageSource:
+        """The site is asked each time, since a sender that restarts may have another port."""
+        sender = (await self._blueprint(key)).comes_from
+        if sender is None:
+            raise Conflict("Its host cannot send it.")
+        there, manifest = (sender.host, key[1]), None
+        async with self._line_to(sender) as line:
+            while manifest is None:
+                manifest = await line.call(OFFER, there, SILENCE_S)
+        for path, sha256 in (
+            (incoming.config_drive, manifest.config_drive),
+            (incoming.disk, manifest.disk),
+        ):
+            source = partial(self._read_from, sender, sha256, there)
+            await download(path, sha256, source)
+        return ImageSource("", manifest.image, "", (sender,))
+
+    async def _read_from(
+        self, holder: Neighbour, sha256: str, guest: Key | None, offset: int
+    ) -> AsyncGenerator[Chunk, None]:
+        async with self._line_to(holder) as line:
+            while True:
+                data, size = await line.call(READ, Piece(sha256, offset, guest), SILENCE_S)
+                if not data:
+                    return
+                yield Chunk(offset, data, size)
+                offset += len(data)
+
+    def _line_to(self, other: Neighbour) -> AbstractAsyncContextManager[Line]:
+        def is_expected(peer: Identity) -> bool:
+            return self._is_neighbour(peer) and speaks_for(peer, frozenset([other.host]))
+
+        return line_to(self._rpc, other.address, is_expected)
+
+    async def _blueprint(self, key: Key) -> Blueprint:
+        return await self._rpc.call_group(self._rpc.site, BLUEPRINT, (*key, False), SITE_TIMEOUT_S)
+
+    # Giving.
+
+    async def _offer(self, peer: Identity, key: Key) -> Manifest | None:
+        self._offers = {k: o for k, o in self._offers.items() if o.guest == self._guest(*k)}
+        target = (await self._blueprint(key)).goes_to if self._guest(*key) else None
+        if target is not None and not speaks_for(peer, frozenset([target])):
+            raise Forbidden(f"That guest is not moving to {peer.name}.")
+        guest = self._guest(*key)
+        is_leaving = guest and (guest.task, guest.power) == (STEPS["migrate"].task, "stopped")
+        if target is None or guest is None or not is_leaving:
+            raise Conflict(f"{key[0]} has no such guest that has stopped for a move.")
+        offer = self._offers.get(key)
+        if offer is None or (offer.taker, offer.guest) != (peer.name, guest):
+            summing = self._runtime.spawn(self._sum_up(self._files(key)), "checksum a disk")
+            offer = self._offers[key] = _Offer(peer.name, guest, summing)
+        await asyncio.wait([offer.manifest], timeout=HOLD_S)
+        manifest = offer.manifest.result() if offer.manifest.done() else None
+        if isinstance(manifest, str):
+            raise Conflict(f"{key[0]} cannot read the disk: {manifest}")
+        return manifest
+
+    async def _sum_up(self, files: GuestFiles) -> Manifest | str:
+        try:
+            image = await self._runtime.offload(files.image_sha256)
+            return Manifest(image, await checksum(files.disk), await checksum(files.config_drive))
+        except (OSError, GuestFailure) as error:
+            return str(error)
+
+    async def _read(self, peer: Identity, piece: Piece) -> tuple[bytes, int]:
+        path = self._cache.path_of(piece.sha256)
+        if piece.guest is not None:
+            path = self._offered(peer, piece.guest, piece.sha256)
+        try:
+            return await self._runtime.offload(_read_piece, path, piece.offset)
+        except (OSError, OverflowError, ValueError) as error:
+            raise NotFound(f"{self._rpc.name} cannot read it: {error}") from None
+
+    def _offered(self, peer: Identity, key: Key, sha256: str) -> Path:
+        offer, files = self._offers.get(key), self._files(key)
+        stands = offer and (offer.taker, offer.guest) == (peer.name, self._guest(*key))
+        sums = offer.manifest.result() if offer and stands and offer.manifest.done() else None
+        if isinstance(sums, Manifest):
+            return files.disk if sha256 == sums.disk else files.config_drive
+        raise Forbidden(f"{self._rpc.name} has not offered that disk to {peer.name}.")
+
+
+def _read_piece(path: Path, offset: int) -> tuple[bytes, int]:
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(CHUNK_BYTES), path.stat().st_size
+
+
+def _facing(nodes: list[str]) -> str:
+    """This machine's address on the way to one of those. Nothing is sent."""
+    for node in nodes:
+        with suppress(OSError):
+            found = socket.getaddrinfo(*split_address(node), 0, socket.SOCK_DGRAM)
+            family, kind, *_, target = found[0]
+            with socket.socket(family, kind) as probe:
+                probe.connect(target)
+                return str(probe.getsockname()[0])
+    raise OSError("no route leads to the site's nodes")

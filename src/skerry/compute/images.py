@@ -1,0 +1,199 @@
+"""Which images a site's real hosts hold, and which they are to keep.
+
+Each agent tells its leader what its cache holds. Every host keeps each staged image, and only one
+of them fetches it across the WAN. All of this is advice: a host checks whatever it is given.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import partial
+
+import msgspec
+
+from skerry.compute.admin_calls import AdminGate, Signed, admin_procedure
+from skerry.compute.lifecycle import AWAITING_IMAGE, STEPS
+from skerry.compute.progress import Progress
+from skerry.compute.protocol import STOCK, ImageSource, Neighbour, StageOrder, Stock
+from skerry.compute.sessions import is_agent_of, require_hosts, require_leader
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.directory import Image
+from skerry.models.hosts import Host, HostImages, StagedImage
+from skerry.models.servers import Server
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Conflict, Invalid, NotFound
+
+_NEED_AN_IMAGE = tuple(STEPS[verb].task for verb in ("create", "evacuate", "rebuild"))
+
+
+class SiteImage(msgspec.Struct, frozen=True):
+    """An image that is staged at a site, or that some of its hosts hold."""
+
+    id: str
+    name: str | None
+    is_staged: bool
+    # How many hosts that are up hold it. With one, any of them can boot it during a cut.
+    hosts: int
+    # For a staged image: what each host that has yet to keep it is doing, or why it failed.
+    pending: dict[str, str] = {}
+    failed: dict[str, str] = {}
+
+
+# These two take an image's id or name, and return its id. STAGE gives None if nothing needs it.
+STAGE: Procedure[Signed[str], str | None] = admin_procedure("images.stage", str, str | None)
+UNSTAGE: Procedure[Signed[str], str] = admin_procedure("images.unstage", str, str)
+AT_SITE: Procedure[Signed[None], list[SiteImage]] = admin_procedure(
+    "images.at_site", None, list[SiteImage]
+)
+
+
+def serve_images(homes: Homes, gate: AdminGate, progress: Progress) -> None:
+    async def take_stock(peer: Identity, stock: Stock) -> list[StageOrder]:
+        require_hosts(peer, frozenset(report.host for report in stock.hosts))
+        require_leader(homes)
+        if any(_news(homes.local, stock)):
+            await homes.write_now(partial(_record, progress, stock))
+        return _orders(homes.local, {report.host for report in stock.hosts})
+
+    homes.rpc.serve(STOCK, take_stock, is_agent_of(homes.site))
+    gate.write(STAGE, _stage)
+    gate.write(UNSTAGE, _unstage)
+    gate.read(AT_SITE, lambda reader, _: at_site(reader))
+
+
+def source_of(image: Image | None) -> ImageSource | None:
+    if image and image.location and image.sha256 and image.disk_format:
+        return ImageSource(image.location, image.sha256, image.disk_format)
+    return None
+
+
+def as_neighbour(host: Host) -> Neighbour | None:
+    address = host.hypervisor and host.hypervisor.address
+    return Neighbour(host.name, address) if address else None
+
+
+def holders(reader: Reader, sha256: str) -> tuple[Neighbour, ...]:
+    held = (host for host, images in _suppliers(reader) if sha256 in images.held)
+    return tuple(filter(None, map(as_neighbour, held)))
+
+
+def at_site(reader: Reader) -> list[SiteImage]:
+    suppliers, counts = _suppliers(reader), defaultdict[str | None, int](int)
+    for _, images in suppliers:
+        for sha256 in images.held:
+            counts[sha256] += 1
+    staged = {record.image_id: record for record in reader.query(StagedImage)}
+    found = []
+    for image in reader.query(Image) if staged or counts else ():
+        if image.location and (image.id in staged or counts[image.sha256]):
+            row = SiteImage(image.id, image.name, image.id in staged, counts[image.sha256])
+            if image.id in staged and image.sha256:
+                row = _with_progress(row, image.sha256, staged[image.id], suppliers)
+            found.append(row)
+    return sorted(found, key=lambda row: (row.name or "", row.id))
+
+
+def _with_progress(
+    row: SiteImage, sha256: str, staged: StagedImage, suppliers: list[tuple[Host, HostImages]]
+) -> SiteImage:
+    pending, failed = {}, {}
+    for host, images in _takers(suppliers, sha256):
+        download = images.downloads.get(sha256)
+        if sha256 in images.kept:
+            continue
+        if download is None or download.asked_at < staged.revision:
+            pending[host.name] = "starting"
+        elif download.error is not None:
+            failed[host.name] = download.error
+        else:
+            size = f" of {download.size >> 20}" if download.size else ""
+            pending[host.name] = f"{download.received >> 20}{size} MB"
+    return replace(row, pending=pending, failed=failed)
+
+
+def _suppliers(reader: Reader) -> list[tuple[Host, HostImages]]:
+    """The hosts that can give a neighbour an image."""
+    return [
+        (host, reader.get(HostImages, host.name) or HostImages(host=host.name))
+        for host in reader.query(Host)
+        if host.up and not host.fenced and as_neighbour(host)
+    ]
+
+
+def _takers(suppliers: list[tuple[Host, HostImages]], sha256: str) -> list[tuple[Host, HostImages]]:
+    """All of them once one holds it. Until then always the same one, so that it can resume."""
+    if any(sha256 in images.held for _, images in suppliers):
+        return suppliers
+
+    def reluctance(supplier: tuple[Host, HostImages]) -> tuple[bool, bool, str]:
+        host, download = supplier[0], supplier[1].downloads.get(sha256)
+        return bool(download and download.lacks_room), host.disabled, host.name
+
+    return sorted(suppliers, key=reluctance)[:1]
+
+
+def _orders(reader: Reader, hosts: set[str]) -> list[StageOrder]:
+    orders, records = [], reader.query(StagedImage).all()
+    suppliers = _suppliers(reader) if records else []
+    for staged in records:
+        if image := source_of(reader.get(Image, staged.image_id)):
+            takers = _takers(suppliers, image.sha256)
+            may_fetch = any(host.name in hosts for host, _ in takers)
+            held = (as_neighbour(host) for host, has in takers if image.sha256 in has.held)
+            image = replace(image, neighbours=tuple(filter(None, held)))
+            orders.append(StageOrder(image, staged.revision, may_fetch))
+    return orders
+
+
+def _news(reader: Reader, stock: Stock) -> Iterator[HostImages | Server]:
+    for report in stock.hosts:
+        known = reader.get(HostImages, report.host)
+        is_known = known is not None and replace(known, revision=report.revision) == report
+        if not is_known and reader.get(Host, report.host):
+            yield report
+        for server_id, generation in stock.waiting.items():
+            server = reader.get(Server, server_id)
+            is_current = server and (server.host, server.generation) == (report.host, generation)
+            if server and is_current and server.task in _NEED_AN_IMAGE:
+                yield replace(server, task=AWAITING_IMAGE)
+
+
+def _record(progress: Progress, stock: Stock, tx: Transaction) -> None:
+    for record in tx.while_room(_news(tx, stock)):
+        if isinstance(record, Server):
+            progress.save(tx, record)
+        else:
+            tx.put(record)
+
+
+def _stage(tx: Transaction, wanted: str) -> str | None:
+    """Staging it again makes the hosts that failed try again at once."""
+    image, hosts = _named(tx, wanted), tx.query(Host).all()
+    if image.location is None and not any(host.real_guests for host in hosts):
+        return None
+    if source_of(image) is None:
+        raise Invalid(f"Image {wanted} has no location to fetch it from. Nothing was done.")
+    if not _suppliers(tx):
+        raise Conflict("No host with the libvirt driver is up at the site. Nothing was done.")
+    tx.put(StagedImage(image_id=image.id))
+    return image.id
+
+
+def _unstage(tx: Transaction, wanted: str) -> str:
+    staged = tx.get(StagedImage, wanted) or tx.get(StagedImage, _named(tx, wanted).id)
+    if staged is None:
+        raise NotFound(f"Image {wanted} is not staged there.")
+    tx.delete(staged)
+    return staged.image_id
+
+
+def _named(reader: Reader, wanted: str) -> Image:
+    """Any tenant may take a name, but only an admin gives an image a location."""
+    if image := reader.get(Image, wanted):
+        return image
+    named = reader.query(Image).keep(lambda image: image.name == wanted).all()
+    real = [image for image in named if image.location]
+    if len(real) > 1:
+        raise Invalid(f"{len(real)} images are named {wanted}. Nothing was done. Give an id.")
+    if not named:
+        raise NotFound(f"The site knows of no image {wanted[:255]!r}. Nothing was done.")
+    return (real or named)[0]
