@@ -156,7 +156,7 @@ class Gateway:
     def _finish(self, visit: _Visit, response: Response) -> None:
         request = visit.request
         if visit.turn:
-            self._admission.leave(visit.turn)
+            self._admission.leave(visit.turn, response.status == 429)
         try:
             self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
         except Exception as error:

@@ -203,6 +203,9 @@ class Server:
             if turn.granted:
                 await turn.granted
             return await self._run(handler, peer, _request_in(body, handler.method))
+        except Overloaded:
+            self.admission.leave(turn, was_overloaded=True)
+            raise
         finally:
             self.admission.leave(turn)
 

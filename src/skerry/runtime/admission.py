@@ -8,7 +8,9 @@ nothing, and must not keep its turn. A clock cannot tell it from one that is stu
 so a marker is sent through them: once that is back, whatever began before it has had its work done.
 
 Turns count requests. A project whose requests take most of the processor is also held to the pace
-that `charges.py` sets for it.
+that `charges.py` sets for it. A project whose request was refused further on is reined in here: it
+has fewer turns, and keeps each until its answer. So a flood is refused where it enters, and not by
+the one leader behind all entrances.
 
 A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
 longer than SHORT_WAIT_S is then refused, until nothing has been for as long again.
@@ -26,6 +28,7 @@ from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 
 MAX_TURNS = 48
 MAX_TURNS_A_PROJECT = 24
+MAX_TURNS_REINED, REINED_FOR_S = 6, 5.0
 # A project may take only as many places as are still free, so others always find some.
 MAX_WAITING = 2048
 MAX_WAIT_S = 3.0
@@ -60,6 +63,9 @@ class Admission:
         self._paced, self._seen = runtime.charges.paced, runtime.charges.seen
         self._running: dict[Ticket, None] = {}
         self._running_of: dict[str, int] = {}
+        # Until when. Their requests that a marker has passed count only against themselves.
+        self._reined: dict[str, float] = {}
+        self._lingering: dict[Ticket, None] = {}
         self._waiting: dict[str, _Queue] = {}
         self._waiting_count = 0
         self._busy_since, self._shed_at = math.inf, -math.inf
@@ -69,18 +75,19 @@ class Admission:
         """A node that is short of CPU refuses a share of requests at once, but no spared one."""
         strain, project_id = self._strain, ticket.project_id
         if strain.shed_share and not (is_spared or ticket.is_delete) and strain.should_shed():
-            raise self._overloaded()
+            raise self._shed_one(ticket)
         self._seen[project_id] = None
         queue = self._waiting.get(project_id)
         if queue is None:
             running = self._running_of.get(project_id, 0)
             has_turn = running < MAX_TURNS_A_PROJECT and len(self._running) < MAX_TURNS
-            if has_turn and (project_id not in self._paced or self._is_due(project_id)):
+            is_free = not (project_id in self._paced or project_id in self._reined)
+            if has_turn and (is_free or self._is_due(project_id)):
                 self._running[ticket], self._running_of[project_id] = None, running + 1
                 return
             queue = _Queue(self._now())
         if len(queue.deletes if ticket.is_delete else queue) >= MAX_WAITING - self._waiting_count:
-            raise self._overloaded()
+            raise self._shed_one(ticket)
         ticket.granted = asyncio.get_running_loop().create_future()
         (queue.deletes if ticket.is_delete else queue.others).append(ticket)
         self._waiting[project_id] = queue
@@ -90,13 +97,22 @@ class Admission:
             self._is_marking = True
             self._runtime.spawn(self._mark_while_busy(), "mark turns")
 
-    def leave(self, ticket: Ticket) -> None:
-        if ticket in self._running:
-            del self._running[ticket]
+    def leave(self, ticket: Ticket, was_overloaded: bool = False) -> None:
+        if was_overloaded and not ticket.was_shed:
+            self._rein_in(ticket.project_id)
+        if ticket in (held := self._running) or ticket in (held := self._lingering):
+            del held[ticket]
             if (count := self._running_of.pop(ticket.project_id)) > 1:
                 self._running_of[ticket.project_id] = count - 1
             if self._waiting:
                 self._grant()
+
+    def _rein_in(self, project_id: str) -> None:
+        now, reined = self._now(), self._reined
+        reined.pop(project_id, None)
+        reined[project_id] = now + REINED_FOR_S
+        while reined[oldest := next(iter(reined))] <= now:
+            del reined[oldest]
 
     async def _mark_while_busy(self) -> None:
         while self._waiting:
@@ -108,7 +124,10 @@ class Admission:
                 ahead.clear()
             self._shed()
             for ticket in ahead:
-                self.leave(ticket)
+                if ticket.project_id not in self._reined:
+                    self.leave(ticket)
+                elif ticket in self._running:
+                    self._lingering[ticket] = self._running.pop(ticket)
             self._grant()
         self._is_marking = False
 
@@ -132,7 +151,7 @@ class Admission:
         for project_id, queue in list(self._waiting.items()):
             shed = self._shed_from(queue.deletes, now - MAX_WAIT_S)
             shed |= self._shed_from(queue.others, now - MAX_WAIT_S)
-            if project_id in self._paced:
+            if self._is_held_back(project_id):
                 # A few clients that each await their answer are only slowed.
                 if is_overloaded or now - queue.since > STANDING_S:
                     self._shed_from(queue.others, now - SHORT_WAIT_S, MAX_TURNS_A_PROJECT)
@@ -144,8 +163,9 @@ class Admission:
     def _shed_from(self, tickets: deque[Ticket], before: float, keep: int = 0) -> bool:
         count = len(tickets)
         while len(tickets) > keep and tickets[0].since < before:
+            ticket = tickets[0]
             if granted := self._take(tickets):
-                granted.set_exception(self._overloaded())
+                granted.set_exception(self._shed_one(ticket))
         return len(tickets) < count
 
     def _grant(self) -> None:
@@ -160,9 +180,12 @@ class Admission:
                 granted.set_result(None)
             if queue:
                 self._waiting[project_id] = queue
-        # A paced project's queue stands by design, and says nothing of the node.
-        if self._waiting.keys() <= self._paced.keys():
+        if all(map(self._is_held_back, self._waiting)):
             self._busy_since = math.inf
+
+    def _is_held_back(self, project_id: str) -> bool:
+        """Such a project's queue stands by design, and says nothing of the node."""
+        return project_id in self._paced or project_id in self._reined
 
     def _take(self, tickets: deque[Ticket]) -> asyncio.Future[None] | None:
         """The first one's future, unless its request has been cancelled."""
@@ -174,12 +197,17 @@ class Admission:
         if len(self._running) < MAX_TURNS:
             for project_id in self._waiting:
                 has_turn = self._running_of.get(project_id, 0) < MAX_TURNS_A_PROJECT
-                if has_turn and (project_id not in self._paced or self._is_due(project_id)):
+                if has_turn and (not self._is_held_back(project_id) or self._is_due(project_id)):
                     return project_id
         return None
 
     def _is_due(self, project_id: str) -> bool:
-        wait_s = self._charges.wait_s(project_id, self._now())
+        now = self._now()
+        if self._reined.get(project_id, math.inf) <= now:
+            del self._reined[project_id]
+        if project_id in self._reined and self._running_of.get(project_id, 0) >= MAX_TURNS_REINED:
+            return False
+        wait_s = self._charges.wait_s(project_id, now)
         if wait_s and not self._has_timer:
             self._has_timer = True
             loop = asyncio.get_running_loop()
@@ -190,6 +218,7 @@ class Admission:
         self._has_timer = False
         self._grant()
 
-    def _overloaded(self) -> Overloaded:
+    def _shed_one(self, ticket: Ticket) -> Overloaded:
+        ticket.was_shed = True
         self._runtime.counts["requests_shed"] += 1
         return Overloaded("This site is overloaded. Nothing was done. Try again shortly.")

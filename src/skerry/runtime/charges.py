@@ -39,6 +39,7 @@ class Ticket(msgspec.Struct, eq=False):
     since: float
     # Set while it waits for its turn; then await it. It may fail with Overloaded.
     granted: asyncio.Future[None] | None = None
+    was_shed: bool = False
 
 
 ticket: ContextVar[Ticket | None] = ContextVar("ticket", default=None)

@@ -140,7 +140,8 @@ class Seat:
             unknown = OutcomeUnknown("The node failed while serving the request.")
             answer = messages.Answer(asked.number, b"", PackedError.of(unknown))
         if turn:
-            self._admission.leave(turn)
+            was_overloaded = answer.failure is not None and answer.failure.kind == "Overloaded"
+            self._admission.leave(turn, was_overloaded)
         self.line.send(answer)
 
     async def _do(self, asked: messages.Question) -> bytes:
