@@ -7,6 +7,7 @@ the keys too.
 
 import argparse
 import asyncio
+import os
 import random
 import sqlite3
 import tempfile
@@ -27,7 +28,9 @@ from skerry.store.tables import Tables
 
 class InlineDisk(DirectoryDisk):
     async def write_synced(self, name: str, offset: int, data: bytes) -> None:
-        self._write(name, offset, data)
+        if name not in self._open:
+            self._open[name] = os.open(self._path / name, os.O_WRONLY | os.O_DSYNC)
+        os.pwrite(self._open[name], data, offset)
 
 
 class InMemoryKeys:

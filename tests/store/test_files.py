@@ -1,6 +1,7 @@
 """The log and snapshot parsers: whatever the bytes, they give a state that once was, or none."""
 
 import asyncio
+import errno
 import struct
 import zlib
 
@@ -217,6 +218,23 @@ def test_a_failed_replacement_leaves_the_old_file_and_nothing_else(tmp_path):
         return await disk.names(), await disk.read("file")
 
     assert asyncio.run(attempt()) == (["file"], b"old")
+
+
+def test_real_writes_end_in_order_and_one_that_fails_spoils_no_other(tmp_path):
+    (tmp_path / "full").symlink_to("/dev/full")
+
+    async def attempt():
+        disk = DirectoryDisk(tmp_path)
+        await disk.replace("file", [b"......"])
+        wanted = [("file", 0, b"aaaa"), ("full", 0, b"x"), ("file", 1, b"bb"), ("file", 2, b"c")]
+        writes = [disk.write_synced(*write) for write in wanted]
+        writes.pop(2).cancel()
+        endings = await asyncio.gather(*writes, return_exceptions=True)
+        await disk.replace("file", [await disk.read("file")])
+        await disk.write_synced("file", 5, b"d")
+        return [ending and ending.errno for ending in endings], await disk.read("file")
+
+    assert asyncio.run(attempt()) == ([None, errno.ENOSPC, None], b"abca.d")
 
 
 def test_a_mark_from_another_boot_is_no_mark(tmp_path):

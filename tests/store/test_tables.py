@@ -35,7 +35,7 @@ def test_views_and_transactions_agree_with_plain_dictionaries(script):
             tables.discard_in_flight()
             in_flight.clear()
         else:
-            tx = Transaction(tables, revision, 0, random.Random(0))
+            tx = tables.begin(revision, 0, random.Random(0))
             state = dict(in_flight[-1][1] if in_flight else applied)
             for key, value in changes:
                 if value is None:

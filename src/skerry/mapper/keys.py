@@ -2,26 +2,20 @@
 
 No encoded value is a prefix of another, so the keys that extend a tuple are one range, and every
 value starts below 0xff, so that range ends before `prefix + 0xff`.
+
+A string is "s", its UTF-8 with each zero byte written as 0x00 0x01, and two zero bytes. An integer
+is "i" and eight big-endian bytes of its value plus 2**63.
 """
 
 from collections.abc import Sequence
 
-KeyPart = str | int | bytes
+from skerry.native import key
 
-_INT_OFFSET = 1 << 63
+KeyPart = str | int | bytes
 
 
 def pack(parts: Sequence[KeyPart]) -> bytes:
-    packed = b""
-    for part in parts:
-        if type(part) is str and part.isascii() and "\0" not in part:
-            packed += b"s" + part.encode() + b"\0\0"
-        elif isinstance(part, int):
-            packed += b"i" + (part + _INT_OFFSET).to_bytes(8)
-        else:
-            raw = part if isinstance(part, bytes) else part.encode("utf-8", "surrogatepass")
-            packed += b"s%b\x00\x00" % raw.replace(b"\x00", b"\x00\x01")
-    return packed
+    return key(b"", *parts)
 
 
 def pack_start(text: str) -> bytes:

@@ -3,10 +3,12 @@
 import asyncio
 import os
 import threading
+from collections import deque
 from collections.abc import Awaitable, Iterable
 from pathlib import Path
-from queue import SimpleQueue
 from typing import Protocol
+
+from skerry.native import Syncer
 
 PARTIAL_SUFFIX = ".partial"
 # A large file is synced as it grows, or its one final sync would hold up the log's for as long.
@@ -50,8 +52,11 @@ class DirectoryDisk:
         self._path = Path(path)
         self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_directory(self._path.parent)
-        self._writes: SimpleQueue[tuple[str, int, bytes, asyncio.Future[None]]] = SimpleQueue()
-        self._writer: threading.Thread | None = None
+        self._prefix = os.fsencode(self._path) + b"/"
+        # The first is under way.
+        self._writes: deque[tuple[str, int, bytes, asyncio.Future[None]]] = deque()
+        self._syncer: Syncer | None = None
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._open: dict[str, int] = {}
         # One at a time, so that any partial file that a replacement finds is a crash's leftover.
         self._replacing = threading.Lock()
@@ -63,11 +68,14 @@ class DirectoryDisk:
         return await asyncio.to_thread(self._read, name, offset, length)
 
     def write_synced(self, name: str, offset: int, data: bytes) -> asyncio.Future[None]:
-        if self._writer is None:
-            self._writer = threading.Thread(target=self._keep_writing, name="disk", daemon=True)
-            self._writer.start()
-        done: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._writes.put((name, offset, data, done))
+        loop, syncer = asyncio.get_running_loop(), self._syncer or Syncer()
+        if loop is not self._loop:
+            self._loop, self._syncer = loop, syncer
+            loop.add_reader(syncer.events, self._end_write, syncer)
+        done: asyncio.Future[None] = loop.create_future()
+        self._writes.append((name, offset, data, done))
+        if len(self._writes) == 1:
+            self._start_write(syncer)
         return done
 
     async def replace(self, name: str, chunks: Iterable[bytes]) -> None:
@@ -85,28 +93,24 @@ class DirectoryDisk:
             file.seek(offset)
             return file.read(length)
 
-    def _keep_writing(self) -> None:
-        while True:
-            name, offset, data, done = self._writes.get()
-            failure = None
-            try:
-                self._write(name, offset, data)
-            except OSError as error:
-                failure = error
-            try:
-                done.get_loop().call_soon_threadsafe(_finish, done, failure)
-            except RuntimeError:
-                continue  # The loop has closed, so nobody is waiting.
+    def _start_write(self, syncer: Syncer) -> None:
+        name, offset, data, _ = self._writes[0]
+        syncer.start(self._prefix + name.encode(), self._open.get(name, -1), offset, data)
 
-    def _write(self, name: str, offset: int, data: bytes) -> None:
-        descriptor = self._open.get(name)
-        if descriptor is None:
-            # O_DSYNC makes each write also an fdatasync of its own bytes.
-            descriptor = os.open(self._path / name, os.O_WRONLY | os.O_DSYNC)
+    def _end_write(self, syncer: Syncer) -> None:
+        if (ending := syncer.finish()) is None:
+            return
+        (name, _, _, done), (descriptor, error) = self._writes.popleft(), ending
+        if descriptor >= 0:
             self._open[name] = descriptor
-        written = 0
-        while written < len(data):
-            written += os.pwrite(descriptor, data[written:], offset + written)
+        if self._writes:
+            self._start_write(syncer)
+        if done.done():
+            return
+        if error:
+            done.set_exception(OSError(error, os.strerror(error), name))
+        else:
+            done.set_result(None)
 
     def _replace(self, name: str, chunks: Iterable[bytes]) -> None:
         for leftover in self._path.glob(f"*{PARTIAL_SUFFIX}"):
@@ -165,12 +169,3 @@ def sync_directory(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
-
-
-def _finish(done: asyncio.Future[None], failure: OSError | None) -> None:
-    if done.done():
-        return
-    if failure:
-        done.set_exception(failure)
-    else:
-        done.set_result(None)

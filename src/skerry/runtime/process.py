@@ -11,9 +11,9 @@ from contextvars import Context
 from dataclasses import dataclass, field
 from functools import cached_property
 from random import Random
-from time import CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW
 from typing import Any, Protocol, TypeVar
 
+from skerry.native import SteadyClock
 from skerry.runtime.charges import Charges
 from skerry.runtime.long_work import LongWork
 from skerry.runtime.strain import Strain
@@ -79,24 +79,13 @@ class Runtime:
             self.crash(error)
 
 
-class SystemClock:
+class SystemClock(SteadyClock):
     """The hardware's own rate, which no time daemon slews, plus any time spent suspended.
 
     chrony runs Linux's other monotonic clocks up to 8.3% fast or slow, which would falsify ages.
     """
 
     wall = staticmethod(time.time)
-
-    def __init__(self, read: Callable[[int], float] = time.clock_gettime) -> None:
-        self._read, self._suspended_s = read, 0.0
-
-    def monotonic(self) -> float:
-        read = self._read
-        # In this order, a pause between the two readings can only make the difference smaller.
-        suspended_s = read(CLOCK_BOOTTIME) - read(CLOCK_MONOTONIC)
-        if suspended_s > self._suspended_s:
-            self._suspended_s = suspended_s
-        return read(CLOCK_MONOTONIC_RAW) + self._suspended_s
 
 
 def _in_thread(work: Callable[..., T], /, *arguments: Any) -> Awaitable[T]:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from operator import attrgetter
 
+from skerry.native import record_changes
 from skerry.store.interface import Change
 from skerry.store.tables import KeyWrites
 
@@ -35,7 +36,7 @@ class _Feed:
 class Feeds:
     def __init__(self) -> None:
         self._feeds: dict[bytes, _Feed] = {}
-        self._prefixes: tuple[bytes, ...] = ()
+        self._followed: dict[bytes, tuple[list[Change], set[bytes]]] = {}
 
     def watch(self, prefix: bytes, notify: Notify, applied: int) -> None:
         self._feed(prefix, applied).watchers.append(notify)
@@ -50,13 +51,7 @@ class Feeds:
         return key in (self._feeds.get(prefix) or self._feed(prefix, applied)).deleted
 
     def record(self, revision: int, writes: KeyWrites, before: dict[bytes, bytes]) -> None:
-        prefixes = self._prefixes
-        for key in writes:
-            if key.startswith(prefixes) and (old := before.get(key)) != (after := writes[key]):
-                feed = self._feeds[key[: key.find(0) + 1]]
-                feed.changes.append(Change(revision, key, old, after))
-                if after is None:
-                    feed.deleted.add(key)
+        record_changes(self._followed, Change, revision, writes, before)
 
     def notify(self) -> None:
         for feed in list(self._feeds.values()):
@@ -69,7 +64,8 @@ class Feeds:
         """A snapshot has replaced the state, and the changes that led to it are unknown."""
         feeds = list(self._feeds.values())
         for feed in feeds:
-            feed.floor, feed.changes, feed.notified = revision, [], 0
+            feed.floor, feed.notified = revision, 0
+            feed.changes.clear()
             feed.deleted.clear()
         for feed in feeds:
             for notify in feed.watchers:
@@ -88,6 +84,6 @@ class Feeds:
 
     def _feed(self, prefix: bytes, applied: int) -> _Feed:
         if prefix not in self._feeds:
-            self._feeds[prefix] = _Feed(applied)
-            self._prefixes += (prefix,)
+            self._feeds[prefix] = feed = _Feed(applied)
+            self._followed[prefix] = feed.changes, feed.deleted
         return self._feeds[prefix]

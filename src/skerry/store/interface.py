@@ -32,7 +32,7 @@ class View(Protocol):
     def restored_at(self) -> int:
         """The revision that the latest restore or accepted loss jumped to; 0 if there was none."""
 
-    def get(self, key: bytes) -> bytes | None: ...
+    def get(self, key: bytes, /) -> bytes | None: ...
 
     def scan(
         self, start: bytes, end: bytes, reverse: bool = False
@@ -64,9 +64,9 @@ class Writes(View, Protocol):
     def count(self, start: bytes, end: bytes) -> int:
         """How many pairs `scan` would yield, in a time that does not grow with their number."""
 
-    def put(self, key: bytes, value: bytes) -> None: ...
+    def put(self, key: bytes, value: bytes, /) -> None: ...
 
-    def delete(self, key: bytes) -> None: ...
+    def delete(self, key: bytes, /) -> None: ...
 
 
 class Parked(Protocol):

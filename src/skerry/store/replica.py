@@ -27,7 +27,6 @@ from skerry.store.machine import Effect, Machine, decode_effect, encode_effect
 from skerry.store.messages import LOSS_ACCEPTED, Message
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
-from skerry.store.tables import Transaction
 from skerry.store.timing import Timing
 from skerry.store.transactions import Request, Transactions
 from skerry.store.waiting import RESOLUTION_S, Alarm, Deadlines, fail, settle
@@ -412,9 +411,7 @@ class Replica:
 
     def _convert_some(self) -> Effect:
         runtime, index = self._runtime, self.raft.log.last + 1
-        tx = Transaction(
-            self.machine.tables, index, int(runtime.clock.wall() * 1000), runtime.random
-        )
+        tx = self.machine.tables.begin(index, int(runtime.clock.wall() * 1000), runtime.random)
         for convert in self._conversions:
             convert(tx)
         effect = Effect(dict(tx.writes))

@@ -202,7 +202,7 @@ class Transactions:
             return  # `abandon` is about to end it.
         runtime = self._runtime
         now_ms = int(runtime.clock.wall() * 1000)
-        tx = Transaction(self._machine.tables, self._raft.log.last + 1, now_ms, runtime.random)
+        tx = self._machine.tables.begin(self._raft.log.last + 1, now_ms, runtime.random)
         tx.was_postponed, tx.has_long_turn = request.was_postponed, request.has_long_turn
         result, error = None, None
         self._is_running = True

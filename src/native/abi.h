@@ -1,0 +1,97 @@
+/* The part of CPython's stable ABI, as of 3.11, that this module uses.
+
+Many systems have Python but not its headers, and the module must build on those too.
+tests/native/test_abi.py has the compiler compare these declarations with Python's own. */
+
+#pragma once
+#include <stddef.h>
+#include <sys/types.h>
+
+#ifndef Py_PYTHON_H
+typedef ssize_t Py_ssize_t;
+typedef struct _typeobject PyTypeObject;
+typedef struct _object { Py_ssize_t ob_refcnt; PyTypeObject *ob_type; } PyObject;
+typedef PyObject *(*PyCFunction)(PyObject *, PyObject *);
+typedef struct PyMethodDef { const char *name; PyCFunction run; int flags; const char *doc; } PyMethodDef;
+typedef struct PyMemberDef { const char *name; int type; Py_ssize_t offset; int flags; const char *doc; } PyMemberDef;
+typedef struct { int slot; void *value; } PyType_Slot;
+typedef struct { const char *name; int size, item_size; unsigned flags; PyType_Slot *slots; } PyType_Spec;
+typedef struct PyModuleDef {
+    struct { PyObject base; void *init; Py_ssize_t index; PyObject *copy; } m_base;
+    const char *m_name, *m_doc;
+    Py_ssize_t m_size;
+    PyMethodDef *m_methods;
+    void *m_slots, *m_traverse, *m_clear, *m_free;
+} PyModuleDef;
+#define Py_None (&_Py_NoneStruct)
+
+#define Py_tp_dealloc 52
+#define Py_tp_iter 62
+#define Py_tp_iternext 63
+#define Py_tp_methods 64
+#define Py_tp_new 65
+#define Py_tp_members 72
+#define Py_tp_free 74
+#define METH_NOARGS 0x0004
+#define METH_O 0x0008
+#define METH_FASTCALL 0x0080
+#define Py_TPFLAGS_BASETYPE (1UL << 10)
+#define Py_TPFLAGS_DISALLOW_INSTANTIATION (1UL << 7)
+#define Py_TPFLAGS_LONG_SUBCLASS (1UL << 24)
+#define Py_TPFLAGS_UNICODE_SUBCLASS (1UL << 28)
+#define PYTHON_ABI_VERSION 3
+#define T_OBJECT_EX 16
+#define T_LONGLONG 17
+#define READONLY 1
+#endif
+
+extern PyObject _Py_NoneStruct;
+extern PyTypeObject PyBytes_Type, PyDict_Type, PyUnicode_Type;
+extern PyObject *PyExc_KeyError, *PyExc_OSError, *PyExc_RuntimeError, *PyExc_TypeError;
+
+void Py_IncRef(PyObject *);
+void Py_DecRef(PyObject *);
+int PyArg_ParseTuple(PyObject *, const char *, ...);
+PyObject *Py_BuildValue(const char *, ...);
+
+void PyErr_Clear(void);
+PyObject *PyErr_NoMemory(void);
+PyObject *PyErr_Occurred(void);
+PyObject *PyErr_SetFromErrno(PyObject *);
+void PyErr_SetObject(PyObject *, PyObject *);
+void PyErr_SetString(PyObject *, const char *);
+
+int PyBytes_AsStringAndSize(PyObject *, char **, Py_ssize_t *);
+PyObject *PyBytes_FromStringAndSize(const char *, Py_ssize_t);
+const char *PyUnicode_AsUTF8AndSize(PyObject *, Py_ssize_t *);
+PyObject *PyUnicode_AsEncodedString(PyObject *, const char *, const char *);
+long long PyLong_AsLongLong(PyObject *);
+PyObject *PyLong_FromLongLong(long long);
+double PyFloat_AsDouble(PyObject *);
+PyObject *PyFloat_FromDouble(double);
+
+PyObject *PyDict_New(void);
+void PyDict_Clear(PyObject *);
+int PyDict_DelItem(PyObject *, PyObject *);
+PyObject *PyDict_GetItemWithError(PyObject *, PyObject *);
+int PyDict_Next(PyObject *, Py_ssize_t *, PyObject **, PyObject **);
+int PyDict_SetItem(PyObject *, PyObject *, PyObject *);
+int PyList_Append(PyObject *, PyObject *);
+int PySet_Add(PyObject *, PyObject *);
+PyObject *PyTuple_GetItem(PyObject *, Py_ssize_t);
+PyObject *PyTuple_Pack(Py_ssize_t, ...);
+PyObject *PyIter_Next(PyObject *);
+
+PyObject *PyObject_CallFunction(PyObject *, const char *, ...);
+PyObject *PyObject_CallFunctionObjArgs(PyObject *, ...);
+PyObject *PyObject_GetIter(PyObject *);
+int PyObject_IsTrue(PyObject *);
+PyObject *PyObject_SelfIter(PyObject *);
+
+PyObject *PyModule_Create2(PyModuleDef *, int);
+int PyModule_AddFunctions(PyObject *, PyMethodDef *);
+int PyModule_AddType(PyObject *, PyTypeObject *);
+PyObject *PyType_FromSpec(PyType_Spec *);
+PyObject *PyType_GenericAlloc(PyTypeObject *, Py_ssize_t);
+unsigned long PyType_GetFlags(PyTypeObject *);
+void *PyType_GetSlot(PyTypeObject *, int);
