@@ -28,6 +28,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "directory.log.MAX_BATCH_ENTRIES": (2,),
     "runtime.batches.BATCH_BYTES": (1, 1500),
     "net.mesh.MAX_PEERS": (0,),
+    "directory.trimming.ROUND_S": (0.5, 3.0),
 }
 
 

@@ -1,0 +1,31 @@
+# Forgetting the directory's deletions
+
+A region drops a deletion from its logs after 15 to 30 minutes, and waits for nobody. A group that may have missed one is
+sent the sequences of the older entries that survive, and drops every other record of that age. SOAK
+
+## The problem
+
+The directory's log keeps the last change to each record. That let any copy catch up from any region after any time away, but
+it kept an entry for every project, user, grant and revoked token that had ever existed, at every region.
+
+| option | why not |
+|---|---|
+| Trim what every site has acknowledged | Among 300 sites one is always cut, so nothing would be trimmed. |
+| Log every record again and purge the rest, as a restore does | Every site fetches the whole directory at each trim, and a key pair's `id` is its sequence, which would change. |
+| Have a late copy start again from nothing | It could not check a token meanwhile. |
+| Send the survivors to late copies only | Chosen. A connected site pays one byte for each region in a poll. |
+
+## Why it is safe
+
+- **A copy remembers that it may have skipped deletions.** It can take its first batch from a region that has trimmed and its
+  last from one that has not. So the floor is stored and travels in its cursor, and it is not settled past the floor until some region has named the survivors.
+- **Survivors come only with a last batch.** A record that changed after the floor is missing from them too, and before the
+  copy has that change it would look deleted.
+- **An absent record's version is the floor, and not 0.** A claim on a name is fenced by its owner's version, which must never fall.
+- **Purges stay.** There is one for each restore, and other regions keep the entries that it cancels.
+- **A reader from 0.4.0 is refused** once it is behind the floor, as it would ignore the survivors and keep a deleted user.
+
+The list costs nine bytes for each record of that region, and the copy then reads its whole directory in one transaction, as
+it does after a restore. A new site pays that once for each region that has trimmed.
+
+A claim on a name in another region than its owner's still stays until a rival challenges it. Only a rename, or a flavor with a chosen id, makes one.
