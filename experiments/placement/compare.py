@@ -1,8 +1,9 @@
-"""Five ways to choose a host, on the real store tables and mapper, under launches and deletes."""
+"""Six ways to choose a host, on the real store tables and mapper, under launches and deletes."""
 
 import random
 import time
 from collections import Counter
+from statistics import pstdev
 
 from skerry.compute import claims
 from skerry.compute.placement import Need, Scheduler, suits
@@ -44,6 +45,22 @@ class Rounds:
 class SpreadingOnly(Scheduler):
     def _is_tight(self, hosts):
         return False
+
+
+class InTurn(Rounds):
+    """The next host by name that is no fuller than usual, and a round only if eight are not."""
+
+    last, usual = "", 0.0
+
+    def choose(self, tx, flavor):
+        for _ in range(0 if self.scheduler._round else 8):
+            host = tx.query(Host).where(name__gt=self.last).first() or tx.query(Host).first()
+            surplus = host.free.vcpus - self.usual
+            self.last, self.usual = host.name, self.usual + surplus / 16
+            is_roomy = surplus > -flavor.vcpus and host.used.vcpus <= 0.75 * host.capacity.vcpus
+            if is_roomy and host.has_room_for(flavor.shape):
+                return host
+        return super().choose(tx, flavor)
 
 
 class RoundsThatNeverPack(Rounds):
@@ -134,13 +151,14 @@ def measure(kind, hosts, fullness):
     print(
         f"| {hosts} | {fullness:.0%} | {kind.__name__} | {micros:.0f} "
         f"| {site.counts['keys'] / LAUNCHES:.1f} | {site.counts['refused'] / LAUNCHES:.1%} "
-        f"| {site.commit(site.can_double_in_place):.0%} |"
+        f"| {site.commit(site.can_double_in_place):.0%} "
+        f"| {site.commit(lambda tx: pstdev(host.used.vcpus for host in tx.query(Host))):.1f} |"
     )
 
 
 if __name__ == "__main__":
-    print("| hosts | full | strategy | µs | keys written | refused | can double in place |")
-    print("|---|---|---|---|---|---|---|")
+    print("| hosts | full | strategy | µs | keys written | refused | can double in place | SD |")
+    print("|---|---|---|---|---|---|---|---|")
     for hosts, fullness in ((40, 0.7), (40, 0.9), (40, 0.97), (400, 0.7)):
-        for kind in (Scan, EmptiestByIndex, FullestByIndex, RoundsThatNeverPack, Rounds):
+        for kind in (Scan, EmptiestByIndex, FullestByIndex, RoundsThatNeverPack, Rounds, InTurn):
             measure(kind, hosts, fullness)

@@ -48,8 +48,8 @@ class Scheduler:
     """Spreads guests over the emptier hosts, and packs the fuller ones once the site is tight.
 
     It compares the hosts of one window, which moves round the site, and reads the next only if
-    that has too little room. So only a refusal reads every host. A window also yields a round of
-    hosts for the launches that follow. That is a hint: each host in it is read again before use.
+    that has too little room. So only a refusal reads every host. For plain launches a window yields
+    a round of hosts. That is a hint: each host in it is read again before use.
     """
 
     def __init__(self, site: str) -> None:
@@ -58,13 +58,32 @@ class Scheduler:
         self._last_read = ""
 
     def choose(self, reader: Reader, need: Need) -> Host:
-        if need.group is None and need.named_host is None and need.server_id is None:
-            shape = need.flavor.shape
-            while self._round and not need.runs_on:
-                host = reader.get(Host, self._round.pop())
-                if host and host.has_room_for(shape) and suits(host, need.flavor):
-                    return host
-        return host_named(reader, self.plan(reader, need, 1, 1)[0])
+        flavor, group, named_host, server_id, _, runs_on = need
+        if group or named_host is not None or server_id or runs_on:
+            return host_named(reader, self.plan(reader, need, 1, 1)[0])
+        shape = flavor.shape
+        while True:
+            if not self._round:
+                self._round = self._new_round(reader, need, shape)
+            host = reader.get(Host, self._round.pop())
+            if host and host.has_room_for(shape) and suits(host, flavor):
+                return host
+
+    def _new_round(self, reader: Reader, need: Need, shape: Shape) -> list[str]:
+        """The better half of the next window that has room, with the best last."""
+        flavor, eligible = need.flavor, 0
+        for window in self._windows(reader, need, None, WINDOW):
+            hosts = [host for host in window if suits(host, flavor)]
+            eligible += len(hosts)
+            ranked = [
+                (h.capacity.vcpus - h.used.vcpus, h.capacity.ram_mb - h.used.ram_mb, h.name)
+                for h in hosts
+                if h.has_room_for(shape)
+            ]
+            if ranked:
+                ranked.sort(reverse=self._is_tight(hosts))
+                return [name for _, _, name in ranked[len(ranked) // 2 :]]
+        raise self._no_room(need, eligible, 0, 1)
 
     def plan(self, reader: Reader, need: Need, min_count: int, max_count: int) -> list[str]:
         """A host for each of as many guests as fit. Any prefix of the plan is valid too."""
@@ -88,9 +107,6 @@ class Scheduler:
                     return [name] * min(count, max_count)
             elif free:
                 packs = members is None and self._is_tight(hosts)
-                if members is None and need.named_host is None:
-                    ranked = sorted(free, key=lambda name: _roominess(free[name]), reverse=packs)
-                    self._round = ranked[len(ranked) // 2 :]
                 planned += islice(
                     _best_first(free, shape, members, packs), max_count - len(planned)
                 )
@@ -98,6 +114,8 @@ class Scheduler:
                     break
         if len(planned) < min_count:
             raise self._no_room(need, eligible, len(planned) or most_on_one, min_count)
+        if len(planned) > 1:
+            self._round = []  # It was ranked before these guests.
         return planned
 
     def _is_tight(self, hosts: list[Host]) -> bool:
@@ -137,10 +155,6 @@ class Scheduler:
             if need.runs_on:
                 cause += f" and has {drivers.DESCRIPTIONS[need.runs_on]}"
         return NoCapacity(f"No valid host was found: {cause}. Nothing was done.")
-
-
-def _roominess(free: Shape) -> tuple[int, int]:
-    return free.vcpus, free.ram_mb
 
 
 def _is_eligible(reader: Reader, host: Host, need: Need) -> bool:
