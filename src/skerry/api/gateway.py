@@ -49,6 +49,11 @@ class Gateway:
         self._runtime = runtime = homes.runtime
         self._tokens, self._now = tokens, runtime.clock.monotonic
         self._random_bits, self._after_sync = runtime.random.getrandbits, homes.replica.after_sync
+        digits = f"{self._random_bits(60):015x}"
+        # The first half of each request's UUID.
+        self._id_stem = f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:]}-8"
+        # Where each request but a glance goes. It leads to `serve`, and in a worker not at once.
+        self.usual_way: Callable[[Request, Respond, float], None] = self.serve
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
         # A worker's writes queue again at its node, so its own turns guard only its own loop.
@@ -59,12 +64,28 @@ class Gateway:
         self._workers = Workers(lambda work: runtime.spawn(work, "serve requests"))
 
     def handle(self, request: Request, respond: Respond) -> None:
-        request.id = self.new_request_id()
-        self.serve(request, respond, self._now())
+        """A glance is answered from a callback, as a task would cost more than it does.
 
-    def new_request_id(self) -> str:
-        digits = f"{self._random_bits(120):030x}"
-        return f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"
+        It checks the token again once its read is confirmed, so a worker need not first bring its
+        copy level. Whatever goes wrong with it, the request takes the usual way and ends there.
+        """
+        request.id = f"{self._id_stem}{self._random_bits(12):03x}-{self._random_bits(48):012x}"
+        began_at = self._now()
+        if request.method == "GET" and not request.body:
+            try:
+                route, request.params = self.routes.match("GET", request.path)
+                if route.glance:
+                    caller = self._tokens.check(request.headers["x-auth-token"])
+                    request.authenticated = caller
+                    may = route.access._value_ in caller.roles
+                    may = may and self._admission.lets_pass(caller.project_id)
+                    if may and (answer := route.glance(request)):
+                        visit = _Visit(request, respond, began_at, route)
+                        then = partial(self._answer_glance, visit, answer)
+                        return self._after_sync(then, TIMEOUT_S)
+            except Exception:
+                request.authenticated = None
+        self.usual_way(request, respond, began_at)
 
     def project_of(self, headers: dict[str, str]) -> str:
         try:
@@ -73,16 +94,13 @@ class Gateway:
             return ""
 
     def serve(self, request: Request, respond: Respond, began_at: float) -> None:
-        """A refusal or a glance is answered from callbacks, as a task would cost more than they."""
         visit = _Visit(request, respond, began_at)
         try:
             if len(request.body) > MAX_BODY_BYTES:
                 raise TooLarge(f"A request body may have at most {MAX_BODY_BYTES} bytes.")
             route, request.params = self.routes.match(request.method, request.path)
             visit.route = route
-            visit.turn = turn = self._admit(request, route, began_at)
-            if route.glance and not turn.granted and (answer := route.glance(request)):
-                return self._after_sync(partial(self._answer_glance, visit, answer), TIMEOUT_S)
+            visit.turn = self._admit(request, route, began_at)
         except UnknownSigner:
             pass
         except Exception as error:
@@ -110,11 +128,16 @@ class Gateway:
     def _answer_glance(
         self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None
     ) -> None:
-        previous = ticket.set(visit.turn)
+        request = visit.request
+        if failure:
+            return self.usual_way(request, visit.respond, visit.began_at)
+        caller = request.caller
+        previous = ticket.set(Ticket(caller.project_id, False, visit.began_at))
         try:
-            response = self._response_to(failure, visit.request) if failure else answer()
+            self._tokens.check(caller.token)
+            response = answer()
         except Exception as error:
-            response = self._response_to(error, visit.request)
+            response = self._response_to(error, request)
         self._finish(visit, response)
         ticket.reset(previous)
 

@@ -50,6 +50,7 @@ class Routes:
     def __init__(self) -> None:
         self.all: list[Route] = []
         self._root = _Branch()
+        self._by_path: dict[tuple[str, str], Route] = {}
         # The routes whose only variable is their last segment, by method and the path before it.
         self._by_stem: dict[tuple[str, str], tuple[Route, _Branch]] = {}
 
@@ -84,7 +85,9 @@ class Routes:
         route = Route(method, pattern, handler, access, tuple(names), checks_query, glance)
         branch.routes[method] = route
         self.all.append(route)
-        if len(names) == 1 and branch is parent.variable:
+        if not names:
+            self._by_path[method, pattern] = route
+        elif len(names) == 1 and branch is parent.variable:
             self._by_stem[method, pattern.rpartition("/")[0]] = route, parent
 
     def match(self, method: str, path: str) -> tuple[Route, dict[str, str]]:
@@ -92,6 +95,8 @@ class Routes:
         found = self._by_stem.get((method, stem))
         if found and last and "%" not in last and last not in found[1].literals:
             return found[0], {found[0].names[0]: last}
+        if fixed := self._by_path.get((method, path)):
+            return fixed, {}
         branch, values = self._root, []
         for segment in _segments(path):
             if literal := branch.literals.get(segment):

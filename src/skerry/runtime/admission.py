@@ -71,6 +71,12 @@ class Admission:
         self._busy_since, self._shed_at = math.inf, -math.inf
         self._is_marking = self._has_timer = False
 
+    def lets_pass(self, project_id: str) -> bool:
+        """Whether a read that costs less than its turn would may go without one."""
+        self._seen[project_id] = None
+        is_held = project_id in self._waiting or project_id in self._paced
+        return not (is_held or self._strain.shed_share)
+
     def enter(self, ticket: Ticket, is_spared: bool = False) -> None:
         """A node that is short of CPU refuses a share of requests at once, but no spared one."""
         strain, project_id = self._strain, ticket.project_id

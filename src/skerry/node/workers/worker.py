@@ -2,7 +2,8 @@
 
 A request first waits until the copy is level with the node. That brings every revocation, every
 change to the directory and every note of a forwarded write that this endpoint has answered for, so
-a client cannot tell which process it has reached.
+a client cannot tell which process it has reached. A glance waits only for its confirmed read, which
+also levels the copy.
 """
 
 import asyncio
@@ -87,6 +88,7 @@ class Worker:
         rpc = RelayedRpc(self._runtime, welcome.identity, Topology(welcome.groups), self._questions)
         store = RelayedStore(self._replica, self._questions)
         self.services, self.api = start_worker_services(Homes(rpc, store, is_worker=True))
+        self.api.usual_way = self._serve_once_level
         self.services.listing.forwarded.on_added = self._share_note
         self.services.monitoring.trail.hand_on = self._share_entry
         before_serving(welcome.identity.name)
@@ -97,12 +99,7 @@ class Worker:
         self._report()
 
     def handle(self, request: Request, respond: Respond) -> None:
-        request.id = self.api.new_request_id()
-        if request.path.startswith(WORKERS_PATHS):
-            begin = partial(self._begin, request, respond, self._now())
-            self._replica.after_level(begin, TIMEOUT_S)
-        else:
-            self._pass_on(request, respond)
+        self.api.handle(request, respond)
 
     def leave(self, is_hurried: bool = True) -> None:
         async def drain_and_end() -> None:
@@ -115,6 +112,13 @@ class Worker:
         if is_hurried not in self._leaves:
             self._leaves.add(is_hurried)
             self._runtime.spawn(drain_and_end(), "leave")
+
+    def _serve_once_level(self, request: Request, respond: Respond, began_at: float) -> None:
+        if request.path.startswith(WORKERS_PATHS):
+            left_s = began_at + TIMEOUT_S - self._now()
+            self._replica.after_level(partial(self._begin, request, respond, began_at), left_s)
+        else:
+            self._pass_on(request, respond)
 
     def _begin(
         self, request: Request, respond: Respond, began_at: float, failure: Refused | None
