@@ -8,6 +8,7 @@ import time
 from collections import Counter
 from contextlib import ExitStack, suppress
 from email.utils import parsedate_to_datetime
+from unittest.mock import patch
 
 import pytest
 import uvloop
@@ -285,10 +286,48 @@ def test_a_client_is_asked_for_its_body_in_its_turn_unless_it_speaks_http_1_0(ve
 
 
 def test_repeated_header_lines_are_one_list():
-    reader = RequestReader("")
+    reader = RequestReader("", {})
     reader.feed(GET[:-2] + b"Version: compute 2.60\r\nversion: \xa0volume 3.0 \r\n\r\n")
     assert reader.arrivals[0].request.headers["version"] == "compute 2.60, \xa0volume 3.0"
 
 
 def test_a_refused_head_request_gets_no_body():
     assert exchange(b"HEAD /a HTTP/1.1\r\n\r\n").endswith(b"\r\n\r\n")
+
+
+def read_with(known, pieces):
+    reader, seen = RequestReader("", known), []
+    for piece in pieces:
+        if reader.is_open:
+            reader.feed(piece)
+        while reader.arrivals:
+            arrival = reader.arrivals.popleft()
+            seen.append(arrival.refusal.status if arrival.refusal else arrival.request)
+            if arrival.persistence:
+                return [*seen, arrival.persistence]
+    return seen
+
+
+POST = b"POST /b HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\nhi"
+WHOLE = [GET, POST, CHUNKED + b"2\r\nhi\r\n0\r\n\r\n", GET[:-2] + b"Connection: close\r\n\r\n"]
+NOISE = st.sampled_from([b"", b"\r\n", b"\n", b" ", b"?", b"#", b"\xe9", b"0", GET])
+
+
+@settings(max_examples=300, deadline=None)
+@given(st.lists(st.tuples(st.sampled_from(WHOLE), st.integers(0, 70), NOISE, st.integers(0, 4))))
+def test_known_header_lines_give_just_what_the_parser_would(damaged):
+    pieces = [sent[:at] + noise + sent[at + cut :] for sent, at, noise, cut in damaged]
+    known = {}
+    for piece in (*WHOLE, *pieces):
+        read_with(known, [piece])
+    assert b"Host: x" in known
+    pieces = [piece for piece in pieces if piece]
+    with patch("skerry.api.request_reader.MAX_KNOWN_HEAD_BYTES", 0):
+        parsed = read_with({}, pieces)
+    assert read_with(known, pieces) == parsed
+
+
+def test_a_body_that_looks_like_a_known_request_is_still_a_body():
+    post, known = POST.replace(b"2\r\n\r\nhi", b"%d\r\n\r\n" % len(GET)), {}
+    *_, last = read_with(known, [GET, GET + post, GET])
+    assert (last.method, last.body) == ("POST", GET)

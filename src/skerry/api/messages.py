@@ -20,7 +20,10 @@ _encode_json = msgspec.json.Encoder().encode
 
 
 class Request(msgspec.Struct, dict=True):
-    """`path` and `query` are still percent-encoded, and header names are in lower case."""
+    """`path` and `query` are still percent-encoded, and header names are in lower case.
+
+    Requests may share their `headers`, so those must not be changed.
+    """
 
     method: str
     path: str

@@ -14,6 +14,7 @@ from skerry.api.messages import MAX_BODY_BYTES, Request, Response
 MAX_HEAD_BYTES = 64 << 10
 MAX_HEADERS = 200
 MAX_PIPELINED = 16
+MAX_KNOWN_HEADS, MAX_KNOWN_HEAD_BYTES = 2048, 2048
 
 # What a reply's head says of its connection. HTTP/1.0 closes one unless it is told otherwise.
 STAYS_OPEN, KEPT_ALIVE, CLOSES = "", "Connection: keep-alive\r\n", "Connection: close\r\n"
@@ -21,6 +22,14 @@ STAYS_OPEN, KEPT_ALIVE, CLOSES = "", "Connection: keep-alive\r\n", "Connection: 
 _SCHEME_AND_HOST = re.compile(r"https?://[^/?]*", re.IGNORECASE)
 # RFC 3986, 3.2.2. Two Host lines are joined by a comma and a space, and so do not match.
 _HOST = re.compile(r"(\[[\w.:%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
+
+_PLAIN_LINE = re.compile(
+    r"(GET|POST|PUT|DELETE) (/[\w./%-]*)(?:\?([\w.:/%=&+-]*))? HTTP/1\.1", re.ASCII
+).fullmatch
+
+# A client sends the same header lines with most of its requests. These are lines that the parser
+# has accepted, with what it made of them and the length of the body that they announce.
+KnownHeads = dict[bytes, tuple[dict[str, str], int]]
 
 
 class Arrival(msgspec.Struct, gc=False):
@@ -32,18 +41,39 @@ class Arrival(msgspec.Struct, gc=False):
 
 
 class RequestReader:
-    def __init__(self, base_url: str) -> None:
+    def __init__(self, base_url: str, known: KnownHeads) -> None:
         self.arrivals: deque[Arrival] = deque()
         self.is_open = True
         # Of the request that is still arriving.
         self.size, self.wants_continue = 0, False
         self.headers: dict[str, str] = {}
-        self._base_url, self._host = base_url, ""
+        self._base_url, self._known, self._host = base_url, known, ""
         self._parser = httptools.HttpRequestParser(cast(Any, self))
         self._has_begun = self._has_head = False
         self._url, self._body = b"", bytearray()
 
     def feed(self, data: bytes) -> None:
+        """The parser is spared a read that is one whole plain request with known header lines."""
+        if self.size or self.arrivals:
+            return self._read(data)
+        head, end, body = data.partition(b"\r\n\r\n")
+        line, _, lines = head.partition(b"\r\n")
+        plain = end and len(head) <= MAX_KNOWN_HEAD_BYTES and _PLAIN_LINE(line.decode("latin-1"))
+        if plain and (known := self._known.get(lines)) and known[1] == len(body):
+            method, path, query = plain.groups("")
+            request = Request(method, path, query, known[0], body, self._base_url)
+            return self.arrivals.append(Arrival(request, len(data), STAYS_OPEN))
+        self._read(data)
+        if plain and self.arrivals and self.arrivals[0].persistence is STAYS_OPEN:
+            self._learn(lines, self.arrivals[0].request)
+
+    def _learn(self, lines: bytes, request: Request) -> None:
+        if "transfer-encoding" not in request.headers:
+            if len(self._known) >= MAX_KNOWN_HEADS:
+                self._known.clear()
+            self._known[lines] = request.headers, len(request.body)
+
+    def _read(self, data: bytes) -> None:
         self.size += len(data)
         try:
             while data := self._parse(data):
@@ -56,6 +86,8 @@ class RequestReader:
             self.refuse(_head_too_large())
         elif not self._has_begun:
             self.size = 0  # Empty lines between requests begin none (2.2).
+        elif not self.size:
+            self.size = 1 + len(self._body)  # It began in the read that ended the one before.
 
     def refuse(self, refusal: HttpRefusal) -> None:
         """Answer the request that is arriving with this, and read no more."""

@@ -16,7 +16,7 @@ from typing import cast
 from skerry.api.errors import HttpRefusal, fault_response
 from skerry.api.holdings import Holdings
 from skerry.api.messages import Request, Respond, Response
-from skerry.api.request_reader import CLOSES, Arrival, RequestReader
+from skerry.api.request_reader import CLOSES, STAYS_OPEN, Arrival, KnownHeads, RequestReader
 from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.listener import Listener
@@ -138,6 +138,7 @@ class _Connections:
         self.loop = asyncio.get_running_loop()
         self.open: set[_Connection] = set()
         self.holdings, self.project_of = Holdings(), project_of
+        self.known_heads: KnownHeads = {}
         self.is_draining = False
         self.told_at = self.to_shed = 0.0
         self.active = self.counts_made = 0
@@ -173,7 +174,7 @@ class _Connection(asyncio.Protocol):
 
     def __init__(self, handle: Handle, base_url: str, connections: _Connections) -> None:
         self._handle, self._connections = handle, connections
-        self._reader = RequestReader(base_url)
+        self._reader = RequestReader(base_url, connections.known_heads)
         self._waiting_since = connections.loop.time()
         # At most one of these is set: a request is with the gateway, or its reply is leaving.
         self._serving: Arrival | None = None
@@ -308,10 +309,18 @@ class _Connection(asyncio.Protocol):
         elif self._counted_in != connections.counts_made:
             self._counted_in = connections.counts_made
             connections.active += 1
-        self._sending, self._sent = arrival, 0
-        self._reply = _as_bytes(response, arrival)
+        reply = _as_bytes(response, arrival)
+        if len(reply) <= UNCOUNTED_BYTES and self._is_writable:
+            self._transport.write(reply)
+            is_done = self._is_writable and reader.is_open and not self._held
+            if is_done and arrival.persistence is STAYS_OPEN:
+                if reader.arrivals or reader.size or self._is_paused:
+                    self._answer_next()
+                return
+            reply = b""
+        self._sending, self._reply, self._sent = arrival, reply, 0
         # A change has been made by now, but a read may still be refused.
-        is_large_read = len(self._reply) > UNCOUNTED_BYTES and request.method == "GET"
+        is_large_read = len(reply) > UNCOUNTED_BYTES and request.method == "GET"
         if is_large_read and connections.holdings.total and not self._hold():
             self._reply = _as_bytes(_no_room_to_answer(request), arrival)
         self._send_on()
@@ -353,17 +362,18 @@ def _no_room_to_answer(request: Request) -> Response:
 
 
 @lru_cache(maxsize=1)
-def _date_line(second: int) -> str:
-    return f"Date: {formatdate(second, usegmt=True)}\r\n"
+def _date(second: float) -> str:
+    return formatdate(second, usegmt=True)
 
 
 def _as_bytes(response: Response, arrival: Arrival) -> bytes:
-    status, headers = response.status, response.headers
-    head = _STATUS_LINES[status] + _date_line(int(time.time()))
-    for name, value in headers.items():
-        # A value may hold a user's text, which must not start a new line.
-        head += f"{name}: {value if value.isprintable() else ascii(value)}\r\n"
-    if status != 204:
-        head += f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n"
-    body = b"" if arrival.request.method == "HEAD" else response.body
-    return f"{head}{arrival.persistence}\r\n".encode() + body
+    status, headers, body = response.status, response.headers, response.body
+    headers["Date"] = _date(time.time() // 1)
+    if status not in (204, 304):
+        headers["Content-Type"], headers["Content-Length"] = response.content_type, f"{len(body)}"
+    # A value may hold a user's text, which must not start a new line.
+    if not "".join(headers.values()).isprintable():
+        headers = {name: v if v.isprintable() else ascii(v) for name, v in headers.items()}
+    lines = "\r\n".join(map(": ".join, headers.items()))
+    head = f"{_STATUS_LINES[status]}{lines}\r\n{arrival.persistence}\r\n".encode()
+    return head if arrival.request.method == "HEAD" else head + body

@@ -74,6 +74,18 @@ def test_a_token_that_is_revoked_through_one_process_is_refused_by_the_next(flee
         user.through(next_one).get(f"{COMPUTE}/flavors").expect(401)
 
 
+def test_a_status_read_is_refused_if_its_token_was_revoked_while_the_worker_lagged(fleet):
+    node = fleet["site-002/node-1"]
+    worker, server_id = fleet.workers(node)[0], fleet.tenant.boot(site="site-002")
+    user = fleet.anonymous.through(node).login("demo", PASSWORD, "demo")
+    user.through(worker).show(server_id).expect(200)
+    worker.pause()
+    user.delete(TOKENS, {"X-Subject-Token": user.token}).expect(204)
+    read = user.through(worker).begin("GET", f"{COMPUTE}/servers/{server_id}")
+    worker.resume()
+    read.result().expect(401)
+
+
 def test_a_launch_that_one_process_forwarded_is_listed_by_every_other(fleet):
     node = fleet["site-002/node-1"]
     everybody = processes_of(fleet, node)
