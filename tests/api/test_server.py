@@ -1,6 +1,7 @@
 """The HTTP server on a real socket, with clients that behave and clients that do not."""
 
 import asyncio
+import gzip
 import re
 import socket
 import ssl
@@ -331,3 +332,26 @@ def test_a_body_that_looks_like_a_known_request_is_still_a_body():
     post, known = POST.replace(b"2\r\n\r\nhi", b"%d\r\n\r\n" % len(GET)), {}
     *_, last = read_with(known, [GET, GET + post, GET])
     assert (last.method, last.body) == ("POST", GET)
+
+
+@pytest.mark.parametrize(
+    ("accepted", "is_compressed"),
+    [
+        (b"gzip, deflate", True),
+        (b"br;q=1.0, GZIP ; q=0.5", True),
+        (b"*", True),
+        (b"gzip;q=0.000, *", False),
+        (b"identity, br", False),
+        (b"", False),
+    ],
+)
+def test_a_large_answer_is_compressed_only_for_a_client_that_accepts_it(accepted, is_compressed):
+    path = b"/" + b"a" * 10_000
+    answer = exchange(
+        b"GET %b HTTP/1.1\r\nHost: x\r\nAccept-Encoding: %b\r\n\r\n" % (path, accepted)
+    )
+    head, _, body = answer.partition(b"\r\n\r\n")
+    lines = head.split(b"\r\n")
+    assert {b"Vary: Accept-Encoding", b"Content-Length: %d" % len(body)} <= set(lines)
+    assert (b"Content-Encoding: gzip" in lines) == is_compressed
+    assert (gzip.decompress(body) if is_compressed else body) == b"[GET %b  ]" % path

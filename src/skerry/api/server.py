@@ -13,6 +13,7 @@ from functools import lru_cache
 from http import HTTPStatus
 from typing import cast
 
+from skerry.api import compression
 from skerry.api.errors import HttpRefusal, fault_response
 from skerry.api.holdings import Holdings
 from skerry.api.messages import Request, Respond, Response
@@ -309,6 +310,8 @@ class _Connection(asyncio.Protocol):
         elif self._counted_in != connections.counts_made:
             self._counted_in = connections.counts_made
             connections.active += 1
+        if len(response.body) >= compression.SMALLEST_BYTES:
+            compression.compress(request, response)
         reply = _as_bytes(response, arrival)
         if len(reply) <= UNCOUNTED_BYTES and self._is_writable:
             self._transport.write(reply)
