@@ -1,4 +1,4 @@
-from skerry.quota import holder, placement, turn
+from skerry.quota import placement
 from skerry.quota.centre import Centre
 from skerry.quota.habits import Habits
 from tests.quota.probes import FAR, NEAR, fill
@@ -11,9 +11,9 @@ def test_a_fault_in_the_placement_of_rights_stops_no_replica_and_changes_no_answ
     bugs = []
     for process in fleet.world.processes.values():
         process.runtime.report_bug = lambda error, _: bugs.append(error)
-    advice = [(Habits, name) for name in ("note_draw", "patience_s", "choose_holders")]
+    advice = [(Habits, name) for name in ("learn", "demand_at", "patience_s", "choose_holders")]
     advice += [(placement, name) for name in ("deal", "fresh_hints", "transfers", "better_centre")]
-    advice += [(holder, "demand_after_launch"), (turn, "demand_at"), (Centre, "_route")]
+    advice += [(Centre, "_route")]
     for owner, name in advice:
         monkeypatch.setattr(owner, name, lambda *_: 1 / 0)
 

@@ -9,26 +9,17 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from skerry.mapper import replace
-from skerry.models.quota import NOTHING, Rights
+from skerry.models.quota import NOTHING, UNLIMITED, Rights
 from skerry.models.size import Size
 from skerry.quota.notes import Ask
+from skerry.quota.picture import ONE_OF_EACH
 from skerry.quota.policy import Policy
 from skerry.quota.step import Site
 
-MAX_DRAWS_A_REPORT = 16
+MAX_DRAWS_A_REPORT, MAX_CHANGES_KEPT = 16, 96
+_ANY_USE = Size(UNLIMITED, UNLIMITED, UNLIMITED)
 # By then, a holder that was drained has been topped up.
 REFILL_S = 0.5
-
-
-def demand_at(rights: Rights, now_ms: int, policy: Policy) -> float:
-    age_s = max(0, now_ms - rights.launched_at_ms) / 1000
-    return rights.demand * math.exp2(-age_s / policy.demand_half_life_s)
-
-
-def demand_after_launch(rights: Rights, now_ms: int, policy: Policy) -> float:
-    """The launches of one burst count for little more than one."""
-    gap_s = max(0, now_ms - rights.launched_at_ms) / 1000
-    return demand_at(rights, now_ms, policy) + min(1.0, policy.weight_in_burst + gap_s)
 
 
 def generous(amount: Size, spare: Size, policy: Policy) -> Size:
@@ -40,9 +31,15 @@ def generous(amount: Size, spare: Size, policy: Policy) -> Size:
 class Habits:
     """Of one project at one site. It is lost with the site's leader."""
 
+    changes: deque[tuple[int, int, Size]] = field(default_factory=deque)
+    """The latest launches and deletes that it has yet to learn from: when, 1 or -1, and how big."""
+    changes_dropped: int = 0
+    demand: float = 0.0
+    """A fading count of launches, as of `launched_at_ms`."""
+    launched_at_ms: int = 0
     draw: tuple[float, float, float] = (0.0, 0.0, 0.0)
     """Launches less deletes, fading: what had to be in hand for the last launch not to wait."""
-    drawn_at: float = 0.0
+    drawn_at_ms: int = 0
     draws: deque[Size] = field(default_factory=lambda: deque(maxlen=MAX_DRAWS_A_REPORT))
     hints: list[tuple[str, Size]] | None = None
     asked: dict[str, Size] = field(default_factory=dict)
@@ -53,16 +50,38 @@ class Habits:
     orders: list[int] = field(default_factory=list)
     has_missed: bool = False
     report_at: float = math.inf
+    least_used: Size = _ANY_USE
+    most_used: Size = NOTHING
+    """While its use stays between these, no report falls due any sooner."""
 
-    def note_draw(self, size: Size, sign: int, now: float, policy: Policy) -> None:
-        fade = math.exp((self.drawn_at - now) / policy.draw_memory_s) if any(self.draw) else 0.0
-        instances, cores, ram_mb = self.draw
-        instances = max(0.0, instances * fade + sign * size.instances)
-        cores = max(0.0, cores * fade + sign * size.cores)
-        ram_mb = max(0.0, ram_mb * fade + sign * size.ram_mb)
-        self.draw, self.drawn_at = (instances, cores, ram_mb), now
-        if sign > 0:
-            self.draws.append(Size(round(instances), round(cores), round(ram_mb)))
+    def note_change(self, now_ms: int, sign: int, size: Size) -> None:
+        """This is all that a launch or a delete does for advice."""
+        if len(self.changes) == MAX_CHANGES_KEPT:
+            self.changes.popleft()
+            self.changes_dropped += 1
+        self.changes.append((now_ms, sign, size))
+
+    def learn(self, policy: Policy) -> None:
+        """The launches of one burst add little more to its demand than one does."""
+        (instances, cores, ram_mb), changes = self.draw, self.changes
+        stands_for = 1 + self.changes_dropped / MAX_CHANGES_KEPT
+        while changes:
+            at_ms, sign, size = changes.popleft()
+            fade = math.exp(min(0, self.drawn_at_ms - at_ms) / 1000 / policy.draw_memory_s)
+            instances = max(0.0, instances * fade + sign * size.instances)
+            cores = max(0.0, cores * fade + sign * size.cores)
+            ram_mb = max(0.0, ram_mb * fade + sign * size.ram_mb)
+            self.drawn_at_ms = at_ms
+            if sign > 0:
+                self.draws.append(Size(round(instances), round(cores), round(ram_mb)))
+                weight = policy.weight_in_burst + max(0, at_ms - self.launched_at_ms) / 1000
+                self.demand = self.demand_at(at_ms, policy) + stands_for * min(1.0, weight)
+                self.launched_at_ms = at_ms
+        self.draw, self.changes_dropped = (instances, cores, ram_mb), 0
+
+    def demand_at(self, now_ms: int, policy: Policy) -> float:
+        age_s = max(0, now_ms - self.launched_at_ms) / 1000
+        return self.demand * math.exp2(-age_s / policy.demand_half_life_s)
 
     def note_order(self, order: int, change: Size) -> None:
         if order:
@@ -71,14 +90,18 @@ class Habits:
 
     def patience_s(self, rights: Rights, policy: Policy) -> float:
         """How long the centre may go on believing what it does."""
-        believed, spare = self.believed, rights.idle - rights.idle_reserve
-        if not spare.covers(believed.part(policy.band)):
-            is_alarming = not spare.covers(believed.part(policy.alarm))
-            return policy.alarm_patience_s if is_alarming else policy.low_patience_s
+        believed, used, spare = self.believed, rights.used, rights.idle - rights.idle_reserve
+        low, alarming = believed.part(policy.band), believed.part(policy.alarm)
+        self.least_used = (used + spare - believed.part(1 / policy.band)).at_least(
+            ONE_OF_EACH if used else NOTHING
+        )
+        self.most_used = used + spare - (low if spare.covers(low) else alarming)
+        if not spare.covers(low):
+            return policy.low_patience_s if spare.covers(alarming) else policy.alarm_patience_s
         if self.has_missed or not believed.covers(spare.part(policy.band)):
             return policy.high_patience_s
         # A site with no server must not be left with most of the spare.
-        return policy.low_patience_s if self.is_believed_used and not rights.used else math.inf
+        return policy.low_patience_s if self.is_believed_used and not used else math.inf
 
     def choose_holders(self, ask: Ask, site: Site, now: float) -> Iterator[tuple[str, Ask, Size]]:
         """The nearest that should have spare rights, the ask for each, and its likely surplus."""

@@ -16,10 +16,9 @@ from skerry.mapper import Parked, Postponed, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
-from skerry.quota.habits import demand_after_launch
 from skerry.quota.notes import Envelope
 from skerry.quota.rights import Purse, last_restore
-from skerry.quota.step import Site, Step, only_advice
+from skerry.quota.step import Site, Step
 from skerry.quota.turn import Memory, Turn
 from skerry.quota.waiting import Line, Waiter
 from skerry.runtime.errors import Conflict, Overloaded
@@ -58,14 +57,14 @@ class Holder:
 
     def spend(self, tx: Transaction, project_id: str, unit: Size, least: int, most: int) -> int:
         """Charge a launch inside its transaction, and return how many units it gets."""
-        purse, waiter, policy = Purse(tx, project_id), self._running, self._site.policy
+        purse, waiter = Purse(tx, project_id), self._running
         rights, memory = purse.rights, self._memory_of(project_id)
-        idle, demand = rights.idle, rights.demand
+        idle = rights.idle
         count = max(least, min(most, waiter.most)) if waiter else most
         size = unit if count == 1 else unit * count
         if waiter is None:
             self._runtime.counts["quota_spends"] += 1
-            self._note_draw(memory, size, 1)
+            memory.habits.note_change(tx.now_ms, 1, size)
         if not idle.covers(size):
             if waiter is None and tx.row(Project, project_id) is None:
                 raise Postponed(partial(self._await_record, project_id))
@@ -74,26 +73,23 @@ class Holder:
             if (count := unit.times_in(idle, count)) < least:
                 raise waiter.refusal
             size = unit * count
-        with only_advice(self._runtime):
-            demand = demand_after_launch(rights, tx.now_ms, policy)
-        purse.rights = replace(
-            rights, used=rights.used + size, demand=demand, launched_at_ms=tx.now_ms
-        )
-        self._finish(purse, memory)
+        used = rights.used + size
+        purse.rights = replace(rights, used=used)
+        self._finish(purse, memory, is_news=not memory.habits.most_used.covers(used))
         return count
 
     def release(self, tx: Transaction, project_id: str, size: Size) -> None:
         purse, memory = Purse(tx, project_id), self._memory_of(project_id)
         purse.release(size)
-        self._note_draw(memory, size, -1)
-        self._finish(purse, memory)
+        memory.habits.note_change(tx.now_ms, -1, size)
+        self._finish(purse, memory, is_news=not purse.rights.used.covers(memory.habits.least_used))
         if not purse.rights.used and tx.row(Project, project_id) is None:
             self._wake_by(project_id, _NOW)
 
     def charge(self, tx: Transaction, project_id: str, size: Size) -> None:
         purse = Purse(tx, project_id)
         purse.inherit(size)
-        self._finish(purse, self._memory_of(project_id))
+        self._finish(purse, self._memory_of(project_id), is_news=True)
 
     def receive(self, step: Step, sender: str, envelope: Envelope) -> None:
         project_id, site = envelope.project_id, self._site
@@ -136,12 +132,7 @@ class Holder:
     def _memory_of(self, project_id: str) -> Memory:
         return self._memories.get(project_id) or self._memories.setdefault(project_id, Memory())
 
-    def _note_draw(self, memory: Memory, size: Size, sign: int) -> None:
-        with only_advice(self._runtime):
-            now = self._runtime.clock.monotonic()
-            memory.habits.note_draw(size, sign, now, self._site.policy)
-
-    def _finish(self, purse: Purse, memory: Memory) -> None:
+    def _finish(self, purse: Purse, memory: Memory, is_news: bool) -> None:
         """After a launch or a delete, see to it that whoever should hear of it does."""
         purse.save()
         rights = purse.rights
@@ -151,9 +142,10 @@ class Holder:
             return
         if memory.line or purse.owes_statement:
             return self._wake_by(rights.project_id, _NOW)
-        now = self._runtime.clock.monotonic()
-        if (report_at := memory.watch(self._site, rights, now)) < math.inf:
-            self._wake_by(rights.project_id, report_at)
+        if is_news:
+            report_at = memory.watch(self._site, rights, self._runtime.clock.monotonic())
+            if report_at < math.inf:
+                self._wake_by(rights.project_id, report_at)
 
     def _postponed(self, project_id: str, unit: Size, least: int, most: int) -> Exception:
         line = self._memory_of(project_id).line

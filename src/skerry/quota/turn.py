@@ -9,7 +9,7 @@ from skerry.models.quota import NOTHING, Era, Keeps, Rights
 from skerry.models.size import Size
 from skerry.quota.asking import Asking, Stage
 from skerry.quota.centre import Centre
-from skerry.quota.habits import Habits, demand_at, generous
+from skerry.quota.habits import Habits, generous
 from skerry.quota.notes import (
     BINDING,
     Appoint,
@@ -116,12 +116,12 @@ class Turn:
 
     def _deliberate(self) -> bool:
         """Act until this site and its centre have no more to say. True if launches can run."""
-        memory, has_woken_centre = self._memory, False
+        has_woken_centre = False
         while True:
             while self._own_mail:
                 self._hear(self._site.name, self._purse.rights.era, self._own_mail.popleft())
             is_resuming = self._tend_line()
-            if self._owes_report or self._step.now >= memory.habits.report_at:
+            if self._owes_report or self._is_report_due():
                 self._report()
             if not (self._own_mail or has_woken_centre) and (centre := self._centre()):
                 has_woken_centre = True
@@ -132,6 +132,12 @@ class Turn:
                 )
             if not self._own_mail:
                 return is_resuming
+
+    def _is_report_due(self) -> bool:
+        """Its spare rights may have come back to what the centre believes."""
+        memory, now = self._memory, self._step.now
+        is_time = now >= memory.habits.report_at
+        return is_time and now >= memory.watch(self._site, self._purse.rights, now)
 
     def _hear(self, sender: str, era: Era, note: Note) -> None:
         purse, line = self._purse, self._memory.line
@@ -198,7 +204,8 @@ class Turn:
     def _take_report(self) -> Report:
         rights, habits, demand = self._purse.rights, self._memory.habits, 0.0
         with only_advice(self._site.runtime):
-            demand = demand_at(rights, self._step.tx.now_ms, self._site.policy)
+            habits.learn(self._site.policy)
+            demand = habits.demand_at(self._step.tx.now_ms, self._site.policy)
         name, spare, draws = self._site.name, self._spare(), list(habits.draws)
         report = Report(name, rights.incarnation, spare, rights.used, demand, draws, habits.orders)
         if self._centre_name != self._ledger:
@@ -344,6 +351,7 @@ class Turn:
             is_hedged = centre != self._ledger
             self._send(hub, replace(ask, is_blind=True, is_hedged=is_hedged), is_urgent=True)
             return ask if is_hedged else replace(ask, need=NOTHING)
+        habits.learn(site.policy)
         # A burst is likely to go on for as long as it has.
         surplus = Size(*map(round, habits.draw)).at_least(need).part(site.policy.surplus)
         wanted = replace(ask, amount=need + surplus)
