@@ -5,7 +5,7 @@ from collections import Counter
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.workers import MOST_WORKERS
-from skerry.node.workers.pool import QUIET_FOR_S, REQUESTS_A_LOOK
+from skerry.node.workers.pool import QUIET_FOR_S, REQUESTS_A_LOOK, SPARE_FOR_S
 
 NODE = "site-001/node-1"
 
@@ -39,6 +39,14 @@ def test_a_node_starts_workers_when_busy_adds_more_and_stops_them_when_quiet(fle
     run_at(fleet, 0.02, 6)
     assert not fleet[NODE].children and crew.door.to_shed == 0
     assert "api_workers_lost" not in fleet[NODE].runtime.counts
+
+
+def test_workers_that_fewer_could_replace_are_soon_stopped(make_fleet):
+    fleet = make_fleet(workers=MOST_WORKERS)
+    run_at(fleet, 0.55, 3 * SPARE_FOR_S)
+    assert len(fleet.crews[NODE].serving) == MOST_WORKERS
+    run_at(fleet, 0.4, SPARE_FOR_S + 2)
+    assert len(fleet.crews[NODE].serving) == 3
 
 
 def test_a_node_that_is_busy_with_what_no_worker_could_do_starts_none(fleet):

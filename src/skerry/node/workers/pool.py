@@ -15,6 +15,7 @@ from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
 from skerry.node.workers.seat import Child, Seat
 from skerry.node.workers.worker import WORKERS_PATHS, Door
+from skerry.runtime.charges import ROOM_SHARED
 from skerry.runtime.workers import Workers
 from skerry.store.lending import Lender
 from skerry.store.replica import Replica
@@ -22,11 +23,14 @@ from skerry.store.replica import Replica
 REVIEW_EVERY_S = 0.5
 # A node without workers looks at its use of the processor after this many requests.
 REQUESTS_A_LOOK = 100
-# Shares of one core. Past the first, a process's queue begins to show in its answers.
+# Shares of one core. Past the first, a node's queue begins to show in its answers.
 BUSY_SHARE = 0.6
-EASY_SHARE = 0.35
+# Each worker repeats every change and makes its node's batches smaller, so few and full is cheaper.
+# One that paces a large project stays at ROOM_SHARED, and that must still call for another.
+FULL_SHARE = ROOM_SHARED - 0.02
+EASY_SHARE = 0.6
 QUIET_SHARE = 0.15
-QUIET_FOR_S = 30.0
+SPARE_FOR_S, QUIET_FOR_S = 5.0, 30.0
 # A worker that is this much busier than the mean gives up some of its connections.
 UNEVEN_SHARE = 0.1
 # Counted in reviews, so that a node which was frozen itself does not blame its workers.
@@ -139,11 +143,11 @@ class Pool:
     def _resize(self, serving: list[Seat]) -> None:
         used = sum(seat.cpu_share for seat in serving)
         enough = math.ceil(used / EASY_SHARE) if used > QUIET_SHARE else 0
-        if len(serving) == self.wanted and used > BUSY_SHARE * self.wanted:
+        if len(serving) == self.wanted and used > FULL_SHARE * self.wanted:
             self.want(min(enough, 2 * self.wanted))
         elif enough >= self.wanted:
             self._needed_at = self._now()
-        elif self._now() - self._needed_at > QUIET_FOR_S:
+        elif self._now() - self._needed_at > (SPARE_FOR_S if enough else QUIET_FOR_S):
             self.want(enough)
 
     def _spread(self, serving: list[Seat]) -> None:
