@@ -1,5 +1,8 @@
 # Eras: keeping a limit exact while sites pay each other
 
+[A later entry](quota-across-restores.md) adds deletions that a restore undoes, and reserves, with their searches and rules. The
+second assumption below was false.
+
 **Problem.** A short site now asks the nearest holders, and they pay it directly. So the ledger no
 longer knows who holds what. It still has to lower a limit, find rights that were lost on the way,
 and survive the restore or retirement of any party, while the state for each pair stays bounded.

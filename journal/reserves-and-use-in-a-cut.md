@@ -1,5 +1,7 @@
 # Reserves, and quota as seen during a cut
 
+A site no longer asks for its reserve: [the ledger fills it](quota-across-restores.md).
+
 ## The problem
 
 In 0.3.0 a project that used 8 of its 500 cores could launch one small server at a cut site, and a new project none. Nobody could ask

@@ -1,15 +1,20 @@
 """Bugs in quota that show only when projects, limits and reserves change around a restore."""
 
+from msgspec.structs import replace
+
 from simulation.planted import Bugs
+from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, Account, Ledger
 
 BUGS = Bugs("quota")
 plant = BUGS.plant
 
 
-@plant("quota.ledger.last_restore", "no quota is exceeded")
-def take_a_project_without_a_ledger_for_new(last_restore, reader, project_id):
-    return last_restore(reader, project_id) if reader.row(Ledger, project_id) else 0
+@plant("directory.log.append", "no quota is exceeded")
+def take_a_project_without_a_ledger_for_new(append, tx, origin, kind, key, record):
+    if isinstance(record, Project) and tx.row(Ledger, record.id) is None:
+        record = replace(record, restored_at=0)
+    return append(tx, origin, kind, key, record)
 
 
 @plant("quota.ledger.Books.__init__", "no quota is exceeded")

@@ -37,8 +37,12 @@ class Projects:
     def may_go_back(self) -> None:
         """Around a region's backup or its restore, which may undo what is done here."""
         self.admins.doubtful_projects.update(self.clients)
-        if self._load.is_running and self._chance.random() < 0.3:
-            self._chance.choice((self._create, self._delete))()
+        if self._load.is_running:
+            self._chance.choice((self._create, self._delete, *[self._limit_the_newest] * 2))()
+
+    def _limit_the_newest(self) -> None:
+        """Until then, a restore may have left it any limit, even the default."""
+        self.admins.send_limits(self._busy[-1])
 
     def _create(self) -> None:
         """A project whose making fails at any step is left as it is."""

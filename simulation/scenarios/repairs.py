@@ -82,7 +82,7 @@ class Repairs:
                 ("restore_site", self._restore, self._fleet.sites),
                 ("restore_region", self._restore, self._fleet.regions),
             )
-            self._begin(storm, *self._chance.choice(repairs))
+            self._begin(storm, *self._chance.choices(repairs, (1, 1, 2))[0])
 
     def _begin(
         self, storm: Storm, kind: str, repair: Callable[[Storm, str], Steps], groups: list[str]
