@@ -77,6 +77,8 @@ class Projects:
     def _delete(self) -> None:
         """Its tenant goes on launching, in case the project comes back."""
         admin, project_id = self._load.somewhere(self._admin), self._chance.choice(self._busy)
+        self._empty_a_site()
+        self._empty_a_site()
 
         def count(_: float, reply: Reply) -> None:
             self._load.tally["projects deleted"] += reply.status == 204

@@ -38,6 +38,9 @@ SEARCHES = {
         restores=(LEDGER, "a"), is_revived=True, launches=0, delays=0
     ),
     "a reserve's site is restored": Bounds(limit=2, reserves="a", restores=("a",), delays=0),
+    "an emptied reserve is restored": Bounds(
+        limit=2, reserves="a", limits=(0, 1), restores=("a",), pays=0, launches=0, delays=0
+    ),
     "a reserve's ledger is restored": Bounds(
         limit=2, reserves="a", restores=(LEDGER,), is_revived=True, launches=0, delays=0
     ),

@@ -152,3 +152,8 @@ class Account(Record, kw_only=True, frozen=True):
     @property
     def balance(self) -> Size:
         return self.minted - self.burnt + self.traded
+
+    @property
+    def held_lately(self) -> Size | None:
+        lately = self.traded_lately
+        return None if lately is None else self.minted - self.burnt + lately

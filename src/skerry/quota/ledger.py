@@ -162,10 +162,9 @@ class Books:
 
     def _owed_to(self, site: str) -> Size:
         """What its reserve will lack once it has heard of all that was minted for it."""
-        account = self._account(site)
-        if account.traded_lately is None or not self._atlas.is_site(site):
+        held = self._account(site).held_lately
+        if held is None or not self._atlas.is_site(site):
             return NOTHING
-        held = account.minted - account.burnt + account.traded_lately
         return self.ledger.reserves[site].beyond(held.at_least(NOTHING))
 
     def hear(self, sender: str, envelope: Envelope, note: Note) -> None:
@@ -292,8 +291,8 @@ class Books:
         account = self._account(site)
         if incarnation > account.incarnation:
             # What it held stays in `out`. It may have paid in this era, which so cannot count it.
-            account = Account(project_id=account.project_id, site=site, incarnation=incarnation)
-            self._tx.put(account)
+            blank = Account(project_id=account.project_id, site=site, incarnation=incarnation)
+            account = self._tx.put(replace(blank, traded_lately=account.held_lately))
             self._begin_era(asks_everybody=True)
         return account if incarnation == account.incarnation else None
 
@@ -305,7 +304,8 @@ class Books:
             return self._notify(site)
         minted, burnt = before.minted, before.burnt.at_least(statement.burnt)
         account = replace(before, minted=minted.at_least(statement.minted), burnt=burnt)
-        ledger = replace(self.ledger, out=self.ledger.out + account.balance - before.balance)
+        out = self.ledger.out + account.balance - before.balance
+        ledger = replace(self.ledger, out=out.at_least(NOTHING))
         self.ledger, is_present = ledger, era == ledger.era
         was_counted = account.counted_era == ledger.era.number or not ledger.is_counting
         is_counted = is_present and not was_counted and statement.count is not None
