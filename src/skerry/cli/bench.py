@@ -17,6 +17,20 @@ from skerry.lab.bench.run import Plan, run_bench
 from skerry.lab.bench.workload import FULLNESS, STATED, Keys
 from skerry.node.process import allow_many_files
 
+keys_option = click.option(
+    "--keys",
+    type=click.Choice(get_args(Keys)),
+    default="half",
+    show_default=True,
+    help="Which tenants send an idempotency key with every launch.",
+)
+whole_option = click.option(
+    "--whole", is_flag=True, help="Add no site that is cut, and none that is not built."
+)
+cut_option = click.option(
+    "--cut", metavar="SITE", help="Add no cut site, as you have cut this one yourself."
+)
+
 
 @click.command()
 @dir_option
@@ -34,15 +48,9 @@ from skerry.node.process import allow_many_files
 @click.option("--fullness", type=Between(0.05, 0.95), default=FULLNESS, help="Of the cores.")
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
-@click.option(
-    "--keys",
-    type=click.Choice(get_args(Keys)),
-    default="half",
-    show_default=True,
-    help="Which tenants send an idempotency key with every launch.",
-)
-@click.option("--whole", is_flag=True, help="Add no site that is cut, and none that is not built.")
-@click.option("--cut", metavar="SITE", help="Add no cut site, as you have cut this one yourself.")
+@keys_option
+@whole_option
+@cut_option
 @click.option("--follow", type=Between(0, 1), default=1, help="Share of VMs polled to the end.")
 @click.option("--spare-leaders", is_flag=True, help="Call only nodes that do not lead their site.")
 @click.option("--processes", type=IntRange(1, 256), help="Processes that send the load.")
@@ -80,8 +88,6 @@ def bench(
     plan = Plan(random.randrange(1_000_000) if seed is None else seed, **options)
     if len(set(plan.kinds)) < len(plan.kinds) or (STATED in plan.kinds and len(plan.kinds) > 1):
         raise click.UsageError("Give each --kind once. The stated load runs alone.")
-    if plan.whole and plan.cut:
-        raise click.UsageError("A --whole fleet has no site that is --cut.")
     if combine != bool(files):
         raise click.UsageError("--combine and files go together.")
     if plan.part >= plan.parts or (plan.parts > 1 and None in (seed, plan.start_at)):

@@ -9,6 +9,7 @@ from typing import Any, TextIO
 
 import click
 
+from skerry.cli.bench import cut_option, keys_option, whole_option
 from skerry.cli.lab import dir_option
 from skerry.cli.numbers import Between
 from skerry.lab.bench import family
@@ -40,6 +41,9 @@ _directory = click.Path(file_okay=False, path_type=Path)
     default=SITES_A_LOCAL_DECK,
     help="So many sites share one stream of faults of their nodes.",
 )
+@keys_option
+@whole_option
+@cut_option
 @click.option("--processes", type=click.IntRange(1, 256), help="Processes that send the load.")
 @click.option(
     "--fault",

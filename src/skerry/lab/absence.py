@@ -9,7 +9,7 @@ import contextlib
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psutil
@@ -24,22 +24,28 @@ UNBUILT = "site-unbuilt"
 
 
 @contextlib.contextmanager
-def sites_missing(directory: Path, cut_by_hand: str | None = None) -> Iterator[None]:
-    """A lab over several machines cannot grow or be cut from here, so it needs `cut_by_hand`."""
+def sites_missing(
+    directory: Path, whole: bool, cut_by_hand: str | None, say: Callable[[str], None]
+) -> Iterator[str]:
+    """Yields the name of the site that is cut, or "" if none is."""
+    if whole and cut_by_hand is not None:
+        raise Invalid("A --whole fleet has no site that is --cut.")
+    if whole:
+        yield ""
+        return
     lab = Lab(directory)
     sites = [site["name"] for site in lab.cluster["sites"]]
     plan = Plan.load(lab.folder)
-    if cut_by_hand is None and plan.settings.machines:
-        raise Invalid(
-            "This lab spans machines. Cut one site on each of them and name it with --cut, "
-            "or give --whole."
-        )
     if cut_by_hand is not None and (cut_by_hand not in sites or len(sites) == 1):
         raise Invalid(f"--cut takes one of several sites, which are {sites[0]} to {sites[-1]}.")
     _import_unbuilt_site(lab, plan)
     if cut_by_hand is not None:
         lab.folder.spare_site.write_text(cut_by_hand)
-        yield
+        yield cut_by_hand
+        return
+    if plan.settings.machines:
+        say("No site is cut. In a lab over several machines, cut one yourself and give --cut.")
+        yield ""
         return
     if not lab.folder.spare_site.exists():
         _command(lab, "lab", "grow", "--sites=1", f"--dir={lab.folder.path}")
@@ -47,7 +53,7 @@ def sites_missing(directory: Path, cut_by_hand: str | None = None) -> Iterator[N
     spare = lab.folder.spare_site.read_text()
     lab.cut(spare)
     try:
-        yield
+        yield spare
     finally:
         if lab.is_running:
             lab.heal(spare)

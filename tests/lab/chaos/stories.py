@@ -70,6 +70,9 @@ class Story:
         """At site 1, half a second old."""
         self._read(at, list(rows), {"site": 1, "home": -1, "age_ms": 500} | fields)
 
+    def poll(self, at: float, since: float, *rows: Row, **fields: Any) -> None:
+        self.listing(at, *rows, poller="poller", since=since, **fields)
+
     def out(self, name: str, how: Any, began: float, ended: float) -> None:
         self.run.outages.append(Outage(name, how, began, ended))
 

@@ -49,6 +49,83 @@ def test_only_the_loss_of_every_index_excuses_refusing_an_empty_listing(story):
     assert story.broken == {"service"}
 
 
+@pytest.mark.parametrize("asked", [{"label": "b"}, {"poller": "poller"}, {}])
+def test_a_cut_excuses_a_refused_search_or_poll_only_at_the_cut_site(story, asked):
+    story.out("site-2", "cut", 2, 50)
+    story.listing(3, site=2, status=503, **asked)
+    assert not story.broken
+    story.listing(4, site=1, status=503, **asked)
+    assert story.broken == {"service"}
+
+
+def test_an_index_at_a_cut_site_is_lost_to_the_others(story):
+    story.run.index_nodes, story.run.site_of = ["region/node-2"], {"region/node-2": "site-2"}
+    story.out("site-2", "cut", 2, 50)
+    story.listing(3, site=1, status=503)
+    assert not story.broken
+
+
+@pytest.mark.parametrize("status", [429, 503, 504])
+def test_a_cut_excuses_a_forwarded_call_only_at_one_of_its_ends(story, status):
+    story.launch(1, "a")
+    story.out("site-2", "cut", 2, 50)
+    story.miss(3, "a", status, site=2)
+    assert not story.broken
+    story.miss(4, "a", status, site=1)
+    assert story.broken == {"service"}
+
+
+@pytest.mark.parametrize(
+    "excuse",
+    [
+        lambda story: story.out("site-0/node-1", "pause", 2, 4),
+        lambda story: story.run.crowds.update({"site-0/node-2": [(2, 4)]}),
+        lambda story: story.run.idle_percents.append(3),
+        lambda story: setattr(story.run, "paced", (5, 50)),
+    ],
+    ids=["a failed node", "a crowd", "no idle core", "the fill"],
+)
+def test_a_429_needs_an_excuse_at_its_own_site_and_time(story, excuse):
+    story.launch(1, "a")
+    story.out("site-1/node-1", "pause", 2, 4)
+    story.run.crowds["site-1/node-1"] = [(2, 4)]
+    story.miss(3, "a", 429)
+    assert story.broken == {"service"}
+    excuse(story)
+    assert not story.broken
+    story.miss(30, "a", 429)
+    assert story.broken == {"service"}
+
+
+@pytest.mark.parametrize(
+    "needless",
+    [
+        lambda story: story.launch(3, "b", 503),
+        lambda story: story.launch(3, "b", 504, home=-1),
+        lambda story: story.launch(3, "b", 503, home=-1, message="but site-unbuilt might"),
+        lambda story: story.limit(3, 503, cores=8),
+        lambda story: story.listing(3, status=503, label="b"),
+        lambda story: story.listing(3, status=503, home=0, wants_complete=True),
+        lambda story: story.poll(3, 1, status=503),
+    ],
+)
+def test_a_site_that_stays_cut_excuses_only_what_needs_it(story, needless):
+    story.run.cut_throughout = "spare"
+    story.listing(1, status=503, wants_complete=True)
+    story.launch(2, "a", 503, home=-1, message="No site that answered has room, but spare might.")
+    assert not story.broken
+    needless(story)
+    assert story.broken == {"service"}
+
+
+def test_every_listing_names_the_site_that_stays_cut(story):
+    story.run.cut_throughout = "spare"
+    story.listing(1, others_named=["spare"])
+    assert not story.broken
+    story.listing(2)
+    assert story.broken == {"listings"}
+
+
 def test_a_site_that_restarts_has_a_few_seconds_to_serve_again(story):
     story.launch(1, "a")
     story.out("site-0/node-1", "kill", 2, 10)

@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from datetime import UTC, datetime
 from random import Random
 
 import msgspec
@@ -11,7 +10,7 @@ from skerry.lab.bench.accounts import IMAGE_ID, flavor_id
 from skerry.lab.bench.books import NEVER, Books, Shown, Vm
 from skerry.lab.bench.client import BROKEN, NOT_SENT, Answer
 from skerry.lab.bench.figures import Figures
-from skerry.lab.bench.fleet import SERVERS, Fleet, path_of
+from skerry.lab.bench.fleet import SERVERS, Fleet, path_of, poll_path
 from skerry.lab.bench.traces import LONE, Amount, Burst
 from skerry.lab.bench.workload import BURST_SIZE, Workload, draw_cores
 
@@ -53,13 +52,13 @@ class _One(msgspec.Struct, gc=False):
     server: Shown
 
 
-class _Link(msgspec.Struct, gc=False):
+class Link(msgspec.Struct, gc=False):
     href: str
 
 
 class _Many(msgspec.Struct, gc=False):
     servers: list[Shown]
-    servers_links: list[_Link] = []
+    servers_links: list[Link] = []
 
 
 _decode_one = msgspec.json.Decoder(_One).decode
@@ -178,8 +177,7 @@ class Calls:
     async def poll(self, books: Books, entry: int, due: float) -> None:
         """For all that has changed since the tenant's last poll, through every `next` link."""
         began_at, since = now(), books.polled_at - POLL_OVERLAP_S
-        stamp = datetime.fromtimestamp(time.time() - began_at + since, UTC)
-        path = f"{SERVERS}/detail?limit={PAGE}&changes-since={stamp:%Y-%m-%dT%H:%M:%S}Z"
+        path = poll_path(time.time() - began_at + since, PAGE)
         rows: list[Shown] = []
         true_at, is_whole = NEVER, True
         while path:

@@ -5,6 +5,7 @@ import math
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Container, Iterable
+from datetime import UTC, datetime
 from pathlib import Path
 from random import Random
 from typing import Any, TypeVar
@@ -36,9 +37,9 @@ class Fleet:
         except (OSError, msgspec.DecodeError) as error:
             raise Invalid(f"No lab in {directory} ({error}). Run `skerry lab up` first.") from None
         spare_file = Folder(directory).spare_site
-        self._spare = spare_file.read_text() if spare_file.exists() else None
+        spare = spare_file.read_text() if spare_file.exists() else None
         self.sites: list[dict[str, Any]] = [
-            site for site in self.cluster["sites"] if site["name"] != self._spare
+            site for site in self.cluster["sites"] if site["name"] != spare
         ]
         tls = None
         if cacert := self.cluster.get("cacert"):
@@ -102,21 +103,21 @@ class Fleet:
                 return found
             path = path_of(page["servers_links"][0]["href"])
 
-    async def count_missing(self, token: str, is_spare_cut: bool) -> int:
+    async def count_missing(self, token: str, cut: str) -> int:
         """How many sites listings name while all that the load uses are well.
 
-        It waits until they name the cut one. Some releases also name a site that is not built.
+        It waits until they name the `cut` one. Some releases also name a site that is not built.
         """
         path = f"{SERVERS}?limit=1&freshness=true"
-        page = await self._fresh_page(0, path, token, self._spare if is_spare_cut else None)
+        page = await self._fresh_page(0, path, token, cut)
         return len(page["freshness"]["unavailable_sites"])
 
-    async def _fresh_page(self, site: int, path: str, token: str, naming: str | None = None) -> Any:
+    async def _fresh_page(self, site: int, path: str, token: str, naming: str = "") -> Any:
         deadline = time.monotonic() + PATIENCE_S
         while True:
             page = (await self.insist(site, "GET", path, token, None, [200])).json()
             named = page["freshness"]["unavailable_sites"]
-            if naming in (None, *named) and not any(s["name"] in named for s in self.sites):
+            if naming in ("", *named) and not any(s["name"] in named for s in self.sites):
                 return page
             if time.monotonic() > deadline:
                 wanted = f", and not {naming}, which should be cut" if naming else ""
@@ -133,6 +134,11 @@ class Fleet:
         path = "/identity/v3/auth/tokens?nocatalog"
         answer = await self.insist(site, "POST", path, "", {"auth": auth}, [201])
         return answer.headers[b"x-subject-token"].decode()
+
+
+def poll_path(since_wall_s: float, limit: int) -> str:
+    stamp = datetime.fromtimestamp(since_wall_s, UTC)
+    return f"{SERVERS}/detail?limit={limit}&changes-since={stamp:%Y-%m-%dT%H:%M:%S}Z"
 
 
 def path_of(url: str) -> str:

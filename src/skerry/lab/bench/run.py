@@ -4,7 +4,6 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable
-from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -68,15 +67,15 @@ class Plan:
 
 def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
     Fleet(directory).site_cores()  # A lab that cannot take the load is refused before it changes.
-    with nullcontext() if plan.whole else sites_missing(directory, plan.cut):
-        return _run(directory, plan, say)
+    with sites_missing(directory, plan.whole, plan.cut, say) as cut:
+        return _run(directory, plan, cut, say)
 
 
-def _run(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
+def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> Result:
     fleet = Fleet(directory)
     workloads = _workloads(fleet, plan)
     access = uvloop.run(prepare(fleet, [size for w in workloads for size in w.flavors()]))
-    missing = uvloop.run(Fleet(directory).count_missing(access.admin_token, not plan.whole))
+    missing = uvloop.run(Fleet(directory).count_missing(access.admin_token, cut))
     ours = [(workload, own) for workload in workloads for own in _our_shares(workload, plan)]
     tenants = [tenant for _, own in ours for tenant in own]
     base_vms = sum(len(tenant.base) for tenant in tenants)

@@ -28,6 +28,8 @@ LAB: dict[str, Any] = {
     "boot_ms": 50,
 }
 FIVE_REPLICAS_EVERY = 4
+# Only a whole fleet can give a complete listing, or say that no site has room.
+WHOLE_EVERY = 5
 FAMILY = (*KINDS, FULL)
 # The family's VMs need that much room. The stated load keeps its number of VMs.
 FAMILY_HOST_SCALE = 10
@@ -41,7 +43,7 @@ def kind_of(seed: int) -> str | None:
 def run_in_new_lab(directory: Path, seed: int, replicas: int, seconds: float) -> Verdict:
     """The lab's disks and logs are kept only if a promise was broken."""
     home = directory / f"lab-{seed}"
-    plan, shape = Plan(seed, seconds), LAB
+    plan, shape = Plan(seed, seconds, whole=seed % WHOLE_EVERY == 0), LAB
     if kind := kind_of(seed):
         plan = replace(plan, kind=kind, fullness=plan.fullness / FAMILY_HOST_SCALE)
         shape = LAB | {"host_size": tuple(FAMILY_HOST_SCALE * unit for unit in LAB["host_size"])}

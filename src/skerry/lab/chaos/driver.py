@@ -18,11 +18,13 @@ from skerry.lab.bench.traces import Amount, Life
 from skerry.lab.bench.workload import (
     RAM_MB_PER_CORE,
     STATED,
+    Keys,
     Launch,
     Tenant,
     Workload,
     draw_cores,
     pick,
+    sends_keys,
 )
 from skerry.lab.chaos.accounts import PLENTY, open_account, set_reserves
 from skerry.lab.chaos.ending import Ending, Subject
@@ -78,8 +80,10 @@ class Driver:
         must_stop: c_bool,
         lowers_limits: bool,
         reserves: dict[int, Amount],
+        keys: Keys,
     ) -> None:
         """It has a tenant with those reserves, if there are any."""
+        self._keyed = {t.number for t in tenants if sends_keys(keys, t.number, seed)}
         self._reserves, self._is_stated = reserves, workload.kind == STATED
         self._low_limits = RIVAL_LOW_LIMITS if lowers_limits else RIVAL_LIMITS
         self.advance: Callable[[], None] = lambda: None
@@ -141,8 +145,8 @@ class Driver:
     async def fill(self) -> None:
         async def launch(wanted: tuple[int, Life]) -> None:
             tenant, (_, dies_s, site, cores, ram_mb, _) = wanted
-            order = self._order(cores, ram_mb, site)
-            for vm in await self._habits.launch(self._accounts[tenant], order, site):
+            order = self._order(tenant, cores, ram_mb, site)
+            for vm in await self._habits.launch(self._accounts[tenant], order, site, False):
                 self._base[tenant].append(vm)
                 if dies_s < math.inf:
                     self._passing.append((vm, dies_s))
@@ -185,8 +189,9 @@ class Driver:
                 other_due += self._random.expovariate(rate)
                 work = pick(kinds, steps, self._random)(self._any_tenant())
             else:
-                order = self._order(launch.cores, launch.ram_mb, launch.site)
-                work = self._live(launch.tenant, order, launch.life_s, USUAL_ODDITY)
+                order = self._order(launch.tenant, launch.cores, launch.ram_mb, launch.site)
+                entry = self._workload.entry_of(launch, self._random)
+                work = self._live(launch.tenant, order, entry, launch.life_s, USUAL_ODDITY)
                 launch = next(self._launches, _NO_LAUNCH)
             if len(self._running.tasks) < MAX_TASKS:
                 self._running.start(work)
@@ -245,10 +250,10 @@ class Driver:
     def _any_tenant(self) -> Tenant:
         return pick(self._tenants, self._steps, self._random)
 
-    def _order(self, cores: int, ram_mb: int, site: int) -> Order:
-        return Order(
-            self._habits.unique("vm"), cores, site, ram_mb=0 if self._is_stated else ram_mb
-        )
+    def _order(self, tenant: int, cores: int, ram_mb: int, site: int) -> Order:
+        label = self._habits.unique("vm")
+        key = label if tenant in self._keyed else ""
+        return Order(label, cores, site, key, ram_mb=0 if self._is_stated else ram_mb)
 
     async def _end_passing(self) -> None:
         began = self._recorder.now()
@@ -256,16 +261,18 @@ class Driver:
             await self._habits.rest(began + dies_s - self._recorder.now())
             self._running.start(self._habits.delete(vm))
 
-    async def _live(self, tenant: int, order: Order, life_s: float, oddity: float) -> None:
-        habits, draw, site = self._habits, self._random.random, order.site
+    async def _live(
+        self, tenant: int, order: Order, entry: int, life_s: float, oddity: float
+    ) -> None:
+        habits, draw = self._habits, self._random.random
         account = self._accounts[tenant]
         if draw() < oddity / 2:
             order = order._replace(site=NO_SITE)
-        if draw() < oddity:
+        if tries_key := draw() < oddity:
             order = order._replace(key=habits.unique("key"))
         if draw() < oddity / 4:
             order = order._replace(min_count=2, max_count=self._random.randint(2, 4))
-        for vm in await habits.launch(account, order, habits.entry(site)):
+        for vm in await habits.launch(account, order, entry, tries_key):
             if (recent := self._recent.get(tenant)) is not None:
                 recent[:] = [*recent[-RECENT_VMS:], vm]
             is_restless = draw() < (oddity / 2 if oddity == USUAL_ODDITY else 2 * oddity)
@@ -290,7 +297,8 @@ class Driver:
         while not self._habits.is_ending:
             site, life_s = self._random.choice(sites), self._random.expovariate(1 / RIVAL_LIFE_S)
             order = Order(self._habits.unique("vm"), draw_cores(self._random), site)
-            self._running.start(self._live(account.number, order, life_s, RIVALS_ODDITY))
+            entry = self._habits.entry(site)
+            self._running.start(self._live(account.number, order, entry, life_s, RIVALS_ODDITY))
             self._running.start(self._habits.browse(account, self._habits.entry(NO_SITE), 100))
             await self._habits.rest(self._random.expovariate(launches_per_s))
 

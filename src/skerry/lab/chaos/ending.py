@@ -159,11 +159,9 @@ class Ending:
         after, deadline = "", self._recorder.now() + PATIENCE_S / 2
         while self._recorder.now() < deadline:
             entry = self._habits.entry(NO_SITE)
-            read = await self._recorder.page(
-                account, entry, LARGEST_PAGE, after=after, complete=True
-            )
+            read = await self._recorder.page(account, entry, LARGEST_PAGE, after=after)
             true_at = read.sent - read.age_ms / 1000
-            if read.status != 200 or true_at < since:
+            if read.status != 200 or read.unavailable or true_at < since:
                 await asyncio.sleep(RETRY_S)
                 continue
             if not after:

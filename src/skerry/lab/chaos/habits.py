@@ -7,6 +7,8 @@ from random import Random
 from typing import Any
 
 from skerry.lab.bench.accounts import OTHER_IMAGE_ID
+from skerry.lab.bench.calls import POLL_OVERLAP_S
+from skerry.lab.bench.driver import POLL_SHARE
 from skerry.lab.bench.workload import FLAVOR_CORES, Workload, draw_cores
 from skerry.lab.chaos.history import NO_SITE, Action, Launch, Read
 from skerry.lab.chaos.recorder import LARGEST_PAGE, Account, Order, Recorder, Vm
@@ -33,6 +35,8 @@ class Habits:
         self._recorder, self._workload = recorder, workload
         self._part, self._random = part, random
         self._numbers = count()
+        # Each tenant's poller that is not busy: its name, and the time that it asks for next.
+        self._pollers: dict[Account, tuple[str, float] | None] = {}
 
     def unique(self, prefix: str) -> str:
         """Closed by a letter, so that none is the beginning of another."""
@@ -53,10 +57,15 @@ class Habits:
         while not self.is_ending and (left := until - self._recorder.now()) > 0:
             await asyncio.sleep(min(left, LONGEST_POLL_S))
 
-    async def launch(self, account: Account, order: Order, entry: int) -> list[Vm]:
-        """The VMs that it is known to have made. Any others are found at the end."""
+    async def launch(
+        self, account: Account, order: Order, entry: int, tries_key: bool = True
+    ) -> list[Vm]:
+        """The VMs that it is known to have made. Any others are found at the end.
+
+        A keyed launch is repeated until it has an outcome, and with `tries_key` also needlessly.
+        """
         if order.key:
-            attempts = await self._repeat(account, order, entry)
+            attempts = await self._repeat(account, order, entry, tries_key)
         else:
             attempts = [await self._recorder.launch(account, order, entry)]
         ids = [attempt.server for attempt in attempts if attempt.server]
@@ -133,7 +142,7 @@ class Habits:
             pause_s = min(LONGEST_POLL_S, 2 * pause_s)
 
     async def browse(self, account: Account, home: int, limit: int) -> None:
-        """Mostly the first page of everything; also one site, a whole answer, or a second page."""
+        """Mostly the first page of everything; also one site, all sites, page two or a poll."""
         draw, entry = self._random.random(), self.entry(home)
         if draw < 0.03:
             await self._recorder.page(account, entry, limit, home=home)
@@ -142,23 +151,39 @@ class Habits:
         elif draw < 0.09:
             if (first := await self._recorder.page(account, entry, 3)).has_more:
                 await self._recorder.page(account, self.entry(NO_SITE), 3, after=self.last(first))
+        elif draw < 0.09 + POLL_SHARE:
+            await self._poll(account, entry, limit)
         else:
             await self._recorder.page(account, entry, limit)
 
     def last(self, read: Read) -> str:
         return self._recorder.rows[read.rows[-1]].id
 
-    async def _repeat(self, account: Account, order: Order, entry: int) -> list[Launch]:
+    async def _poll(self, account: Account, entry: int, limit: int) -> None:
+        """One at a time, each from a little before the last that was answered in full."""
+        sent = self._recorder.now()
+        poller = self._pollers.get(account, (self.unique("poller"), sent - POLL_OVERLAP_S))
+        if poller is None:
+            return
+        self._pollers[account] = None
+        last = await self._recorder.poll(account, entry, limit, *poller)
+        self._pollers[account] = (poller[0], sent - POLL_OVERLAP_S) if last.is_done else poller
+        if last.status == 400:
+            del self._pollers[account]
+
+    async def _repeat(
+        self, account: Account, order: Order, entry: int, tries_key: bool
+    ) -> list[Launch]:
         def again(repeated: Order) -> Coroutine[Any, Any, Launch]:
             through = entry if order.site == NO_SITE else self.entry(NO_SITE)
             return self._recorder.launch(account, repeated, through)
 
-        racing = [again(order)] if self._random.random() < RACING_REPEAT_SHARE else []
+        racing = [again(order)] if tries_key and self._random.random() < RACING_REPEAT_SHARE else []
         attempts = await asyncio.gather(self._recorder.launch(account, order, entry), *racing)
         while len(attempts) < KEYED_ATTEMPTS and attempts[-1].status not in (202, 403, 409):
             await self.rest(1.0)
             attempts.append(await again(order))
-        if any(attempt.is_done for attempt in attempts):
+        if tries_key and any(attempt.is_done for attempt in attempts):
             is_same = self._random.random() < 0.7
             attempts.append(
                 await again(order if is_same else order._replace(label=self.unique("vm")))

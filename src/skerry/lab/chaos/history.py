@@ -7,6 +7,7 @@ others side by side.
 
 import heapq
 import io
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -28,6 +29,7 @@ NEVER = float("inf")
 NO_SITE = -1
 TIMED_OUT = 504
 IDLE_SPAN_S = 10.0
+DELETED = "DELETED"
 
 Action = Literal[
     "stop", "start", "reboot", "rebuild", "resize", "confirm", "revert", "rename", "mark", "delete"
@@ -104,6 +106,11 @@ class Read(Call, kw_only=True):
     has_more: bool = False
     label: str = ""  # A filter.
     wants_complete: bool = False
+    # The sites that it names besides those of the run.
+    others_named: list[str] = []
+    # For a page of a poll: its client, whose polls follow each other, and the time asked for.
+    poller: str = ""
+    since: float = 0.0
 
 
 class Row(NamedTuple):
@@ -180,6 +187,10 @@ class Run(Struct, kw_only=True):
     sites: list[Site]
     regions: dict[str, list[str]]
     index_nodes: list[str] = []
+    # Where each region's node stands.
+    site_of: dict[str, str] = {}
+    # A further site, which was cut throughout and which no tenant used.
+    cut_throughout: str = ""
     parts: int
     # The parts that each sent a slice of the same tenant.
     sharing_parts: list[list[int]] = []
@@ -192,6 +203,10 @@ class Run(Struct, kw_only=True):
     admin_moves: bool = False
     outages: list[Outage] = []
     episodes: list[Episode] = []
+    # When a node was sent more than it could serve on purpose, by the name of the node.
+    crowds: dict[str, list[tuple[float, float]]] = {}
+    # When the load held its rate. The fill and the ending send as fast as they are answered.
+    paced: tuple[float, float] = (0.0, sys.float_info.max)
     # A machine with no idle core makes its processes late, which is a fault that nobody recorded.
     relays_late_p99_ms: float = 0.0
     load_late_p99_ms: float = 0.0
@@ -199,6 +214,12 @@ class Run(Struct, kw_only=True):
     turned_away: int = 0
     # Of this machine's CPU, for each IDLE_SPAN_S under the load.
     idle_percents: list[float] = []
+
+    def found_no_room(self, launch: Launch) -> bool:
+        """A search for room cannot rule out the site that is cut throughout, so it gives 503."""
+        if launch.status == 503 and self.cut_throughout:
+            return launch.home == NO_SITE and f"but {self.cut_throughout} might" in launch.message
+        return launch.status == 409 and "idempotency key" not in launch.message
 
     def parts_by_tenants(self) -> list[list[int]]:
         """Every part, in groups that have no tenant in common."""

@@ -13,6 +13,7 @@ from typing import Literal
 
 import psutil
 
+from skerry.lab.chaos.checks.service import CATCH_UP_S
 from skerry.lab.chaos.history import Outage, workers_name
 from skerry.lab.control import Lab
 from skerry.lab.crowd import crowd
@@ -27,6 +28,7 @@ CROWD_FOR_S = 10.0
 class Levers:
     def __init__(self, lab: Lab, now: Callable[[], float]) -> None:
         self.outages: list[Outage] = []
+        self.crowds: dict[str, list[tuple[float, float]]] = {}
         self._lab, self._now = lab, now
         self._open: dict[str, Outage] = {}
 
@@ -55,7 +57,10 @@ class Levers:
     async def crowd(self, names: Sequence[str]) -> None:
         """On a machine with no core to spare, the nodes start no workers even so."""
         nodes = [node for site in self._lab.cluster["sites"] for node in site["nodes"]]
+        began = self._now()
         await asyncio.gather(*(crowd(n["api"], CROWD_FOR_S) for n in nodes if n["name"] in names))
+        for name in names:
+            self.crowds.setdefault(name, []).append((began, self._now() + CATCH_UP_S))
 
     async def strike_worker(self, name: str, how: Literal["kill", "pause"]) -> None:
         """Its node must be rid of a frozen one by itself."""

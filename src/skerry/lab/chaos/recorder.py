@@ -11,8 +11,9 @@ import msgspec
 from msgspec import Struct
 
 from skerry.lab.bench.accounts import IMAGE_ID, Access, flavor_id, quota_order
+from skerry.lab.bench.calls import Link
 from skerry.lab.bench.client import BROKEN, NOT_SENT, Answer
-from skerry.lab.bench.fleet import SERVERS, Fleet
+from skerry.lab.bench.fleet import SERVERS, Fleet, path_of, poll_path
 from skerry.lab.chaos.history import (
     NO_SITE,
     Action,
@@ -106,7 +107,7 @@ class _Found(Struct, gc=False):
     freshness: _Freshness
     server: _Server | None = None
     servers: list[_Server] = []
-    servers_links: list[msgspec.Raw] = []
+    servers_links: list[Link] = []
 
 
 _decode_found = msgspec.json.Decoder(_Found).decode
@@ -210,6 +211,26 @@ class Recorder:
         request = ("GET", f"{SERVERS}/detail?freshness=true&limit={limit}{query}", account.token)
         return await self._send(account.number, entry, None, request, record, self._reads.add)
 
+    async def poll(
+        self, account: Account, entry: int, limit: int, poller: str, since: float
+    ) -> Read:
+        """Follows every `next` link, and returns the last page or the first that failed."""
+        path, after = poll_path(time.time() - self.now() + since, limit) + "&freshness=true", ""
+
+        def record(answer: Answer, **call: Any) -> Read:
+            nonlocal path
+            read = self._read(answer, Read(poller=poller, since=since, after=after, **call))
+            if read.has_more:
+                path = path_of(_decode_found(answer.body).servers_links[0].href)
+            return read
+
+        while True:
+            request = ("GET", path, account.token)
+            read = await self._send(account.number, entry, None, request, record, self._reads.add)
+            if not read.has_more:
+                return read
+            after = self.rows[read.rows[-1]].id if read.rows else after or "~"
+
     async def set_limits(self, account: Account, entry: int, instances: int, cores: int) -> Limit:
         def record(_: Answer, **call: Any) -> Limit:
             return Limit(instances=instances, cores=cores, ram_mb=account.ram_limit_mb, **call)
@@ -276,11 +297,9 @@ class Recorder:
         read.rows = [self._number_of(server) for server in servers]
         read.row_ages_ms = [server.age_ms for server in servers]
         read.age_ms, read.bound_ms = found.freshness.age_ms, found.freshness.bound_ms
-        read.unavailable = [
-            self._site_numbers[name]
-            for name in found.freshness.unavailable_sites
-            if name in self._site_numbers  # The fleet may have grown.
-        ]
+        named, numbers = found.freshness.unavailable_sites, self._site_numbers
+        read.unavailable = [numbers[name] for name in named if name in numbers]
+        read.others_named = [name for name in named if name not in numbers]
         read.has_more = bool(found.servers_links)
         return read
 

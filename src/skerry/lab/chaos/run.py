@@ -17,6 +17,7 @@ import msgspec
 import psutil
 import uvloop
 
+from skerry.lab.absence import sites_missing
 from skerry.lab.bench.accounts import prepare
 from skerry.lab.bench.driver import LATENESS
 from skerry.lab.bench.figures import Figures
@@ -24,7 +25,7 @@ from skerry.lab.bench.fleet import Fleet
 from skerry.lab.bench.shares import Shares, divide, spread
 from skerry.lab.bench.traced import trace_workload
 from skerry.lab.bench.usage import relayed_here
-from skerry.lab.bench.workload import FULLNESS, STATED, Tenant, Workload, plan_workload
+from skerry.lab.bench.workload import FULLNESS, STATED, Keys, Tenant, Workload, plan_workload
 from skerry.lab.chaos.checks.verdict import Verdict, check_history
 from skerry.lab.chaos.driver import RESERVE, RESERVING_TENANT, SKIPPED, Driver
 from skerry.lab.chaos.ending import Subject
@@ -72,6 +73,10 @@ class Plan:
     part: int = 0
     parts: int = 1
     start_at: float | None = None
+    # As in the bench's plan.
+    keys: Keys = "half"
+    whole: bool = False
+    cut: str | None = None
 
 
 def run_chaos(
@@ -91,11 +96,12 @@ def run_chaos(
     if history.exists() and any(history.iterdir()):
         raise Conflict(f"{history} is not empty. Name a new directory for the history.")
     history.mkdir(parents=True, exist_ok=True)
-    recording = _Recording(directory, History(history), plan, workloads, say)
-    try:
-        uvloop.run(recording.record(action))
-    finally:
-        recording.close()
+    with sites_missing(directory, plan.whole, plan.cut, say) as cut:
+        recording = _Recording(directory, History(history), plan, workloads, cut, say)
+        try:
+            uvloop.run(recording.record(action))
+        finally:
+            recording.close()
     say(f"Checking {history}")
     return check_history(history)
 
@@ -103,25 +109,34 @@ def run_chaos(
 def under_load(directory: Path, action: Callable[[], object], **options: Any) -> Verdict:
     """Runs `action`, such as a repair, while the lab's clients are recorded, and checks them.
 
-    `options` are fields of Plan. The action must leave every site serving. Give `admin_moves=True`
+    `options` are fields of Plan. The fleet is whole, as a restore waits for every site, and the
+    action must leave it so. Give `admin_moves=True`
     if it migrates or evacuates VMs, `refills_hosts=False` if it takes hosts out of use, and
     `lowers_limits=False` if it restores a region, which takes limits back to the backup's.
     """
     seed = secrets.randbelow(1_000_000)
-    plan = Plan(**{"seed": seed, "seconds": MARGIN_S, "faults": None, **options})
+    plan = Plan(**{"seed": seed, "seconds": MARGIN_S, "faults": None, "whole": True, **options})
     return run_chaos(directory, directory / f"chaos-{plan.seed}", plan, action=action)
 
 
 class _Recording:
     def __init__(
-        self, directory: Path, history: History, plan: Plan, workloads: list[Workload], say: Say
+        self,
+        directory: Path,
+        history: History,
+        plan: Plan,
+        workloads: list[Workload],
+        cut: str,
+        say: Say,
     ) -> None:
         self._lab, self._history, self._plan, self._say = Lab(directory), history, plan, say
         flavors = [flavor for workload in workloads for flavor in workload.flavors()]
         access = uvloop.run(prepare(Fleet(directory), flavors))
+        uvloop.run(Fleet(directory).count_missing(access.admin_token, cut))
         shares = [(workload, own) for workload in workloads for own in _shares(workload, plan)]
         self._fleet = Fleet(directory)
         self._run = _describe(self._fleet, history, plan, [own for _, own in shares])
+        self._run.cut_throughout = cut
         self._must_stop: c_bool = multiprocessing.RawValue(c_bool, False)
         self._shares = Shares(
             [
@@ -136,6 +151,7 @@ class _Recording:
                     self._must_stop,
                     plan.lowers_limits,
                     self._run.reserves.get(RESERVING_TENANT, {}) if n == 0 else {},
+                    plan.keys,
                 )
                 for n, (workload, own) in enumerate(shares)
             ]
@@ -146,7 +162,7 @@ class _Recording:
         self._habits = Habits(self._recorder, workloads[0], part, Random(plan.seed))
         self._witness = Witness(self._fleet, access, self._recorder, self._habits)
         self._levers = Levers(self._lab, self._recorder.now)
-        self._run.outages = self._levers.outages
+        self._run.outages, self._run.crowds = self._levers.outages, self._levers.crowds
         if plan.faults:
             self._run.index_nodes = self._levers.index_nodes()
         self._copies = [self._guests_copy(site) for site in self._fleet.sites]
@@ -186,6 +202,7 @@ class _Recording:
 
     async def _hold(self, action: Callable[[], object] | None) -> None:
         plan, relayed_before = self._plan, relayed_here(self._lab.folder.path)
+        began = self._recorder.now()
         load = asyncio.create_task(self._step("run", "Holding the load"))
         watching = asyncio.gather(
             self._witness.take_censuses(Random(plan.seed)),
@@ -202,6 +219,7 @@ class _Recording:
             await self._unless_stuck(asyncio.to_thread(self._levers.undo_all))
         await least
         self._must_stop.value = self._habits.is_ending = True
+        self._run.paced = began, self._recorder.now()
         relayed = combine([relayed_here(self._lab.folder.path)], since=relayed_before)
         self._run.relays_late_p99_ms = percentile_ms(relayed.late, 99)
         self._run.turned_away = relayed.turned_away
@@ -294,6 +312,9 @@ def _describe(fleet: Fleet, history: History, plan: Plan, shares: list[list[Tena
             for site in fleet.sites
         ],
         regions={region["name"]: names(region) for region in fleet.cluster["regions"]},
+        site_of={
+            n["name"]: n["site"] for group in fleet.cluster["regions"] for n in group["nodes"]
+        },
         parts=len(shares) + 1,
         sharing_parts=list(slices.values()),
         # A repair from outside may take a reserve away for a while.

@@ -18,6 +18,7 @@ PROMISES = {
     "linearizability": "each VM's history is linearizable",
     "home reads": "a VM's home never shows it with an age",
     "listings": "each listing is true as of its age",
+    "polls": "a poller loses no change",
     "reserves": "a launch within a reserve needs no other site",
     "tokens": "a token ends at once where it is revoked",
     "service": "a site with a majority keeps serving",

@@ -13,8 +13,9 @@ from sortedcontainers import SortedList
 
 from skerry.lab.bench.client import BROKEN
 from skerry.lab.chaos.checks.findings import Findings
+from skerry.lab.chaos.checks.polls import Polls
 from skerry.lab.chaos.checks.servers import Server, describe
-from skerry.lab.chaos.history import NO_SITE, Change, Launch, Outage, Read, Row, Run
+from skerry.lab.chaos.history import DELETED, NO_SITE, Change, Launch, Outage, Read, Row, Run
 
 BOUND_MS = 5000
 # Ages are whole milliseconds.
@@ -46,6 +47,7 @@ class Reads:
             + [(server.doomed_at, False, server.id) for server in lasting],
             reverse=True,
         )
+        self._polls = Polls(rows, servers, self._file_row, findings)
 
     def take(self, read: Read) -> None:
         if read.status == 404 and (server := self._servers.get(read.server)):
@@ -56,11 +58,16 @@ class Reads:
             self._file_rows(read)
             if not read.server:
                 self._check_page(read)
+            if read.poller:
+                self._polls.take(read, read.sent - read.age_ms / 1000 - ROUNDING_S)
 
     def may_find_nothing(self, read: Read) -> bool:
-        """Whether it is a refused first page, and no VM that it seeks is surely at that site."""
-        if read.status != 503 or read.after:
-            return False
+        """Whether it is a refused first page, and no VM that it seeks is surely at that site.
+
+        No page of a poll can be answered from one site's VMs.
+        """
+        if read.status != 503 or read.poller or read.after:
+            return read.status == 503 and bool(read.poller)
         self._catch_up(read.answered)
         here = (self._servers[id] for id in self._alive[read.tenant, read.site])
         return not any(s.known_at < read.sent and read.label in ("", s.launch.label) for s in here)
@@ -84,8 +91,11 @@ class Reads:
             read.age_ms > read.bound_ms and not (read.server and read.unavailable)
         ):
             self._wrong(read, f"has an age of {read.age_ms} ms and a bound of {read.bound_ms} ms")
-        if read.wants_complete and read.unavailable:
+        if read.wants_complete and (read.unavailable or read.others_named):
             self._wrong(read, "was to be complete, and names unavailable sites")
+        is_fleet_wide = not read.server and read.home == NO_SITE
+        if is_fleet_wide and self._run.cut_throughout not in ("", *read.others_named):
+            self._wrong(read, f"does not name {self._run.cut_throughout}, which is cut")
 
     def _file_rows(self, read: Read) -> None:
         unavailable, answered = set(read.unavailable), read.answered
@@ -95,6 +105,10 @@ class Reads:
             row = self._rows[number]
             if server.tenant != read.tenant or read.server not in ("", row.id):
                 self._wrong(read, f"shows {row.id}, which was not asked for")
+            if row.status == DELETED and read.poller:
+                server.gone_at = min(server.gone_at, answered)
+                self._file(server.id, answered, answered)
+                continue
             if (row.site in unavailable) != (row.status == "UNKNOWN"):
                 self._wrong(read, f"shows {row} while sites {read.unavailable} are unavailable")
             if row.site not in unavailable:
@@ -102,12 +116,13 @@ class Reads:
             begins = read.sent - (age_ms / 1000 + ROUNDING_S if age_ms else 0)
             if age_ms and answered < server.indexed_at and self._is_indexed(server, read, begins):
                 server.indexed_at = answered
-            if turns := self._turns.get(server):
-                self._file(
-                    (number, bisect(turns, begins), bisect(turns, answered)), begins, answered
-                )
-            else:
-                self._file(number, begins, answered)
+            self._file_row(server, number, begins, answered)
+
+    def _file_row(self, server: Server, number: int, begins: float, ends: float) -> None:
+        if turns := self._turns.get(server):
+            self._file((number, bisect(turns, begins), bisect(turns, ends)), begins, ends)
+        else:
+            self._file(number, begins, ends)
 
     def _is_indexed(self, server: Server, read: Read, as_of: float) -> bool:
         """Whether a row that is dated `as_of` proves that an index held its VM.
@@ -154,7 +169,7 @@ class Reads:
             self._wrong(read, "repeats a row, or is out of order")
         if read.home != NO_SITE and any(self._rows[n].site != read.home for n in read.rows):
             self._wrong(read, "shows a VM of another site")
-        if read.label:
+        if read.label or read.poller:
             return
         self._catch_up(read.answered)
         oldest = ids[-1] if read.has_more and ids else None

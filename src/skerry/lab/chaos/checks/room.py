@@ -32,13 +32,7 @@ class Occupancy:
         if not run.knows_faults or run.admin_moves:
             return  # It is not known which hosts were in service.
         self.stays += [stay for server in servers for stay in _stays(server)]
-        self.refused += [
-            event
-            for event in events
-            if isinstance(event, Launch)
-            and event.status == 409
-            and "idempotency key" not in event.message
-        ]
+        self.refused += [e for e in events if isinstance(e, Launch) and run.found_no_room(e)]
 
     def merge(self, other: "Occupancy") -> None:
         self.stays += other.stays

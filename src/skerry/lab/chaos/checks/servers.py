@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from skerry.lab.chaos.checks.findings import Findings
-from skerry.lab.chaos.history import NEVER, Change, Launch, Part, Read, Row
+from skerry.lab.chaos.history import DELETED, NEVER, Change, Launch, Part, Read, Row
 
 # A sighting's row, or None for a 404; the earliest and latest moment that it can describe.
 Sighting = tuple[Row | None, float, float]
@@ -38,7 +38,8 @@ def gather_servers(part: Part, findings: Findings) -> dict[str, Server]:
             if event.server:
                 made[event.label][event.server] = event.home
     for row in part.rows:
-        made[row.label][row.id] = row.site
+        if row.status != DELETED:  # Such a row has lost its label.
+            made[row.label][row.id] = row.site
     servers: dict[str, Server] = {}
     for label, sites in made.items():
         if attempts := _account_for(label, sites, launches.get(label, []), findings):
@@ -65,6 +66,8 @@ def describe(call: Launch | Change | Read) -> str:
         what = f"launch {call.label} of {call.cores} cores"
     elif isinstance(call, Change):
         what = f"{call.action} {call.text or call.cores or ''}".strip()
+    elif call.poller:
+        what = f"poll since {call.since:.3f} s"
     when = f"{call.sent:.3f}-{call.answered:.3f} s"
     where = f"site {call.site + 1} node {call.node + 1}"
     return f"{when} {what} at {where}: {call.status} {call.message}".strip()

@@ -1,5 +1,6 @@
 """Decides which calls had a right to succeed, from the record of what was out of service."""
 
+import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
@@ -7,6 +8,8 @@ from collections.abc import Iterable
 from skerry.lab.bench.client import BROKEN, NOT_SENT
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.history import (
+    IDLE_SPAN_S,
+    NO_SITE,
     Call,
     Census,
     Change,
@@ -23,6 +26,10 @@ RESUME_WITHIN_S = 1.0
 # What a node gets to catch up after it is back, and the fleet after a heal.
 CATCH_UP_S = 5.0
 HEAL_S = 10.0
+# A machine with less of its CPU idle than this may shed calls.
+BUSY_IDLE_PERCENT = 15.0
+# Under the peak load, the fleet remembers its deletions for longer than this.
+POLL_WITHIN_S = 60.0
 _ANY_CALL = (NOT_SENT, BROKEN, 429, 503, 504)
 _PROPER: dict[type[Call], tuple[int, ...]] = {
     Launch: (202, 403, 409),
@@ -77,11 +84,22 @@ class Service:
         ]
         self._site_out = [without_majority(site.nodes) for site in run.sites]
         self._cut = [Spans(out[site.name]) for site in run.sites]
-        split = self._site_out + self._cut + [without_majority(n) for n in run.regions.values()]
-        self._split = Spans((a, b + HEAL_S) for spans in split for a, b in spans.spans)
-        indexes_out = (s for node in run.index_nodes for s in Spans(out[node]).spans)
-        no_index = Spans(indexes_out, len(run.index_nodes))
-        self._no_index = Spans((a, b + HEAL_S) for a, b in no_index.spans)
+        self._apart = [_until_healed(*both) for both in zip(self._site_out, self._cut, strict=True)]
+        regions_out = [without_majority(nodes) for nodes in run.regions.values()]
+        self._split = _until_healed(*self._site_out, *self._cut, *regions_out)
+        indexes = (Spans(out[node] + out[run.site_of.get(node, "")]) for node in run.index_nodes)
+        indexes_out = (span for index in indexes for span in index.spans)
+        self._no_index = _until_healed(Spans(indexes_out, len(run.index_nodes)))
+        self._strained = [
+            Spans(span for node in site.nodes for span in out[node] + run.crowds.get(node, []))
+            for site in run.sites
+        ]
+        began, ended = run.paced
+        busy = [n for n, idle in enumerate(run.idle_percents) if idle < BUSY_IDLE_PERCENT]
+        self._flooded = Spans(
+            [(-math.inf, began), (ended, math.inf)]
+            + [(began + n * IDLE_SPAN_S, began + (n + 1) * IDLE_SPAN_S + CATCH_UP_S) for n in busy]
+        )
         self._any_fault = Spans((o.began, o.ended + HEAL_S) for o in run.outages if o.name in out)
 
     def take(self, call: Call, may_find_nothing: bool = False) -> None:
@@ -90,7 +108,7 @@ class Service:
         findings.checked["answers"] += 1
         if call.status in _ANY_CALL:
             findings.counts[_failure(call)] += 1
-        elif not _is_proper(call):
+        elif not _is_proper(call, self._run):
             findings.violation("answers", f"an answer that the API does not allow: {call}")
         is_late = call.answered - call.sent > ANSWER_WITHIN_S
         findings.counts["calls that took over 10 s"] += is_late
@@ -117,20 +135,38 @@ class Service:
 
     def _check_served(self, call: Call, may_find_nothing: bool) -> None:
         findings = self._findings
-        needs_rights = isinstance(call, Launch) or (isinstance(call, Change) and call.cores > 0)
-        is_local = call.home == call.site and not needs_rights
-        if isinstance(call, Read) and not call.server and call.home < 0:
-            is_local = not (call.wants_complete or may_find_nothing)
         if call.is_done and self._cut[call.site].cover(call):
             findings.counts[f"served at a cut site: {type(call).__name__.lower()}"] += 1
-        is_blind = may_find_nothing and self._no_index.touch(call)
-        if is_local or not (is_blind or self._split.touch(call)):
+        if not self._lacks_what_it_needs(call, may_find_nothing):
             findings.checked["service"] += 1
-            wants_all = isinstance(call, Read) and call.wants_complete
-            if call.status in (503, 504) and not (wants_all and self._any_fault.touch(call)):
+            if call.status in (503, 504) or (call.status == 429 and not self._may_shed(call)):
                 findings.violation("service", f"no fault explains {call}")
         if isinstance(call, Read) and call.unavailable and not self._may_name_sites(call):
             findings.violation("service", f"no fault explains the sites named in {_brief(call)}")
+
+    def _lacks_what_it_needs(self, call: Call, may_find_nothing: bool) -> bool:
+        """Beyond the site at which it entered. No call needs a site that is not built."""
+        if isinstance(call, Read) and not call.server and call.home == NO_SITE:
+            if call.wants_complete:
+                return bool(self._run.cut_throughout) or self._any_fault.touch(call)
+            reaches_no_index = self._apart[call.site].touch(call) or self._no_index.touch(call)
+            return may_find_nothing and reaches_no_index
+        if isinstance(call, Launch) and call.status == 503 and self._run.found_no_room(call):
+            return True
+        # The record does not say which sites hold a tenant's rights.
+        needs_rights = isinstance(call, Launch) or (isinstance(call, Change) and call.cores > 0)
+        if needs_rights or call.home == NO_SITE:
+            return self._split.touch(call)
+        if call.home == call.site:
+            return False
+        if isinstance(call, Read) and call.wants_complete and self._strained[call.home].touch(call):
+            return True
+        return self._apart[call.site].touch(call) or self._apart[call.home].touch(call)
+
+    def _may_shed(self, call: Call) -> bool:
+        """Calls pile up behind a failed node or a crowd, and on a machine with no idle core."""
+        sites = {call.site, call.home} - {NO_SITE}
+        return self._flooded.touch(call) or any(self._strained[n].touch(call) for n in sites)
 
     def _may_name_sites(self, read: Read) -> bool:
         if read.site in read.unavailable:
@@ -146,7 +182,14 @@ def check_resumption(run: Run, findings: Findings) -> None:
                 findings.violation("resumption", str(episode))
 
 
-def _is_proper(call: Call) -> bool:
+def _until_healed(*faults: Spans) -> Spans:
+    return Spans((began, ended + HEAL_S) for fault in faults for began, ended in fault.spans)
+
+
+def _is_proper(call: Call, run: Run) -> bool:
+    if isinstance(call, Read) and call.poller and call.status == 400:
+        # A restore, which only comes from outside, also forgets deletions.
+        return call.since < call.sent - POLL_WITHIN_S or not run.knows_faults
     if isinstance(call, Change) and call.action == "resize" and call.status in (400, 403):
         return True  # To the size that it already has, or past the quota.
     if isinstance(call, Read) and call.server and call.status == 404:
