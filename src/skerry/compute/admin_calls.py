@@ -109,7 +109,7 @@ class AdminCalls:
                 except SkerryError as error:
                     return error
 
-        sites = [group.name for group in homes.topology.sites()]
+        sites = [group.name for group in homes.topology.served_sites()]
         answers = await asyncio.gather(*map(read_one, sites))
         rows = [row for answer in answers if isinstance(answer, list) for row in answer]
         silent = zip(sites, answers, strict=True)

@@ -91,7 +91,7 @@ def serve_region_room(homes: Homes) -> None:
 
 
 def sites_of(homes: Homes, region: str) -> list[str]:
-    return [site.name for site in homes.topology.sites() if site.region == region]
+    return [site.name for site in homes.topology.served_sites() if site.region == region]
 
 
 def of_sites(homes: Homes) -> "Canvass":

@@ -6,7 +6,7 @@ from skerry.compute.limits import check_labels
 from skerry.compute.orders import Edit
 from skerry.mapper import replace
 from skerry.models.servers import Server
-from skerry.runtime.errors import NotFound
+from skerry.runtime.errors import Conflict, NotFound
 
 _REPLACEABLE = (
     "name",
@@ -30,6 +30,8 @@ def edited(server: Server, edit: Edit) -> Server:
         given["first_name"] = server.first_name or server.name
     if edit.left_default_group and server.left_default_group:
         raise NotFound(f"Server {server.id} is not in the default security group.")
+    if edit.add_tag in server.tags:
+        raise Conflict(f"Server {server.id} already has that tag.", has_tag=True)
     server = replace(server, **given)
     metadata = server.metadata | edit.merge_metadata
     if edit.remove_metadata is not None and metadata.pop(edit.remove_metadata, None) is None:

@@ -121,11 +121,11 @@ class HostAdmin:
     ) -> tuple[list[Host], list[str]]:
         """As `everywhere`, but a result with no wanted host proves that the fleet has none."""
         topology = self._homes.topology
-        asked = {site.name for site in topology.sites()}
+        asked = {site.name for site in topology.served_sites()}
         found, silent = await self.everywhere(caller)
         if not silent and not any(map(is_wanted, found)):
             await self._calls.learn_of_new_sites()
-            if any(site.name not in asked for site in topology.sites()):
+            if any(site.name not in asked for site in topology.served_sites()):
                 found, silent = await self.everywhere(caller)
         if silent and not any(map(is_wanted, found)):
             raise Unavailable(f"The host may be at {silent[0]}, which is unreachable.")

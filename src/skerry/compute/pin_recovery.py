@@ -63,7 +63,7 @@ class PinRecovery:
         wait_s = errands.TIMEOUT_S + RETRY_S
         while _are_in_doubt(homes.local):
             await asyncio.sleep(wait_s)
-            wait_s, sites = RETRY_S, [site.name for site in homes.topology.sites()]
+            wait_s, sites = RETRY_S, [site.name for site in homes.topology.enrolled_sites()]
             await asyncio.gather(*(hear(site) for site in sites if site not in heard))
             if heard.issuperset(sites):
                 with suppress(SkerryError):

@@ -1,6 +1,6 @@
 """One launch's search for a site with room: the nearest sites, then whole regions, outwards.
 
-It ends in "no room" only when every site of the fleet has said so since the search began.
+It ends in "no room" only when every site that has served has said so since the search began.
 """
 
 import asyncio
@@ -23,7 +23,7 @@ class Search:
     def __init__(self, homes: Homes, sites: Canvass, regions: Canvass, question: Question) -> None:
         self._homes, self._sites, self._regions, self._question = homes, sites, regions, question
         topology = homes.topology
-        self._ranked = [site.name for site in topology.nearest(homes.site, topology.sites())]
+        self._ranked = [site.name for site in topology.nearest(homes.site, topology.served_sites())]
         self._rings = self._widen()
         self._asked: list[asyncio.Future[Room]] = []
         self._room: Room = {}

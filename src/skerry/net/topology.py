@@ -138,6 +138,10 @@ class Topology:
     def served_sites(self) -> list[Group]:
         return self._served_sites
 
+    def enrolled_sites(self) -> list[Group]:
+        """For a restored region, which may have forgotten that a site opened."""
+        return [site for site in self._sites if site.is_enrolled or self.may_have_served(site)]
+
     def regions(self) -> list[Group]:
         return self._regions
 

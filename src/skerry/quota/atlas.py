@@ -44,9 +44,7 @@ class Atlas:
         return [site.name for site in self._topology.served_sites()]
 
     def enrolled_sites(self) -> list[str]:
-        """For a restored region, which may have forgotten that a site opened."""
-        topology = self._topology
-        return [s.name for s in topology.sites() if s.is_enrolled or topology.may_have_served(s)]
+        return [site.name for site in self._topology.enrolled_sites()]
 
     def serves(self, name: str) -> bool:
         if self._serving is None:

@@ -216,8 +216,10 @@ async def run_action(call: Call) -> Response:
     if name in ADMIN_ACTIONS:
         call.request.caller.require("admin")
     parse, status = ACTIONS[name]
-    server = await act(call, parse(call, argument))
-    return await _rebuilding(call, server) if name == "rebuild" else Response(status)
+    server = await act(call, action := parse(call, argument))
+    if isinstance(action, orders.Rebuild):
+        return await _rebuilding(call, server, action)
+    return Response(status)
 
 
 async def _console_output(call: Call, argument: Raw) -> Response:
@@ -233,8 +235,9 @@ async def _console_output(call: Call, argument: Raw) -> Response:
 
 async def _change_group(call: Call, argument: Raw, is_leaving: bool) -> Response:
     """Only a label. Ansible takes a server out of `default` when its task names no group."""
-    name, server = _read(argument, _SecurityGroup).name, await fetch(call)
-    if not names_default_group(name, server.project_id):
+    name, caller = _read(argument, _SecurityGroup).name, call.request.caller
+    project_id = (await fetch(call)).project_id if caller.is_admin else caller.project_id
+    if not names_default_group(name, project_id):
         raise NotFound(no_such_group(name))
     server = await act(call, orders.Edit(left_default_group=is_leaving))
     if server.left_default_group != is_leaving:
@@ -251,12 +254,14 @@ async def _refusal(call: Call, name: str) -> Exception:
     return unsupported(UNSUPPORTED_ACTIONS[name])
 
 
-async def _rebuilding(call: Call, server: Server) -> Response:
+async def _rebuilding(call: Call, server: Server, order: orders.Rebuild) -> Response:
     view, row = view_for(call), await after_change(call, server)
     row.admin_user_data = UNSET  # As in Nova, where this reply has `user_data` instead.
     if call.version >= 54:
         row.key_name = server.key_name
-    if call.version >= 57:
+    if call.version >= 57 and order.user_data is not UNSET:
+        row.user_data = order.user_data if server.has_user_data else None
+    elif call.version >= 57:
         with after("The rebuild began"):
             row.user_data = await user_data_of(call, server)
     return json_response({"server": row}, 202, {"Location": view.links(server.id)[0].href})

@@ -8,7 +8,7 @@ from skerry.api.compute.servers import act, fetch
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.orders import Edit
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 
 class _AllMetadata(Fields):
@@ -96,10 +96,12 @@ async def check_tag(call: Call) -> Response:
 
 async def add_tag(call: Call) -> Response:
     (tag,) = convert([call.request.params["tag"]], list[Tag], "tag")
-    server = await fetch(call)
-    if tag in server.tags:
-        return Response(204)
-    await act(call, Edit(add_tag=tag))
+    try:
+        server = await act(call, Edit(add_tag=tag))
+    except Conflict as conflict:
+        if "has_tag" in conflict.details:
+            return Response(204)
+        raise
     location = f"{call.root_url}/servers/{server.id}/tags/{quote(tag)}"
     return Response(201, headers={"Location": location})
 
