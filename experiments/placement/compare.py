@@ -103,7 +103,7 @@ class Site:
             self.commit(lambda tx, host=host: strategy.changed(tx, tx.put(host)))
 
     def commit(self, work):
-        writes = tables.Transaction(self.tables, self.tables.revision + 1, 0, self.chance)
+        writes = self.tables.begin(self.tables.revision + 1, 0, self.chance)
         result = work(Transaction(writes, PEER, "site"))
         self.counts["keys"] += len(writes.writes)
         self.tables.revision += 1

@@ -14,6 +14,7 @@ typedef struct _object { Py_ssize_t ob_refcnt; PyTypeObject *ob_type; } PyObject
 typedef PyObject *(*PyCFunction)(PyObject *, PyObject *);
 typedef struct PyMethodDef { const char *name; PyCFunction run; int flags; const char *doc; } PyMethodDef;
 typedef struct PyMemberDef { const char *name; int type; Py_ssize_t offset; int flags; const char *doc; } PyMemberDef;
+typedef struct PyGetSetDef { const char *name; void *get, *set; const char *doc; void *closure; } PyGetSetDef;
 typedef struct { int slot; void *value; } PyType_Slot;
 typedef struct { const char *name; int size, item_size; unsigned flags; PyType_Slot *slots; } PyType_Spec;
 typedef struct PyModuleDef {
@@ -25,12 +26,15 @@ typedef struct PyModuleDef {
 } PyModuleDef;
 #define Py_None (&_Py_NoneStruct)
 
+#define Py_EQ 2
+#define Py_tp_base 48
 #define Py_tp_dealloc 52
 #define Py_tp_iter 62
 #define Py_tp_iternext 63
 #define Py_tp_methods 64
 #define Py_tp_new 65
 #define Py_tp_members 72
+#define Py_tp_getset 73
 #define Py_tp_free 74
 #define METH_NOARGS 0x0004
 #define METH_O 0x0008
@@ -47,11 +51,13 @@ typedef struct PyModuleDef {
 
 extern PyObject _Py_NoneStruct;
 extern PyTypeObject PyBytes_Type, PyDict_Type, PyUnicode_Type;
+extern PyTypeObject PyTuple_Type;
 extern PyObject *PyExc_KeyError, *PyExc_OSError, *PyExc_RuntimeError, *PyExc_TypeError;
 
 void Py_IncRef(PyObject *);
 void Py_DecRef(PyObject *);
 int PyArg_ParseTuple(PyObject *, const char *, ...);
+int PyArg_UnpackTuple(PyObject *, const char *, Py_ssize_t, Py_ssize_t, ...);
 PyObject *Py_BuildValue(const char *, ...);
 
 void PyErr_Clear(void);
@@ -65,6 +71,7 @@ int PyBytes_AsStringAndSize(PyObject *, char **, Py_ssize_t *);
 PyObject *PyBytes_FromStringAndSize(const char *, Py_ssize_t);
 const char *PyUnicode_AsUTF8AndSize(PyObject *, Py_ssize_t *);
 PyObject *PyUnicode_AsEncodedString(PyObject *, const char *, const char *);
+PyObject *PyUnicode_InternFromString(const char *);
 long long PyLong_AsLongLong(PyObject *);
 PyObject *PyLong_FromLongLong(long long);
 double PyFloat_AsDouble(PyObject *);
@@ -80,12 +87,18 @@ int PyList_Append(PyObject *, PyObject *);
 int PySet_Add(PyObject *, PyObject *);
 PyObject *PyTuple_GetItem(PyObject *, Py_ssize_t);
 PyObject *PyTuple_Pack(Py_ssize_t, ...);
+Py_ssize_t PyTuple_Size(PyObject *);
+int PySequence_Contains(PyObject *, PyObject *);
 PyObject *PyIter_Next(PyObject *);
 
 PyObject *PyObject_CallFunction(PyObject *, const char *, ...);
 PyObject *PyObject_CallFunctionObjArgs(PyObject *, ...);
+PyObject *PyObject_CallMethodObjArgs(PyObject *, PyObject *, ...);
+int PyObject_GenericSetAttr(PyObject *, PyObject *, PyObject *);
+PyObject *PyObject_GetAttr(PyObject *, PyObject *);
 PyObject *PyObject_GetIter(PyObject *);
 int PyObject_IsTrue(PyObject *);
+int PyObject_RichCompareBool(PyObject *, PyObject *, int);
 PyObject *PyObject_SelfIter(PyObject *);
 
 PyObject *PyModule_Create2(PyModuleDef *, int);

@@ -52,7 +52,7 @@ static bool append_part(Buffer *buffer, PyObject *part) {
     return is_done;
 }
 
-static PyObject *key(PyObject *module, PyObject *const *arguments, Py_ssize_t count) {
+PyObject *pack_key(PyObject *module, PyObject *const *arguments, Py_ssize_t count) {
     Bytes prefix;
     if (!has_arguments(count, 1, count) || !read_bytes(arguments[0], &prefix)) return NULL;
     Buffer buffer;
@@ -65,6 +65,6 @@ static PyObject *key(PyObject *module, PyObject *const *arguments, Py_ssize_t co
 }
 
 bool add_keys(PyObject *module) {
-    static PyMethodDef functions[] = {METHOD("key", key, METH_FASTCALL), {0}};
+    static PyMethodDef functions[] = {METHOD("key", pack_key, METH_FASTCALL), {0}};
     return PyModule_AddFunctions(module, functions) == 0;
 }

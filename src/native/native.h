@@ -33,6 +33,9 @@ static inline bool has_arguments(Py_ssize_t count, Py_ssize_t least, Py_ssize_t 
 PyTypeObject *add_type(PyObject *module, PyType_Spec *spec);
 void free_object(PyObject *self);
 
+/* Takes a prefix, and then the parts. */
+PyObject *pack_key(PyObject *module, PyObject *const *arguments, Py_ssize_t count);
+
 typedef struct KeyIndex KeyIndex;
 KeyIndex *index_of(PyObject *keys);
 bool index_add(KeyIndex *index, Bytes key);
@@ -47,4 +50,5 @@ bool add_clock(PyObject *module);
 bool add_index(PyObject *module);
 bool add_keys(PyObject *module);
 bool add_layers(PyObject *module);
+bool add_records(PyObject *module);
 bool add_syncer(PyObject *module);

@@ -1,9 +1,13 @@
 """The module that is built from src/native. Every key must be exactly `bytes`."""
 
 from collections.abc import Callable, Iterable, Iterator
-from typing import TypeVar
+from random import Random
+from typing import Any, TypeVar
+
+from msgspec import Struct
 
 _Change = TypeVar("_Change")
+_Record = TypeVar("_Record", bound=Struct)
 
 def key(prefix: bytes, /, *parts: str | int | bytes) -> bytes:
     """The prefix, and then the parts in the format of `mapper.keys`."""
@@ -58,6 +62,55 @@ class Draft:
     def put(self, key: bytes, value: bytes | None, /) -> None: ...
     def delete(self, key: bytes, /) -> None: ...
     def abort(self) -> None: ...
+
+class Table:
+    """What `Reads` and `Edits` need of a model, which holds it as `_table`."""
+
+    def __init__(
+        self,
+        prefix: bytes,
+        key_fields: tuple[str, ...],
+        indexed_fields: tuple[str, ...],
+        homes: tuple[str, ...],
+        field_count: int,
+        decode: Callable[[bytes], Any],
+        encode: Callable[[Any], bytes],
+        copy: Callable[[Any], Any],
+        is_cached: bool,
+        /,
+    ) -> None: ...
+    def decode(self, row: bytes, /) -> Any: ...
+    def key_of(self, record: Any, /) -> bytes: ...
+
+class Reads:
+    """The busiest part of `mapper.Reader`."""
+
+    def __init__(self, view: Any, peer: Any, /) -> None: ...
+    @property
+    def revision(self) -> int: ...
+    @property
+    def restored_at(self) -> int:
+        """The first revision after the latest restore from a backup, or 0."""
+    def get(self, kind: type[_Record], /, *key: str | int | bytes) -> _Record | None: ...
+    def row(self, kind: type, /, *key: str | int | bytes) -> bytes | None:
+        """A record as it is stored, with any fields that this version does not know."""
+
+class Edits(Reads):
+    """The busiest part of `mapper.Transaction`, which has `_refuse`, `_carry_over` and `_reindex`."""
+
+    def __init__(self, writes: Any, peer: Any, home: str, /) -> None: ...
+    @property
+    def now_ms(self) -> int: ...
+    @property
+    def random(self) -> Random: ...
+    @property
+    def was_postponed(self) -> bool: ...
+    def put(self, record: _Record, /) -> _Record:
+        """Store the record, and return it with its new revision."""
+    def add(self, record: _Record, /) -> _Record:
+        """Like `put`, but a Conflict if the key is taken."""
+    def delete(self, record: Any, /) -> None:
+        """Remove whatever has this record's key."""
 
 class SteadyClock:
     def __init__(self, read: Callable[[int], float] = ..., /) -> None: ...

@@ -23,6 +23,7 @@ class Rack(Record, kw_only=True, frozen=True):
     indexes=[("owner", "size"), ("rack",)],
     unique=[("label",)],
     relations={"rack": Rack},
+    is_cached=True,
 )
 class Box(Record, kw_only=True, frozen=True):
     id: int

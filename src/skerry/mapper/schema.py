@@ -12,6 +12,7 @@ from typing import Any, ClassVar, Literal, TypeVar, cast
 import msgspec
 
 from skerry.mapper.keys import KeyPart, pack
+from skerry.native import Table
 
 Home = Literal["site", "region", "any"]
 
@@ -20,6 +21,7 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only=Tru
     """`revision` is the store revision that last wrote the record."""
 
     schema: ClassVar["Schema"]
+    _table: ClassVar[Table]
     revision: int = 0
 
 
@@ -68,13 +70,7 @@ class Schema:
     indexes: tuple[Index, ...]
     relations: Mapping[str, type[Record]]
     decode: Callable[[bytes], Any]
-
-    def key_of(self, record: Record) -> bytes:
-        return self.primary.prefix + pack(self.primary.values(record))
-
-    def encode_over(self, record: Record, old_row: bytes) -> bytes:
-        row = encode_record(record)
-        return row if _field_count(old_row) <= len(self.fields) else carried_over(row, old_row)
+    key_of: Callable[[Record], bytes]
 
 
 def model(
@@ -85,10 +81,12 @@ def model(
     indexes: Sequence[Sequence[str]] = (),
     unique: Sequence[Sequence[str]] = (),
     relations: Mapping[str, type[Record]] | None = None,
+    is_cached: bool = False,
 ) -> Callable[[type[R]], type[R]]:
     """Declare a stored model. `relations` maps a field to the model whose key it holds.
 
-    `home` is the kind of group that may write it; "any" suits a record that is copied.
+    `home` is the kind of group that may write it; "any" suits a record that is copied. With
+    `is_cached`, a leader does not decode again the records that it has lately used.
     """
 
     def declare(kind: type[R]) -> type[R]:
@@ -102,15 +100,28 @@ def model(
             _index(f"{name}.{'.'.join(index)}", [*index, *(f for f in key if f not in index)])
             for index in indexes
         ] + [_index(f"{name}.{'.'.join(index)}", index, unique=True) for index in unique]
+        primary = _index(name, key)
+        kind._table = table = Table(
+            primary.prefix,
+            tuple(key),
+            tuple(dict.fromkeys(f for index in (*indexes, *unique) for f in index)),
+            ("site", "region") if home == "any" else (home,),
+            len(fields),
+            msgspec.msgpack.Decoder(kind).decode,
+            encode_record,
+            kind.__copy__,  # type: ignore[attr-defined]
+            is_cached,
+        )
         kind.schema = Schema(
             name,
             home,
             fields,
             frozenset(f.name for f in msgspec.structs.fields(kind) if _admits_none(f.type)),
-            _index(name, key),
+            primary,
             tuple(secondary),
             relations or {},
-            msgspec.msgpack.Decoder(kind).decode,
+            table.decode,
+            table.key_of,
         )
         return kind
 
@@ -125,8 +136,3 @@ def _index(name: str, fields: Sequence[str], unique: bool = False) -> Index:
 
 def _admits_none(annotation: Any) -> bool:
     return type(None) in getattr(annotation, "__args__", ())
-
-
-def _field_count(row: bytes) -> int:
-    """The length in a MessagePack array's header: a fixarray, or an array 16."""
-    return row[0] & 0x0F if row[0] < 0xA0 else int.from_bytes(row[1:3])
