@@ -46,7 +46,7 @@ class Hypervisor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     address: str | None = None
 
 
-@model("host", home="site", key=("name",))
+@model("host", home="site", key=("name",), is_cached=True)
 class Host(Record, kw_only=True, frozen=True):
     name: str
     site: str
@@ -141,6 +141,7 @@ class Guest(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key=("host", "server_id"),
     indexes=[("group_id",)],
     relations={"server_id": Server},
+    is_cached=True,
 )
 class Claim(Record, kw_only=True, frozen=True):
     """Room held on a host, and the latest instruction to its agent."""
@@ -222,7 +223,7 @@ class Aggregate(Record, kw_only=True, frozen=True):
         return uuid_of_number("aggregate", self.id)
 
 
-@model("site_settings", home="site", key=("site",))
+@model("site_settings", home="site", key=("site",), is_cached=True)
 class SiteSettings(Record, kw_only=True, frozen=True):
     site: str
     cpu_ratio: float = 1.0

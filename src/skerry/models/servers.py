@@ -141,7 +141,7 @@ class GroupRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sequence: int = 0
 
 
-@model("server", home="site", key=("id",))
+@model("server", home="site", key=("id",), is_cached=True)
 class Server(Record, kw_only=True, frozen=True):
     """Times are wall-clock milliseconds, for display only."""
 
