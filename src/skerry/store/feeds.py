@@ -7,11 +7,11 @@ a revision that this replica has not reached, is told to take a snapshot.
 from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from operator import attrgetter
 
 from skerry.native import record_changes
 from skerry.store.interface import Change
-from skerry.store.tables import KeyWrites
 
 MIN_KEPT_CHANGES = 2048
 MAX_KEPT_CHANGES = 100_000
@@ -37,6 +37,8 @@ class Feeds:
     def __init__(self) -> None:
         self._feeds: dict[bytes, _Feed] = {}
         self._followed: dict[bytes, tuple[list[Change], set[bytes]]] = {}
+        # Takes a revision, its writes, and the values before them.
+        self.record = partial(record_changes, self._followed, Change)
 
     def watch(self, prefix: bytes, notify: Notify, applied: int) -> None:
         self._feed(prefix, applied).watchers.append(notify)
@@ -49,9 +51,6 @@ class Feeds:
 
     def was_deleted(self, prefix: bytes, key: bytes, applied: int) -> bool:
         return key in (self._feeds.get(prefix) or self._feed(prefix, applied)).deleted
-
-    def record(self, revision: int, writes: KeyWrites, before: dict[bytes, bytes]) -> None:
-        record_changes(self._followed, Change, revision, writes, before)
 
     def notify(self) -> None:
         for feed in list(self._feeds.values()):

@@ -18,7 +18,7 @@ from skerry.runtime import Clock
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Refused
 from skerry.store.interface import Change
-from skerry.store.machine import Effect, Machine
+from skerry.store.machine import NO_EFFECT, Effect, Machine
 from skerry.store.replica import Replica
 from skerry.store.tables import KeyWrites
 from skerry.store.waiting import TIMER_STEP_S, Alarm
@@ -101,13 +101,10 @@ class Lender:
         return Piece(after, False, [], effects, place.index == machine.applied)
 
     def _effects(self, place: Place) -> list[bytes]:
-        entry, applied = self.replica.raft.log.entry, self.replica.machine.applied
-        effects, size = [], 0
-        while place.index < applied and size < PIECE_BYTES:
-            place.index += 1
-            effects.append(data := entry(place.index).data)
-            size += len(data) + 1
-        return effects
+        entries, _ = self.replica.raft.log.batch_after(place.index, PIECE_BYTES)
+        del entries[self.replica.machine.applied - place.index :]
+        place.index += len(entries)
+        return [entry.data for entry in entries]
 
     def _note_replaced(self, _changes: list[Change] | None) -> None:
         self._history += 1
@@ -124,9 +121,8 @@ class Borrower:
             self._draft = {}
         if (draft := self._draft) is None:
             assert index == machine.applied, "a piece was skipped"
-            for data in piece.effects:
-                index += 1
-                machine.apply(index, Effect(_decode_writes(data).writes) if data else None, 0.0)
+            effects = [Effect(_decode_writes(d).writes) if d else NO_EFFECT for d in piece.effects]
+            machine.apply(effects, 0.0)
             return machine.feeds.notify() if piece.effects else None
         draft.update(piece.pairs)
         for data in filter(None, piece.effects):

@@ -4,11 +4,15 @@ base.index <= commit <= last, and a committed entry never changes. Terms never f
 """
 
 import math
+from bisect import bisect_left
+from itertools import accumulate
+from operator import attrgetter
 
 from skerry.store.messages import Base, Config, Entry, Position
 
 MAX_BATCH_BYTES = 1 << 20
 ENTRY_OVERHEAD_BYTES = 120
+_CONFIG, _DATA = attrgetter("config"), attrgetter("data")
 
 
 class BrokenInvariant(AssertionError):
@@ -24,9 +28,14 @@ class Log:
     def restart_at(self, base: Base) -> None:
         self.base = base
         self.last = self.commit = base.index
-        self.size_bytes = 0
         self._entries: list[Entry] = []
+        # A running total of their sizes: before the first, and after each.
+        self._totals = [0]
         self._configs = [(base.index, base.config)]
+
+    @property
+    def size_bytes(self) -> int:
+        return self._totals[-1] - self._totals[0]
 
     @property
     def position(self) -> Position:
@@ -75,34 +84,46 @@ class Log:
     def entries_after(self, index: int) -> list[Entry]:
         return self._entries[index - self.base.index :]
 
+    def between(self, after: int, through: int) -> list[Entry]:
+        return self._entries[after - self.base.index : through - self.base.index]
+
     def batch_after(self, index: int, most_bytes: float = math.inf) -> tuple[list[Entry], int]:
         """As many entries as suit one message, and their size."""
-        entries, size = self._entries, 0
-        start = end = index - self.base.index
-        while end < len(entries) and size < min(most_bytes, MAX_BATCH_BYTES):
-            size += len(entries[end].data) + ENTRY_OVERHEAD_BYTES
-            end += 1
-        return entries[start:end], size
+        totals, start = self._totals, index - self.base.index
+        if start >= len(self._entries):
+            return [], 0
+        full = totals[start] + min(most_bytes, MAX_BATCH_BYTES)
+        end = bisect_left(totals, full, start, len(self._entries))
+        return self._entries[start:end], totals[end] - totals[start]
 
     def append(self, entry: Entry) -> None:
         self._entries.append(entry)
+        self._totals.append(self._totals[-1] + len(entry.data) + ENTRY_OVERHEAD_BYTES)
         self.last += 1
-        self.size_bytes += len(entry.data) + ENTRY_OVERHEAD_BYTES
         if entry.config is not None:
             self._configs.append((self.last, entry.config))
 
     def merge(self, after: int, entries: list[Entry], commit: int) -> int:
         """Take another log's entries after a shared one. Returns how far the two now agree."""
-        index = after
-        for entry in entries:
-            index += 1
-            if index <= self.last:
-                if self.has(index, entry.term):
-                    continue
-                self.truncate(index - 1)
-            self.append(entry)
-        self.commit = max(self.commit, min(commit, index))
-        return index
+        shared, end = after, after + len(entries)
+        while shared < end and self.has(shared + 1, entries[shared - after].term):
+            shared += 1
+        if shared < end:
+            if shared < self.last:
+                self.truncate(shared)
+            self._extend(entries[shared - after :])
+        self.commit = max(self.commit, min(commit, end))
+        return end
+
+    def _extend(self, entries: list[Entry]) -> None:
+        if any(map(_CONFIG, entries)):
+            self._configs += [
+                (at, e.config) for at, e in enumerate(entries, self.last + 1) if e.config
+            ]
+        sizes = map(ENTRY_OVERHEAD_BYTES.__add__, map(len, map(_DATA, entries)))
+        self._totals += accumulate(sizes, initial=self._totals.pop())
+        self._entries += entries
+        self.last += len(entries)
 
     def discard_for(self, base: Base) -> None:
         """Keep nothing, as a snapshot that ends at `base` takes the place of all of it."""
@@ -113,7 +134,8 @@ class Log:
     def truncate(self, last: int) -> None:
         if last < self.commit:
             raise BrokenInvariant(f"Entry {last + 1} is committed, so it cannot be replaced.")
-        self._drop(slice(last - self.base.index, None))
+        kept = last - self.base.index
+        del self._entries[kept:], self._totals[kept + 1 :]
         self.last = last
         self.handed, self.durable = min(self.handed, last), min(self.durable, last)
         self._configs = [(at, config) for at, config in self._configs if at <= last]
@@ -122,10 +144,7 @@ class Log:
         """Free the memory of entries that are applied and on disk."""
         if index > self.base.index:
             base = self.base_at(index)
-            self._drop(slice(index - self.base.index))
+            gone = index - self.base.index
+            del self._entries[:gone], self._totals[:gone]
             self.base = base
             self._configs = [(index, base.config), *(c for c in self._configs if c[0] > index)]
-
-    def _drop(self, span: slice) -> None:
-        self.size_bytes -= sum(len(e.data) + ENTRY_OVERHEAD_BYTES for e in self._entries[span])
-        del self._entries[span]

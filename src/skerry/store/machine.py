@@ -19,6 +19,7 @@ class Effect(msgspec.Struct, array_like=True, frozen=True, gc=False):
     outcome: Outcome | None = None
 
 
+NO_EFFECT = Effect({})
 encode_effect = msgspec.msgpack.Encoder().encode
 decode_effect = msgspec.msgpack.Decoder(Effect).decode
 
@@ -43,15 +44,17 @@ class Machine:
         revision = max(revision, index + self.tables.revision_lead)
         return Effect({RESTORED_AT: b"%d" % revision, REVISION_LEAD: b"%d" % (revision - index)})
 
-    def apply(self, index: int, effect: Effect | None, now: float) -> None:
-        tables = self.tables
-        self.applied, revision = index, index + tables.revision_lead
-        if effect is not None:
-            self.feeds.record(revision, effect.writes, tables.values)
-            tables.apply(revision, effect.writes)
+    def apply(self, effects: list[Effect], now: float) -> None:
+        """Those of the next entries."""
+        tables, record = self.tables, self.feeds.record
+        for effect in effects:
+            self.applied += 1
+            tables.revision = revision = self.applied + tables.revision_lead
+            if writes := effect.writes:
+                record(revision, writes, tables.values)
+                tables.apply(revision, writes)
+                if REVISION_LEAD in writes:
+                    tables.load(tables.values, self.applied)
+                    self.feeds.restart(tables.revision)
             if effect.outcome is not None:
                 self.outcomes.record(effect.request_id, effect.stamp_ms, effect.outcome, now)
-            if REVISION_LEAD in effect.writes:
-                tables.load(tables.values, index)
-                return self.feeds.restart(tables.revision)
-        tables.revision = revision

@@ -23,7 +23,7 @@ from skerry.store.feeds import Notify
 from skerry.store.files import Loaded, ReplicaFiles
 from skerry.store.interface import AppliedView, Change, Status, Writes
 from skerry.store.leadership import Leadership
-from skerry.store.machine import Effect, Machine, decode_effect, encode_effect
+from skerry.store.machine import NO_EFFECT, Effect, Machine, decode_effect, encode_effect
 from skerry.store.messages import LOSS_ACCEPTED, Message
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
@@ -334,13 +334,11 @@ class Replica:
 
     def _apply(self, now: float) -> None:
         log, machine, transactions = self.raft.log, self.machine, self._transactions
-        for index in range(machine.applied + 1, log.commit + 1):
-            entry, effect = log.entry(index), None
-            if transactions and entry.term == transactions.leadership.term:
-                effect = transactions.committed(index)
-            elif entry.data:
-                effect = decode_effect(entry.data)
-            machine.apply(index, effect, now)
+        entries = log.between(machine.applied, log.commit)
+        # A leader begins with all of its log applied, so its own entries come first.
+        effects = transactions.committed(machine.applied, entries) if transactions else []
+        effects += [decode_effect(e.data) if e.data else NO_EFFECT for e in entries[len(effects) :]]
+        machine.apply(effects, now)
 
     def _review(self, now: float) -> None:
         raft, timing = self.raft, self.raft.timing

@@ -8,7 +8,7 @@ import random
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import islice
-from weakref import WeakSet
+from weakref import ref
 
 from skerry.native import Draft, KeyIndex, Layers
 
@@ -63,12 +63,13 @@ class Tables:
     """Serves as the view of applied state, for the replica's whole life."""
 
     def __init__(self, values: dict[bytes, bytes], applied: int) -> None:
-        self._frozen: WeakSet[Frozen] = WeakSet()
+        self._frozen: set[ref[Frozen]] = set()
         self.load(values, applied)
 
     def load(self, values: dict[bytes, bytes], applied: int) -> None:
         while self._frozen:
-            self._frozen.pop().detach()
+            if frozen := self._frozen.pop()():
+                frozen.detach()
         self.revision_lead = int(values.get(REVISION_LEAD, 0))
         self.values, self.revision = values, applied + self.revision_lead
         self._layers = layers = Layers(values)
@@ -82,7 +83,7 @@ class Tables:
         return self._layers.scan(start, end, reverse)
 
     def frozen(self) -> Frozen:
-        self._frozen.add(frozen := Frozen(self))
+        self._frozen.add(ref(frozen := Frozen(self), self._frozen.discard))
         return frozen
 
     def begin(self, index: int, now_ms: int, chance: random.Random) -> "Transaction":
@@ -91,8 +92,10 @@ class Tables:
         return tx
 
     def apply(self, revision: int, writes: KeyWrites) -> None:
-        for frozen in self._frozen or ():
-            frozen.keep_from(writes)
+        if self._frozen:
+            for reference in list(self._frozen):
+                if frozen := reference():
+                    frozen.keep_from(writes)
         self._layers.apply(revision, writes)
 
     def discard_in_flight(self) -> None:

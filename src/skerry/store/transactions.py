@@ -25,7 +25,8 @@ from skerry.runtime.errors import (
 )
 from skerry.store.interface import UNCONFIRMED, Heavy, Postponed, Writes
 from skerry.store.leadership import Leadership
-from skerry.store.machine import Effect, Machine, encode_effect
+from skerry.store.machine import NO_EFFECT, Effect, Machine, encode_effect
+from skerry.store.messages import Entry
 from skerry.store.outcomes import Outcome, TimedOutcome
 from skerry.store.raft import Raft
 from skerry.store.tables import Transaction
@@ -127,7 +128,8 @@ class Transactions:
     ) -> None:
         self._runtime, self._raft, self._machine, self._wake = runtime, raft, machine, wake
         self.leadership, self.loop = leadership, asyncio.get_running_loop()
-        self._in_flight: dict[int, tuple[Request, Effect, int, Any, BaseException | None]] = {}
+        self._now, self._wall = runtime.clock.monotonic, runtime.clock.wall
+        self._in_flight: dict[int, tuple[Request, Effect, Any, BaseException | None]] = {}
         self._in_flight_bytes = 0
         self._parked: dict[Request, None] = {}
         self._heavy_owners: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -231,21 +233,29 @@ class Transactions:
             )
         self._propose(request, tx, result, error)
 
-    def committed(self, index: int) -> Effect | None:
-        """Release the outcome at this index, and return its effect for the caller to apply now."""
-        found = self._in_flight.pop(index, None)
-        if found is None:
-            return None
-        request, effect, size, result, error = found
-        self._in_flight_bytes -= size
-        if outcome := effect.outcome:
-            del self._by_id[request.id]
-            parked_s = request.parked_s
-            commit_s = self._runtime.clock.monotonic() - request.began_at - parked_s
-            request.settle(TimedOutcome(outcome.result, outcome.refusal, parked_s, commit_s))
-        else:
+    def committed(self, after: int, entries: list[Entry]) -> list[Effect]:
+        """Release this term's outcomes, and return their effects for the caller to apply now."""
+        effects, term, now = [], self.leadership.term, self._now()
+        for index, entry in enumerate(entries, after + 1):
+            if entry.term != term:
+                break
+            found = self._in_flight.pop(index, None)
+            if found is None:
+                effects.append(NO_EFFECT)
+                continue
+            request, effect, result, error = found
+            self._in_flight_bytes -= len(entry.data)
+            if outcome := effect.outcome:
+                del self._by_id[request.id]
+                parked_s = request.parked_s
+                commit_s = now - request.began_at - parked_s
+                result, error = (
+                    TimedOutcome(outcome.result, outcome.refusal, parked_s, commit_s),
+                    None,
+                )
             request.settle(result, error)
-        return effect
+            effects.append(effect)
+        return effects
 
     def abandon(self) -> None:
         """Leadership has ended. What was proposed may yet be committed by the next leader."""
@@ -299,7 +309,7 @@ class Transactions:
             limit = f"A transaction may write {MAX_TRANSACTION_BYTES} bytes, not {len(data)}."
             return self._propose(request, tx, None, TooLarge(limit))
         self._close(request)
-        self._in_flight[self.leadership.propose(data)] = request, effect, len(data), result, error
+        self._in_flight[self.leadership.propose(data)] = request, effect, result, error
         self._in_flight_bytes += len(data)
         self._runtime.counts["store_transactions"] += 1
         self._wake()
