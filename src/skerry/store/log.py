@@ -117,9 +117,8 @@ class Log:
 
     def _extend(self, entries: list[Entry]) -> None:
         if any(map(_CONFIG, entries)):
-            self._configs += [
-                (at, e.config) for at, e in enumerate(entries, self.last + 1) if e.config
-            ]
+            numbered = enumerate(entries, self.last + 1)
+            self._configs += [(at, entry.config) for at, entry in numbered if entry.config]
         sizes = map(ENTRY_OVERHEAD_BYTES.__add__, map(len, map(_DATA, entries)))
         self._totals += accumulate(sizes, initial=self._totals.pop())
         self._entries += entries

@@ -13,6 +13,8 @@ from collections.abc import Callable
 from typing import Any
 from weakref import WeakValueDictionary
 
+import msgspec
+
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.errors import (
@@ -51,51 +53,33 @@ def _too_late() -> Unavailable:
     return Unavailable("The request waited too long. Nothing was done; try again.")
 
 
-class Request:
+class Request(msgspec.Struct, eq=False):
     """One transaction from its arrival to its commit, and the handle to it while it is parked.
 
     With an id, its waiters get an Outcome; without, the function's own result or exception.
     """
 
-    __slots__ = (
-        "_owner",
-        "began_at",
-        "body",
-        "deadline",
-        "done",
-        "has_long_turn",
-        "id",
-        "parked_s",
-        "patience_s",
-        "postponed_at",
-        "stamp_ms",
-        "timer",
-        "waiters",
-        "was_postponed",
-    )
-
-    def __init__(
-        self,
-        owner: "Transactions",
-        body: Callable[[Writes], Any],
-        patience_s: float,
-        request_id: bytes = b"",
-        stamp_ms: int = 0,
-        deadline: float = math.inf,
-    ) -> None:
-        self._owner, self.body, self.patience_s = owner, body, patience_s
-        self.id, self.stamp_ms, self.deadline = request_id, stamp_ms, deadline
-        self.done = self.was_postponed = self.has_long_turn = False
-        self.began_at = self.postponed_at = self.parked_s = 0.0
-        self.timer: asyncio.TimerHandle | None = None
-        self.waiters: list[asyncio.Future[Any]] = []
+    owner: "Transactions"
+    body: Callable[[Writes], Any]
+    patience_s: float
+    id: bytes = b""
+    stamp_ms: int = 0
+    deadline: float = math.inf
+    began_at: float = 0.0
+    postponed_at: float = 0.0
+    parked_s: float = 0.0
+    done: bool = False
+    was_postponed: bool = False
+    has_long_turn: bool = False
+    timer: asyncio.TimerHandle | None = None
+    waiters: list[asyncio.Future[Any]] = []
 
     def is_late(self, now: float) -> bool:
         return now >= self.deadline
 
     def retry(self) -> None:
         if not self.done:
-            self._owner.run(self)
+            self.owner.run(self)
 
     def refuse(self, error: Refused) -> None:
         def refusal(_: Writes) -> None:
@@ -105,7 +89,7 @@ class Request:
         self.retry()
 
     def wait(self) -> asyncio.Future[Any]:
-        future = self._owner.loop.create_future()
+        future = self.owner.loop.create_future()
         self.waiters.append(future)
         return future
 
@@ -128,7 +112,7 @@ class Transactions:
     ) -> None:
         self._runtime, self._raft, self._machine, self._wake = runtime, raft, machine, wake
         self.leadership, self.loop = leadership, asyncio.get_running_loop()
-        self._now, self._wall = runtime.clock.monotonic, runtime.clock.wall
+        self._now, self._wall, self._log = runtime.clock.monotonic, runtime.clock.wall, raft.log
         self._in_flight: dict[int, tuple[Request, Effect, Any, BaseException | None]] = {}
         self._in_flight_bytes = 0
         self._parked: dict[Request, None] = {}
@@ -152,86 +136,90 @@ class Transactions:
             if len(request.waiters) >= MAX_WAITERS_PER_REQUEST:
                 request.waiters = [waiter for waiter in request.waiters if not waiter.done()]
             return request.wait()
-        outcomes.check_stamp(stamp_ms, int(self._runtime.clock.wall() * 1000))
-        now = self._runtime.clock.monotonic()
+        outcomes.check_stamp(stamp_ms, int(self._wall() * 1000))
+        now = self._now()
         patience_s = (deadline - now) * (1 - LAST_WORD_SHARE)
-        request = Request(self, body, patience_s, request_id, stamp_ms, deadline)
-        request.began_at = now
-        return self.start(request, self._pace_s())
+        request = Request(self, body, patience_s, request_id, stamp_ms, deadline, now)
+        return self.start(request, PACE_S if self._is_gathering else self._pace_s())
 
     def _pace_s(self) -> float:
         """How long a request should wait for company. Those of one turn share a commit anyway."""
-        if self._is_gathering:
-            return PACE_S
         self._is_gathering = not (self.leadership.needs_flush or self._unpaced.take())
         # A timer rings up to a step after it is due.
         return PACE_S - TIMER_STEP_S if self._is_gathering else 0.0
 
     def start(self, request: Request, within_s: float = 0.0) -> asyncio.Future[Any]:
         """With `within_s` it may wait that long for another, to share its messages and syncs."""
-        log = self._raft.log
-        backlog = log.last - min(log.durable, self._machine.applied) + len(self._riders)
+        riders = self._riders
+        # Entries that a quorum has committed may still wait for this replica's own disk.
+        backlog = max(len(self._in_flight), self._log.last - self._log.durable) + len(riders)
         if backlog >= MAX_IN_FLIGHT or self._in_flight_bytes > MAX_IN_FLIGHT_BYTES:
             self._runtime.counts["store_overloaded"] += 1
             raise Overloaded("Too many writes are waiting for the disks. Try again shortly.")
-        future = request.wait()
+        request.waiters.append(future := self.loop.create_future())
         if request.id:
             self._by_id[request.id] = request
-        if within_s:
-            self._riders.append(request)
-            now = self._runtime.clock.monotonic()
-            if now + within_s < self._riders_alarm.due:
-                self._riders_alarm.set(now + within_s, now)
+        if not within_s:
+            self._run_riders(request)
             return future
-        if self._riders:
-            self._run_riders()
-        self.run(request)
+        riders.append(request)
+        if (now := self._now()) + within_s < self._riders_alarm.due:
+            self._riders_alarm.set(now + within_s, now)
         return future
 
-    def _run_riders(self) -> None:
-        if self._raft.leadership is self.leadership:
+    def _run_riders(self, *more: Request) -> None:
+        riders = self._riders
+        if riders and self._raft.leadership is self.leadership:
             self._riders_alarm.set(math.inf, 0.0)
             if self._is_gathering:
                 self._unpaced.take()
-            riders, self._riders, self._is_gathering = self._riders, [], False
-            for rider in riders:
-                self.run(rider)
+            self._riders, self._is_gathering = [], False
+            return self.run(*riders, *more)
+        self.run(*more)
 
-    def run(self, request: Request) -> None:
+    def run(self, *requests: Request) -> None:
         if self._is_running:
             raise RuntimeError("A transaction cannot start or retry another.")
         if self._raft.leadership is not self.leadership:
-            return  # `abandon` is about to end it.
-        runtime = self._runtime
-        now_ms = int(runtime.clock.wall() * 1000)
-        tx = self._machine.tables.begin(self._raft.log.last + 1, now_ms, runtime.random)
-        tx.was_postponed, tx.has_long_turn = request.was_postponed, request.has_long_turn
-        result, error = None, None
-        self._is_running = True
-        try:
-            if request.is_late(runtime.clock.monotonic()):
-                raise _too_late()
-            result = request.body(tx)
-        except Exception as raised:
-            # Its traceback would hold this frame in a cycle, and only a bug needs one.
-            is_expected = isinstance(raised, Refused | Postponed | Heavy)
-            error = raised.with_traceback(None) if is_expected else raised
-            tx.abort()
-        finally:
-            self._is_running = False
-        if result is UNCONFIRMED and not tx.writes:
-            self._close(request)
-            return request.settle(result)
+            return  # `abandon` is about to end them.
+        begin, log, chance = self._machine.tables.begin, self._log, self._runtime.random
+        last = log.last
+        for request in requests:
+            tx = begin(log.last + 1, int(self._wall() * 1000), chance)
+            if request.timer:
+                tx.was_postponed, tx.has_long_turn = request.was_postponed, request.has_long_turn
+            self._is_running, failure = True, None
+            try:
+                if request.is_late(self._now()):
+                    raise _too_late()
+                result = request.body(tx)
+            except Exception as raised:
+                failure = raised
+            finally:
+                self._is_running = False
+            if failure is not None:
+                tx.abort()
+                self._take_failure(request, tx, failure)
+            elif result is UNCONFIRMED and not tx.writes:
+                self._close(request)
+                request.settle(result)
+            else:
+                self._propose(request, tx, result, None)
+        if log.last > last:
+            self._wake()
+
+    def _take_failure(self, request: Request, tx: Transaction, error: Exception) -> None:
+        # A traceback would hold frames in a cycle, and only a bug needs one.
         if isinstance(error, Postponed | Heavy):
             if request in self._parked or len(self._parked) < MAX_PARKED:
-                return self._park(request, error)
+                return self._park(request, error.with_traceback(None))
             error = Overloaded("Too many requests are waiting. Try again shortly.")
-        elif error is not None and not isinstance(error, Refused):
-            runtime.report_bug(error, "a transaction")
+        elif not isinstance(error, Refused):
+            self._runtime.report_bug(error, "a transaction")
             error = Unavailable(
                 "The request hit a bug in Skerry, which is logged. Nothing changed."
             )
-        self._propose(request, tx, result, error)
+        self._propose(request, tx, None, error.with_traceback(None))
 
     def committed(self, after: int, entries: list[Entry]) -> list[Effect]:
         """Release this term's outcomes, and return their effects for the caller to apply now."""
@@ -249,12 +237,11 @@ class Transactions:
                 del self._by_id[request.id]
                 parked_s = request.parked_s
                 commit_s = now - request.began_at - parked_s
-                result, error = (
-                    TimedOutcome(outcome.result, outcome.refusal, parked_s, commit_s),
-                    None,
-                )
+                result = TimedOutcome(outcome.result, outcome.refusal, parked_s, commit_s)
+                error = None
             request.settle(result, error)
             effects.append(effect)
+        self._runtime.counts["store_transactions"] += len(effects)
         return effects
 
     def abandon(self) -> None:
@@ -275,7 +262,7 @@ class Transactions:
             self._runtime.spawn(self._run_in_turn(request, cause.owner), "a heavy transaction")
         else:
             if not request.was_postponed:
-                request.was_postponed, request.postponed_at = True, self._runtime.clock.monotonic()
+                request.was_postponed, request.postponed_at = True, self._now()
             cause.hold(request)
 
     async def _run_in_turn(self, request: Request, owner: str) -> None:
@@ -297,19 +284,20 @@ class Transactions:
     def _propose(
         self, request: Request, tx: Transaction, result: Any, error: Refused | None
     ) -> None:
-        outcome = None
-        if request.was_postponed:
-            request.parked_s = self._runtime.clock.monotonic() - request.postponed_at
-        if request.id:
+        if not request.id:
+            effect = Effect(tx.writes)
+        else:
             outcome = Outcome(b"", PackedError.of(error)) if error else Outcome(result)
-        effect = Effect(tx.writes, request.id, request.stamp_ms, outcome)
-        data = encode_effect(effect)
-        if len(data) > MAX_TRANSACTION_BYTES:
+            effect = Effect(tx.writes, request.id, request.stamp_ms, outcome)
+        size = len(data := encode_effect(effect))
+        if size > MAX_TRANSACTION_BYTES:
             tx.abort()
-            limit = f"A transaction may write {MAX_TRANSACTION_BYTES} bytes, not {len(data)}."
+            limit = f"A transaction may write {MAX_TRANSACTION_BYTES} bytes, not {size}."
             return self._propose(request, tx, None, TooLarge(limit))
-        self._close(request)
+        request.done = True
+        if request.timer:
+            self._close(request)
+            if request.was_postponed:
+                request.parked_s = self._now() - request.postponed_at
         self._in_flight[self.leadership.propose(data)] = request, effect, result, error
-        self._in_flight_bytes += len(data)
-        self._runtime.counts["store_transactions"] += 1
-        self._wake()
+        self._in_flight_bytes += size
