@@ -1,7 +1,7 @@
 """Choosing hosts. It runs inside the transaction that claims them, so its figures are exact."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from heapq import heappop, heappush
 from itertools import chain, islice
 from typing import NamedTuple
@@ -42,6 +42,12 @@ def suits(host: Host, flavor: ServerFlavor) -> bool:
         for key, value in flavor.extra_specs.items()
         if key.startswith(AGGREGATE_SCOPE)
     )
+
+
+def room_for(hosts: Iterable[Host], flavor: ServerFlavor) -> int:
+    """How many guests of that flavor they could take."""
+    shape = flavor.shape
+    return sum(max(0, _fitting(host.free, shape)) for host in hosts if suits(host, flavor))
 
 
 class Scheduler:

@@ -11,7 +11,7 @@ from msgspec.structs import astuple
 
 from skerry.compute import images
 from skerry.compute.demands import promised
-from skerry.compute.placement import _fitting, suits
+from skerry.compute.placement import room_for
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, replace
 from skerry.models.directory import Flavor, Image, Project
@@ -122,8 +122,7 @@ class _Forecaster:
 
     def _with(self, flavor: ServerFlavor, idle: Size) -> Forecast:
         if flavor.id not in self._room:
-            fits = (_fitting(h.free, flavor.shape) for h in self._hosts if suits(h, flavor))
-            self._room[flavor.id] = sum(max(0, count) for count in fits)
+            self._room[flavor.id] = room_for(self._hosts, flavor)
         room = self._room[flavor.id]
         is_serving = room or any(host.takes_guests for host in self._hosts)
         bounds: dict[Bound, int] = {"room" if is_serving else "hosts": room}
