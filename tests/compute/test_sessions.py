@@ -3,7 +3,8 @@
 import pytest
 
 from skerry.compute.protocol import ATTACH, EXCHANGE, HELLO, SETUP, Exchange, Inventory, Report
-from skerry.compute.sessions import REMOVALS_WAIT_S, Session
+from skerry.compute.reports import REMOVALS_WAIT_S
+from skerry.compute.sessions import Session
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Conflict, Forbidden

@@ -23,11 +23,11 @@ from skerry.compute.protocol import (
     Exchange,
     Inventory,
     News,
-    Report,
     Setup,
     Welcome,
 )
 from skerry.compute.reconcile import Pair, Reconciler, put_off, to_compare
+from skerry.compute.reports import Reports
 from skerry.compute.settings import settings_of
 from skerry.directory import Tokens
 from skerry.mapper import Homes, RecordChange, Transaction, replace
@@ -36,14 +36,11 @@ from skerry.models.servers import GuestSetup, Server
 from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.batches import until_full
-from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, TooLarge
+from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 
 # Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
 ROUND_S = 5.0
 SILENT_ROUNDS = 3
-# Reports wait for a client's write to share its commit, which is most of what either one costs.
-REPORTS_WAIT_S = 0.01
-REMOVALS_WAIT_S = 0.25
 RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
 
@@ -95,8 +92,11 @@ class Sessions:
         self, homes: Homes, tokens: Tokens, progress: Progress, reconciler: Reconciler
     ) -> None:
         self._tokens = tokens
-        self._homes, self._progress, self._reconciler = homes, progress, reconciler
+        self._homes, self._reconciler = homes, reconciler
         self._sessions: dict[int, Session] = {}
+        self._reports = Reports(
+            homes, progress, self._sessions, lambda number: self._end([self._sessions[number]])
+        )
         self._of_host: dict[str, Session] = {}
         self._next_recheck = 0.0
         homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
@@ -159,9 +159,7 @@ class Sessions:
         if exchange.reports:
             if not all(report.host in session.hosts for report in exchange.reports):
                 raise Forbidden(f"{peer.name} may report only on its own hosts.")
-            are_removals = all(report.power == "absent" for report in exchange.reports)
-            within_s = REMOVALS_WAIT_S if are_removals else REPORTS_WAIT_S
-            self._commit_reports(session, exchange.reports, within_s)
+            self._reports.add(session.number, exchange.reports)
         instructions = []
         if exchange.after is not None:
             instructions = await self._await_instructions(peer, session, exchange.after)
@@ -188,29 +186,6 @@ class Sessions:
             "The site's keys were replaced before the guest got its admin password. "
             "Rebuild the server, or create it again."
         )
-
-    def _commit_reports(self, session: Session, reports: list[Report], within_s: float) -> None:
-        """The agent does not wait for the commit. Its next session makes up for lost reports."""
-
-        def take(tx: Transaction) -> list[Report]:
-            if session.number not in self._sessions:
-                return []
-            rest = iter(reports)
-            for report in tx.while_room(rest):
-                self._progress.take_report(tx, report)
-            return list(rest)
-
-        def carry_on(taken: asyncio.Future[list[Report]]) -> None:
-            try:
-                if rest := taken.result():
-                    self._commit_reports(session, rest, 0.0)
-            except SkerryError as error:
-                if isinstance(error, TooLarge):
-                    self._homes.runtime.report_bug(error, "taking an agent's reports")
-                if session.number in self._sessions:
-                    self._end([session])
-
-        self._homes.write_soon(take, within_s).add_done_callback(carry_on)
 
     async def _await_instructions(
         self, peer: Identity, session: Session, after: int
