@@ -2,9 +2,19 @@
 
 import pytest
 
-from skerry.compute.protocol import ATTACH, EXCHANGE, HELLO, SETUP, Exchange, Inventory, Report
+from skerry.compute.protocol import (
+    ATTACH,
+    EXCHANGE,
+    HELLO,
+    HOLD_S,
+    SETUP,
+    Exchange,
+    Inventory,
+    Report,
+)
 from skerry.compute.reports import REMOVALS_WAIT_S
 from skerry.compute.sessions import Session
+from skerry.models.servers import Server
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Conflict, Forbidden
@@ -13,15 +23,15 @@ from tests.compute.sites import HOST_1, HOST_2, Site
 
 
 class Puppet:
-    """An agent with a certificate for the first host only."""
+    """An agent with a certificate for one host only."""
 
-    def __init__(self, site, at="site-001"):
+    def __init__(self, site, at="site-001", host=HOST_1):
         async def main(process):
             return Rpc(process.runtime, process.network, Topology(site.fleet.groups.values()))
 
         site.agent.kill()
-        self.site, self.spec = site, site.hypervisor.hosts[0]
-        self.process = site.world.add(Identity("agent", at, HOST_1), main).start()
+        self.site, self.spec = site, next(h for h in site.hypervisor.hosts if h.name == host)
+        self.process = site.world.add(Identity("agent", at, host), main).start()
         site.world.run_until(lambda: self.process.program)
 
     def call(self, method, request):
@@ -33,7 +43,7 @@ class Puppet:
         self.session, self.revision = welcome.session, welcome.revision
 
     def attach(self, guests=()):
-        return self.call(ATTACH, Inventory(self.session, HOST_1, list(guests)))
+        return self.call(ATTACH, Inventory(self.session, self.spec.name, list(guests)))
 
     def news(self):
         news = self.call(EXCHANGE, Exchange(self.session, [], self.revision))
@@ -146,3 +156,34 @@ def test_a_claim_on_one_host_is_no_work_for_the_session_of_another(make_site, mo
     site.admin.launch(site=f"{site.name}:{HOST_2}").expect(202)
     site.world.run_for(0.1)
     assert not (looks or held.done)
+
+
+def test_the_reports_of_several_agents_share_a_transaction(make_site):
+    site = make_site(hosts=2)
+    puppets = [Puppet(site), Puppet(site, host=HOST_2)]
+    for puppet in puppets:
+        puppet.hello()
+        puppet.attach()
+    ids = [site.admin.launch(site=f"{site.name}:{p.spec.name}").id for p in puppets]
+    for puppet, (boot,) in [(puppet, puppet.news()) for puppet in puppets]:
+        puppet.report(boot, puppet.spec.name, then_wait_s=0)
+    site.world.run_for(0.1)
+    first, second = (site.store.get(Server, server_id) for server_id in ids)
+    assert (first.status, second.status, first.revision) == ("ACTIVE", "ACTIVE", second.revision)
+
+
+def test_a_held_exchange_ends_in_time_and_at_once_with_its_session(puppet):
+    world = puppet.site.world
+    puppet.hello()
+    puppet.attach()
+    for _ in range(3):
+        began = world.now
+        assert puppet.news() == []
+        assert HOLD_S / 2 < world.now - began < HOLD_S + 0.01
+    leader = puppet.site.fleet.leader(puppet.site.name).name
+    exchange = Exchange(puppet.session, [], puppet.revision)
+    held = puppet.process.begin(puppet.process.program.call(leader, EXCHANGE, exchange, 30))
+    world.run_for(0.1)
+    puppet.hello()
+    with pytest.raises(Conflict, match="session has ended"):
+        held.result(within_s=0.01)

@@ -41,6 +41,8 @@ from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 # Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
 ROUND_S = 5.0
 SILENT_ROUNDS = 3
+# An exchange may be answered this much early, so that one wake-up serves many.
+HOLD_SLACK_S = 0.2
 RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
 
@@ -65,21 +67,20 @@ class Session:
     unsent: dict[tuple[str, str], Guest] = field(default_factory=dict)
     # Its hosts' claims that have changed since the revision that the agent last said it has.
     changed: dict[tuple[str, str], Claim] = field(default_factory=dict)
-    waiting: list[asyncio.Future[None]] = field(default_factory=list)
-
-    def wake(self) -> None:
-        for change in self.waiting:
-            if not change.done():
-                change.set_result(None)
+    # Its exchanges that wait for news, each with the revision that the agent has.
+    held: dict[asyncio.Future[News], int] = field(default_factory=dict)
 
     def instructions(self, after: int) -> list[tuple[str, Guest]]:
-        self.changed = {
-            key: claim for key, claim in self.changed.items() if claim.instructed_at > after
-        }
-        for key, claim in self.changed.items():
-            if claim.guest and (claim.is_removal or not claim.unknown):
-                self.unsent[key] = claim.guest
-        return self.send(list(self.unsent))
+        changed, unsent = self.changed, self.unsent
+        for key, claim in list(changed.items()):
+            if claim.instructed_at <= after:
+                del changed[key]
+            elif claim.guest and (not claim.unknown or claim.is_removal):
+                unsent[key] = claim.guest
+        if len(unsent) == 1:
+            (host, _), guest = unsent.popitem()
+            return [(host, guest)]
+        return self.send(list(unsent)) if unsent else []
 
     def send(self, keys: list[tuple[str, str]]) -> list[tuple[str, Guest]]:
         """As many of those unsent instructions as suit one reply."""
@@ -99,9 +100,13 @@ class Sessions:
         )
         self._of_host: dict[str, Session] = {}
         self._next_recheck = 0.0
+        # Every held exchange, oldest first, with the time at which it gets an empty answer.
+        self._held: dict[asyncio.Future[News], tuple[Session, float]] = {}
+        self._loop = asyncio.get_running_loop()
+        self._timer: asyncio.TimerHandle | None = None
         homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
         homes.rpc.serve(ATTACH, self._attach, is_agent_of(homes.site))
-        homes.rpc.serve(EXCHANGE, self._exchange, is_agent_of(homes.site))
+        homes.rpc.serve_promptly(EXCHANGE, self._exchange, is_agent_of(homes.site))
         homes.rpc.serve(SETUP, self._setup, is_agent_of(homes.site))
         homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
         self._is_watching = False
@@ -154,16 +159,40 @@ class Sessions:
         session.unsent |= due
         return [guest for _, guest in session.send(list(due))]
 
-    async def _exchange(self, peer: Identity, exchange: Exchange) -> News:
-        homes, session = self._homes, self._session(peer, exchange.session)
+    def _exchange(self, peer: Identity, exchange: Exchange) -> asyncio.Future[News]:
+        """A site has thousands of these at once, so none has a task or a timer of its own."""
+        session, after = self._session(peer, exchange.session), exchange.after
         if exchange.reports:
-            if not all(report.host in session.hosts for report in exchange.reports):
-                raise Forbidden(f"{peer.name} may report only on its own hosts.")
+            for report in exchange.reports:
+                if report.host not in session.hosts:
+                    raise Forbidden(f"{peer.name} may report only on its own hosts.")
             self._reports.add(session.number, exchange.reports)
-        instructions = []
-        if exchange.after is not None:
-            instructions = await self._await_instructions(peer, session, exchange.after)
-        return News(homes.local.revision, instructions, settings_of(homes.local, homes.site).ratios)
+        reply: asyncio.Future[News] = self._loop.create_future()
+        if after is None:
+            reply.set_result(self._news([]))
+        elif found := session.instructions(after):
+            reply.set_result(self._news(found))
+        else:
+            session.held[reply] = after
+            self._held[reply] = session, self._loop.time() + HOLD_S
+            self._timer = self._timer or self._loop.call_later(HOLD_S, self._release_overdue)
+        return reply
+
+    def _news(self, instructions: list[tuple[str, Guest]]) -> News:
+        local = self._homes.local
+        return News(local.revision, instructions, settings_of(local, self._homes.site).ratios)
+
+    def _release(self, reply: asyncio.Future[News], found: list[tuple[str, Guest]]) -> None:
+        del self._held.pop(reply)[0].held[reply]
+        reply.set_result(self._news(found))
+
+    def _release_overdue(self) -> None:
+        self._timer, now = None, self._loop.time()
+        for reply, (session, due) in list(self._held.items()):
+            if due > now + HOLD_SLACK_S:
+                self._timer = self._loop.call_later(due - now, self._release_overdue)
+                break
+            self._release(reply, session.instructions(session.held[reply]))
 
     async def _setup(self, peer: Identity, guest: tuple[str, str]) -> Setup | None:
         host, server_id = guest
@@ -187,27 +216,11 @@ class Sessions:
             "Rebuild the server, or create it again."
         )
 
-    async def _await_instructions(
-        self, peer: Identity, session: Session, after: int
-    ) -> list[tuple[str, Guest]]:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + HOLD_S
-        while not (found := self._session(peer, session.number).instructions(after)):
-            if loop.time() >= deadline - 0.01:
-                break
-            session.waiting.append(change := loop.create_future())
-            timer = loop.call_at(deadline, session.wake)
-            try:
-                await change
-            finally:
-                timer.cancel()
-                session.waiting.remove(change)
-        return found
-
     def _pass_on(self, changes: list[RecordChange[Claim]] | None) -> None:
         """Only to each claim's own session: a site may have thousands, and they all wait."""
         if changes is None:
             return self._end(list(self._sessions.values()))
+        touched = {}
         for change in changes if self._of_host else ():
             claim = (after := change.after) or change.before
             if claim and (session := self._of_host.get(claim.host)):
@@ -215,12 +228,16 @@ class Sessions:
                     session.changed.pop((claim.host, claim.server_id), None)
                 else:
                     session.changed[claim.host, claim.server_id] = claim
-                    session.wake()
+                    touched[session.number] = session
+        for session in touched.values():
+            for reply, revision in list(session.held.items()):
+                if found := session.instructions(revision):
+                    self._release(reply, found)
 
     def _session(self, peer: Identity, number: int) -> Session:
         session = self._sessions.get(number)
         if session is None or session.agent != peer.name:
-            raise Conflict("That session has ended. Say hello again.")
+            raise _ended()
         session.is_heard = True
         return session
 
@@ -229,7 +246,9 @@ class Sessions:
             del self._sessions[session.number]
             for host in session.hosts:
                 del self._of_host[host]
-            session.wake()
+            for reply in session.held:
+                del self._held[reply]
+                reply.set_exception(_ended())
 
     async def _recheck(self, _peer: Identity, _request: None) -> list[str]:
         require_leader(self._homes)
@@ -271,6 +290,10 @@ class Sessions:
                         await self._homes.write_now(partial(_mark_down, down))
         finally:
             self._end(list(self._sessions.values()))
+
+
+def _ended() -> Conflict:
+    return Conflict("That session has ended. Say hello again.")
 
 
 def is_agent_of(site: str) -> Allow:

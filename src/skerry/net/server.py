@@ -81,9 +81,11 @@ class Server:
         self,
         method: Method[Request, Reply],
         handler: Callable[[Identity, Request], asyncio.Future[Reply]],
+        allow: Allow | None = None,
     ) -> None:
-        """For this group's busiest calls: it runs as the frame is read, and needs no task."""
-        self._calls[method.name] = _Handler(method, handler, self.own_group, is_prompt=True)
+        """For the busiest calls, by default this group's: it runs as the frame is read."""
+        allow = allow or self.own_group
+        self._calls[method.name] = _Handler(method, handler, allow, is_prompt=True)
 
     def receive(
         self,
