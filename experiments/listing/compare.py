@@ -32,14 +32,18 @@ DETAILED = Showing(style_name(is_detailed=True, version=79, is_admin=False), sty
 
 
 class Trial:
-    def __init__(self, design: str, sites: int, loss: float, seed: int, replicas: int = 1) -> None:
+    def __init__(
+        self, design: str, sites: int, loss: float, seed: int, replicas: int = 1, regions: int = 0
+    ) -> None:
         self.design, self.scale = design, sites / 300
         # Of the links that a node keeps open, only those to its index are a cost of listings.
         Mesh.peers = property(lambda mesh: mesh._nearest_index * (mesh._home.kind == "site"))
         self.world = world = World(seed)
         self.wan = Wan(world, loss)
         self.load = Load(seed, sites, int(TENANTS * self.scale), int(SERVERS * self.scale))
-        layout = Layout(sites, -(-sites // SITES_PER_REGION), replicas, 2, geography=seed)
+        layout = Layout(
+            sites, regions or -(-sites // SITES_PER_REGION), replicas, 2, geography=seed
+        )
         groups = {group.name: group for group in layout.groups()}
         world.internet.round_trip_s = lambda a, b: (
             round_trip_ms(groups[a].position, groups[b].position) / 1000
