@@ -21,7 +21,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "store.files.MIN_ZEROS_AHEAD_BYTES": (64,),
     "listing.arrivals.MAX_MARKS": (8,),
     "listing.index.MAX_GRAVE_BYTES": (3000,),
-    "listing.publisher.PART_BYTES": (600,),
+    "listing.transfers.PART_BYTES": (600,),
     "listing.publisher.MAX_PUSH_BYTES": (1500,),
     "listing.reuse.BUSY_PAGES_PER_S": (0,),
     "listing.shelf.MAX_BLOCK_ROWS": (4,),

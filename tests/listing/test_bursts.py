@@ -9,7 +9,7 @@ import pytest
 
 from experiments.listing.stand_ins import Wan
 from simulation.world.network import End
-from skerry.listing import BOUND_MS
+from skerry.listing import BOUND_MS, upstream
 
 SITE, READERS = "site-003", ("site-002", "site-005", "site-006")
 SERVERS = 300
@@ -61,7 +61,17 @@ def test_a_burst_of_alike_servers_keeps_everybody_within_the_bound(fleet):
     assert {count(fleet.heavy, at) for at in READERS} == {SERVERS + 1}
 
 
-def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet):
+def test_a_burst_that_one_link_cannot_carry_takes_several_and_stays_within_the_bound(fleet):
+    burst(fleet, is_distinct=True)
+    for _ in range(30):
+        for at in READERS:
+            assert max(age_ms(fleet.heavy, at), age_ms(fleet.tenant, at)) <= BOUND_MS
+        fleet.world.run_for(0.3)
+    assert {count(fleet.heavy, at) for at in READERS} == {SERVERS + 1}
+
+
+def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet, monkeypatch):
+    monkeypatch.setattr(upstream, "MAX_LINKS", 1)
     # Or it would be answered by the collector, which has the rows first.
     near = [node.name for node in fleet.nodes("region-01")]
     fleet.world.internet.partition([f"{READERS[-1]}/node-1"], near)

@@ -8,7 +8,7 @@ import random
 import pytest
 
 from simulation.world.network import Weather
-from skerry.listing import BOUND_MS, archive, publisher, rows
+from skerry.listing import BOUND_MS, archive, rows, transfers
 from skerry.listing.site_copy import SiteCopy
 from skerry.mapper import replace
 
@@ -151,7 +151,7 @@ def test_sites_turn_to_another_region_and_come_back(fleet):
 
 
 def test_rebuilding_index_never_drops_a_cut_sites_servers(fleet, monkeypatch):
-    monkeypatch.setattr(publisher, "PART_BYTES", 1)
+    monkeypatch.setattr(transfers, "PART_BYTES", 1)
     fleet.tenant.at("site-003").boot(name="site-003")
     fleet.world.run_for(2)
     fleet.cut("site-003")

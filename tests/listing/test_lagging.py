@@ -31,7 +31,7 @@ def names(fleet, at):
 def withhold_rows(fleet, node, subscribers):
     """Its pushes to them are lost, and their pulls hang. Returns what undoes it."""
     rpc = fleet[node].program.homes.rpc
-    send, serve_pull = rpc.send, fleet[node].program.listing.collection._publisher._serve_pull
+    send, serve_pull = rpc.send, fleet[node].program.listing.collection._publisher._transfers.serve
     subscribers = set(subscribers)
 
     async def hang(peer, pull):

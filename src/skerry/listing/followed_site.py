@@ -65,6 +65,7 @@ class FollowedSite:
             # With no copy there is no bound to keep, and a starting fleet is short of CPU.
             is_new = now - upstream.asked_at < ROUND_S - MARGIN_S
             return is_new or number not in self._intake.index.copies
-        pulled_at = self._intake.pulling.get((number, EVERY_PROJECT), {}).get(upstream, -math.inf)
+        is_pulling = upstream in self._intake.pulling.get((number, EVERY_PROJECT), ())
+        pulled_at = upstream.pulled_at if is_pulling else -math.inf
         pushed_at = upstream.pushed_at.get(number, -math.inf)
         return now - max(upstream.introduced_at, pushed_at, pulled_at) < SILENT_S

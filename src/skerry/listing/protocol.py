@@ -1,7 +1,10 @@
 """The messages between sites and index nodes."""
 
+from collections.abc import Callable
+
 import msgspec
 import zstandard
+from msgspec.structs import replace
 
 from skerry.listing import rows
 from skerry.listing.arrivals import Outage
@@ -25,6 +28,8 @@ class Subscribe(msgspec.Struct, array_like=True):
     push_in_s: float | None = None
     # To an index node: how long ago it last told the subscriber of its omissions.
     told_s: float = 0.0
+    # An index of 0.4.0 is not, and reads neither graves nor bare rows.
+    is_current: bool = False
 
 
 class Omissions(msgspec.Struct, array_like=True):
@@ -59,10 +64,9 @@ class Pull(msgspec.Struct, array_like=True):
     # For one project, or else for all but those that are late at the asker.
     project: bytes = EVERY_PROJECT
     apart: tuple[bytes, ...] = ()
-    # The link has shown that it quickly carries a part this many times the least size.
+    # Only a publisher of 0.4.0 reads it, and makes its parts this many times as large.
     stretch: int = 1
-    # An index of 0.4.0 does not.
-    reads_graves: bool = False
+    is_current: bool = False
 
 
 class Part(msgspec.Struct, array_like=True):
@@ -70,6 +74,8 @@ class Part(msgspec.Struct, array_like=True):
     transfer: int
     update: bytes
     is_last: bool
+    # With the first part: where each of the others begins. A publisher of 0.4.0 does not say.
+    offsets: list[int] = []
 
 
 class PageRequest(msgspec.Struct, array_like=True):
@@ -166,7 +172,7 @@ UNSUBSCRIBE: Method[None, None] = Method("listing.unsubscribe", None, None)
 PUSH: Method[Push, None] = Method("listing.push", Push, None)
 # Its reply shows that the subscriber has worked through every earlier push.
 CONFIRM: Method[None, None] = Method("listing.confirm", None, None)
-PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part)
+PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part, is_bulk=True)
 PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer, may_shed=True)
 # A page by time of change. It has its own name so that an index of 0.4.0 does not answer it.
 POLL: Method[PageRequest, Answer] = Method("listing.changes", PageRequest, Answer, may_shed=True)
@@ -208,11 +214,22 @@ class Codec:
     def unpack_rendered(self, packed: bytes) -> list[Rendered]:
         return _decode_rendered(self.expand(packed))
 
-    def pack_updates(self, updates: list[Update]) -> bytes:
+    def pack_updates(self, updates: list[Update], is_bare: bool = False) -> bytes:
+        """A row's frame is a third of its compressed size, as it has a hash and a second id."""
+        if is_bare:
+            updates = [_with_rows(update, rows.body_of, is_bare) for update in updates]
         return self.compress(encode(updates))
 
     def unpack_updates(self, packed: bytes) -> list[Update]:
         try:
-            return _decode_updates(self.expand(packed))
-        except MALFORMED as error:
+            updates = _decode_updates(self.expand(packed))
+            return [_with_rows(u, rows.framed, False) if u.is_bare else u for u in updates]
+        except (*MALFORMED, ValueError, OverflowError) as error:
             raise Invalid(f"Cannot read a listing update: {error}") from None
+
+
+def _with_rows(update: Update, convert: Callable[[bytes], bytes], is_bare: bool) -> Update:
+    if not (update.rows or update.graves):
+        return update
+    graves = tuple([replace(g, row=convert(g.row)) if g.row else g for g in update.graves])
+    return replace(update, rows=tuple(map(convert, update.rows)), graves=graves, is_bare=is_bare)

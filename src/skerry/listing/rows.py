@@ -26,18 +26,24 @@ LABEL_MARK = 1
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Server).decode
 _decode_many = msgspec.msgpack.Decoder(list[Server]).decode
-_BEFORE_STAMP = Server.__struct_fields__[: Server.__struct_fields__.index("updated_at")]
-_Stamped: Any = msgspec.defstruct(
-    "Stamped",
-    [*((name, msgspec.Raw) for name in _BEFORE_STAMP), ("updated_at", int)],
-    array_like=True,
-    gc=False,
+# A server's first fields, less those that neither a frame nor a poll needs.
+_HEAD = {"revision": int, "updated_at": int} | dict.fromkeys(
+    ("id", "project_id", "name", "status"), str
 )
-_decode_stamps = msgspec.msgpack.Decoder(list[_Stamped]).decode
+_FIELDS = Server.__struct_fields__[: Server.__struct_fields__.index("updated_at") + 1]
+_Head: Any = msgspec.defstruct(
+    "Head", [(name, _HEAD.get(name, msgspec.Raw)) for name in _FIELDS], array_like=True, gc=False
+)
+_decode_head = msgspec.msgpack.Decoder(_Head).decode
+_decode_heads = msgspec.msgpack.Decoder(list[_Head]).decode
 
 
 def pack(server: Server) -> Row:
     return _frame(server, _encode(server))
+
+
+def framed(body: bytes) -> Row:
+    return _frame(_decode_head(body), body)
 
 
 def unpack(row: Row) -> Server:
@@ -101,7 +107,7 @@ def digest_of(rows: Iterable[Row]) -> int:
 
 def stamps_of(rows: list[Row]) -> list[int]:
     """Each one's `updated_at`."""
-    return [stamped.updated_at for stamped in _decode_stamps(join_bodies(rows))]
+    return [head.updated_at for head in _decode_heads(join_bodies(rows))]
 
 
 def status_label(status: str) -> bytes:
@@ -118,7 +124,7 @@ def split_bodies(joined: bytes) -> list[Server]:
 
 
 def _frame(server: Server, body: bytes) -> Row:
-    text = server.project_id.encode() + status_label(server.status) + f"{server.name}\n".encode()
-    tag = blake2b(body, digest_size=8).digest()
-    offset = (PROJECT_AT + len(text)).to_bytes(2)
-    return b"".join([id_bytes(server.id), tag, server.revision.to_bytes(8), offset, text, body])
+    text = f"{server.project_id}\x01{server.status}\n{server.name}\n".encode()
+    tag, offset = blake2b(body, digest_size=8).digest(), (PROJECT_AT + len(text)).to_bytes(2)
+    server_id = bytes.fromhex(server.id.replace("-", ""))
+    return b"".join([server_id, tag, server.revision.to_bytes(8), offset, text, body])

@@ -60,6 +60,8 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     graves: tuple[Grave, ...] = ()
     # With a whole copy from an index node.
     arrivals: SentArrivals | None = None
+    # Only on the wire: each row is its body alone, as the rest follows from that.
+    is_bare: bool = False
 
     def gone_ids(self) -> list[bytes]:
         gone = (self.gone[at : at + ID_BYTES] for at in range(0, len(self.gone), ID_BYTES))
@@ -68,6 +70,13 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     def as_watermark(self) -> "Update":
         omitted = max([self.omitted, *(grave.revision for grave in self.graves)])
         return replace(self, rows=(), gone=b"", graves=(), omitted=omitted)
+
+    def for_old_index(self) -> "Update":
+        gone = b"" if self.is_whole else b"".join([grave.id for grave in self.graves])
+        return replace(self, gone=gone, graves=())
+
+    def size_bytes(self) -> int:
+        return sum(map(len, self.rows)) + sum(ID_BYTES + len(grave.row) for grave in self.graves)
 
     def covers(self, row: Row) -> bool:
         project = project_of(row)

@@ -7,6 +7,9 @@ them is checked once, here, so that the other index nodes need never decode it.
 import asyncio
 import logging
 import math
+from collections import deque
+
+from msgspec.structs import replace
 
 from skerry.listing import rows
 from skerry.listing.clocks import PeerClock
@@ -14,7 +17,7 @@ from skerry.listing.deletions import Grave
 from skerry.listing.index import Fit, Index, Key
 from skerry.listing.lateness import LAGGING_S, Lateness
 from skerry.listing.polls import Polls
-from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Pull, Push, Subscribe
+from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Part, Pull, Push, Subscribe
 from skerry.listing.rounds import BOUND_S, LEASE_S, MARGIN_S, ROUND_S, SILENT_S
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.site_copy import MAX_LATE_PROJECTS, Mark, Update
@@ -22,8 +25,15 @@ from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 # Of sites, and as many again of late projects, which can take minutes.
-MAX_PULLS_PER_PUBLISHER = 3
-MAX_STRETCH = 64
+MAX_PULLS_PER_PUBLISHER = 8
+# At 250 ms and 1% loss a link carries 70 kB/s, so more are opened once a part has been slow. Each
+# costs its publisher a handshake, so all of its peers together open only so many.
+MAX_LINKS = 24
+MAX_LINKS_OF_ALL_PEERS = 200
+# So that a link does not stand idle while the next is asked for.
+PARTS_A_LINK = 2
+# A smaller one is slow only if it lost a packet, and more links would not help.
+SLOW_PART_BYTES = 8 << 10
 MAX_SITE_BYTES = 512 << 20
 MAX_REVISION = 2**63
 MAX_PROJECT_BYTES = 255
@@ -39,8 +49,8 @@ class Intake:
         self.beat_at = rpc.runtime.clock.monotonic()
         self.lateness = Lateness(index, rpc.runtime.clock)
         self.polls = Polls(index, rpc.runtime.clock)
-        # For each copy that is being pulled: from whom, and when each was last asked for a part.
-        self.pulling: dict[Key, dict[Upstream, float]] = {}
+        # For each copy that is being pulled: from whom.
+        self.pulling: dict[Key, set[Upstream]] = {}
         # Sites heard from directly since this node last published, and those that it waits for.
         self.collected: dict[int, None] = {}
         self.awaited: set[int] = set()
@@ -68,7 +78,10 @@ class Upstream:
         self._requests, self._is_subscribing = 0, False
         self._gaps: dict[Key, Mark] = {}
         self._turns = [asyncio.Semaphore(MAX_PULLS_PER_PUBLISHER) for _ in range(2)]
-        self._stretch = 1
+        # When a pull last began or got a part.
+        self.pulled_at = -math.inf
+        # Of sites, and of late projects, which must not keep those waiting.
+        self._parts_asked, self._part_ended = [0, 0], asyncio.Condition()
 
     @property
     def is_being_introduced(self) -> bool:
@@ -105,10 +118,10 @@ class Upstream:
         intake, asked_at = self._intake, self._now()
         if self._only_site is None:
             told_s = asked_at - self._told_at + BOUND_S
-            request = Subscribe(intake.run, intake.lateness.lacking(LAGGING_S), None, told_s)
+            request = Subscribe(intake.run, intake.lateness.lacking(LAGGING_S), None, told_s, True)
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
-            request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S)
+            request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S, is_current=True)
         try:
             reply = await intake.rpc.call(self.publisher, SUBSCRIBE, request, BOUND_S)
             self._shortest_trip_s = min(self._shortest_trip_s, self._now() - asked_at)
@@ -185,49 +198,87 @@ class Upstream:
             self._gaps = {}
         finally:
             del gaps[key]
-            if pulling.get(key, {}).pop(self, None) is not None and not pulling[key]:
+            pulling.get(key, set()).discard(self)
+            if not pulling.get(key, True):
                 del pulling[key]
 
     def _needs(self, key: Key, offer: Mark) -> bool:
         """A copy is pulled from one publisher at a time, unless that one has stalled."""
-        pulls = self._intake.pulling.get(key, {})
-        return self._intake.index.is_behind(key, offer) and all(
-            other is self or self._now() - asked_at > SILENT_S for other, asked_at in pulls.items()
-        )
+        others = self._intake.pulling.get(key, set()) - {self}
+        is_free = all(self._now() - other.pulled_at > SILENT_S for other in others)
+        return is_free and self._intake.index.is_behind(key, offer)
 
     async def _pull(self, key: Key, since: int | None) -> Fit:
         self._runtime.counts["listing_whole_pulls" if since is None else "listing_pulls"] += 1
         intake, (site, project) = self._intake, key
+        intake.pulling.setdefault(key, set()).add(self)
+        self.pulled_at = self._now()
         apart = tuple(intake.index.partial[site].late) if site in intake.index.partial else ()
-        arrived: list[rows.Row] = []
-        graves: list[Grave] = []
-        size = transfer = 0
-        while size <= MAX_SITE_BYTES:
-            intake.pulling.setdefault(key, {})[self] = asked_at = self._now()
-            offset = len(arrived) + len(graves)
-            request = Pull(site, since, transfer, offset, project, apart, self._stretch, True)
-            part = await intake.rpc.call(self.publisher, PULL, request, LEASE_S)
-            if self._now() - asked_at > ROUND_S:
-                self._stretch = max(self._stretch // 2, 1)
-            elif not part.is_last:
-                self._stretch = min(self._stretch * 2, MAX_STRETCH)
-            updates = self._admit(part.run, intake.codec.unpack_updates(part.update))
-            if len(updates) != 1 or (updates[0].site, updates[0].project) != key:
-                break
-            update, transfer = updates[0], part.transfer
-            arrived += update.rows
-            graves += update.graves
-            size += sum(map(len, update.rows)) + sum(len(g.id) + len(g.row) for g in update.graves)
-            if part.is_last:
-                update.rows, update.graves = tuple(arrived), tuple(graves)
-                if self._only_site is not None and _repeats_an_id(update):
-                    break
-                return self._apply(update)
-            if not (update.rows or update.graves):
-                break
-            if not intake.index.is_behind(key, update):
-                return Fit.OUTDATED
-        raise Invalid(f"{self.publisher} sent a transfer that is malformed or too large.")
+        request = Pull(site, since, 0, 0, project, apart, is_current=True)
+        parts: dict[int, Update] = {}
+        wanted, size = deque([0]), 0
+
+        async def fetch() -> None:
+            nonlocal size
+            while wanted:
+                part, update = await self._part(replace(request, offset=(at := wanted.popleft())))
+                parts[at], count = update, len(update.rows) + len(update.graves)
+                size += update.size_bytes()
+                if size > MAX_SITE_BYTES or not (count or part.is_last):
+                    raise Invalid(f"{self.publisher} sent a transfer that is empty or too large.")
+                if not (part.is_last or intake.index.is_behind(key, update)):
+                    raise _Overtaken
+                if not request.transfer:
+                    request.transfer, offsets[:] = part.transfer, part.offsets
+                    return wanted.extend(offsets or [count] * (not part.is_last))
+                if not (offsets or part.is_last):
+                    wanted.append(at + count)
+
+        offsets: list[int] = []
+        try:
+            await fetch()
+            await asyncio.gather(
+                *(fetch() for _ in range(min(len(wanted), MAX_LINKS * PARTS_A_LINK)))
+            )
+        except _Overtaken:
+            return Fit.OUTDATED
+        finally:
+            wanted.clear()
+        in_order = [parts[at] for at in sorted(parts)]
+        update = in_order[-1]
+        update.rows = tuple(row for each in in_order for row in each.rows)
+        update.graves = tuple(grave for each in in_order for grave in each.graves)
+        if self._only_site is not None and _repeats_an_id(update):
+            raise Invalid(f"{self.publisher} sent a server twice.")
+        return self._apply(update)
+
+    async def _part(self, request: Pull) -> tuple[Part, Update]:
+        """It waits its turn here, and not on a link, as more links may open meanwhile."""
+        rpc, publisher, kind = self._intake.rpc, self.publisher, bool(request.project)
+        async with self._part_ended:
+            await self._part_ended.wait_for(
+                lambda: self._parts_asked[kind] < PARTS_A_LINK * rpc.bulk_links(publisher)
+            )
+        self._parts_asked[kind] += 1
+        asked_at = self._now()
+        try:
+            part = await rpc.call(publisher, PULL, request, LEASE_S)
+        finally:
+            self._parts_asked[kind] -= 1
+            async with self._part_ended:
+                self._part_ended.notify_all()
+        self.pulled_at = self._now()
+        if self.pulled_at - asked_at > ROUND_S and len(part.update) > SLOW_PART_BYTES:
+            peers = max(len(self._intake.lateness.compared_at), 1)
+            rpc.widen(publisher, min(MAX_LINKS, max(MAX_LINKS_OF_ALL_PEERS // peers, 3)))
+        updates = self._admit(part.run, self._intake.codec.unpack_updates(part.update))
+        if [(each.site, each.project) for each in updates] != [(request.site, request.project)]:
+            raise Invalid(f"{publisher} sent a part of something else.")
+        return part, updates[0]
+
+
+class _Overtaken(Exception):
+    """What is being pulled has come from elsewhere."""
 
 
 def _is_own(update: Update, site: int) -> bool:

@@ -97,7 +97,9 @@ class Dialer:
 
     def call(self, call: Call[Any]) -> None:
         if channels := self.open.get(call.next_hop):
-            if not (call.is_urgent and self._send_twice(call, channels)):
+            if call.method.is_bulk:
+                min(channels[1:] or channels, key=lambda channel: len(channel.calls)).call(call)
+            elif not (call.is_urgent and self._send_twice(call, channels)):
                 channels[0].call(call)
             return
         dial = self.dial(call.next_hop)
@@ -129,6 +131,15 @@ class Dialer:
     def want(self, target: str) -> None:
         """Dial it in the background, unless it has two links already."""
         self._wanted[target] = None
+
+    def widen(self, target: str, links: int) -> None:
+        """Dial it now until it has that many links. Those that fall idle close in the end."""
+        channels, now = self.open.get(target), self._runtime.clock.monotonic()
+        is_far = channels and channels[0].peer.site != self._network.identity.site
+        if channels and is_far and self._due_at.get(target, -math.inf) <= now:
+            for _ in range(links - len(channels)):
+                self._due_at[target] = math.inf
+                self._runtime.spawn(self._attempt_once(target), f"connect to {target}")
 
     def dial(self, target: str) -> _Dial:
         now = self._runtime.clock.monotonic()

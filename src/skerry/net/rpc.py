@@ -95,6 +95,13 @@ class Rpc(Server):
     def is_down(self, member: str) -> bool:
         return self._dialer.health(member) is Health.DOWN
 
+    def widen(self, member: str, links: int) -> None:
+        """For bulk calls. Under loss each link is slow by itself, and several add up."""
+        self._dialer.widen(member, links)
+
+    def bulk_links(self, member: str) -> int:
+        return max(len(self._dialer.open.get(member, ())) - 1, 1)
+
     def send(self, member: str, method: Method[Request, None], message: Request) -> None:
         """Send a message that may be lost."""
         self._dialer.message(member, method.name, message)
