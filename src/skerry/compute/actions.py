@@ -49,12 +49,14 @@ class Act(msgspec.Struct, frozen=True, array_like=True):
     min_ram_mb: int = 0
     min_disk_gb: int = 0
     public_key: str | None = None
+    # For a delete: answer None unless the server is gone at once. The log holds every answer.
+    is_brief: bool = False
 
 
 SHOW: Procedure[About, Server] = Procedure("compute.show", About, Server)
 USER_DATA: Procedure[About, str | None] = Procedure("compute.user_data", About, str | None)
 HISTORY: Procedure[About, list[PastAction]] = Procedure("compute.history", About, list[PastAction])
-ACT: Procedure[Act, Server] = Procedure("compute.act", Act, Server)
+ACT: Procedure[Act, Server | None] = Procedure("compute.act", Act, Server | None)
 
 _VERBS = {
     Rebuild: "rebuild",
@@ -99,12 +101,13 @@ class Actions:
     def _history(self, reader: Reader, about: About) -> list[PastAction]:
         return list(reversed(history.actions_of(reader, self._show(reader, about))))
 
-    def _act(self, tx: Transaction, act: Act) -> Server:
+    def _act(self, tx: Transaction, act: Act) -> Server | None:
         caller, action = self._tokens.check(act.token), act.action
         server = visible_server(tx, caller, act.server_id)
         _check_rights(caller, server, action)
         if isinstance(action, Delete):
-            return self._progress.save(tx, self._progress.delete(tx, server))
+            server = self._progress.save(tx, self._progress.delete(tx, server))
+            return None if act.is_brief and server.status != "DELETED" else server
         if server.task == DELETING:
             raise Conflict(f"Instance {server.id} is being deleted. Nothing was done.")
         name = None

@@ -158,8 +158,9 @@ class Launches:
                 self._create(tx, caller, launch, sealed, host_named(tx, hosts[i]), free[i], i, name)
                 for i, name in enumerate(names)
             ]
-        ids = tuple(server.id for server in servers)
-        return Launched(ids, servers[0].reservation_id, tuple(servers), tx.was_postponed)
+        ids = tuple([server.id for server in servers])
+        rows = () if tx.peer.site == self._site else tuple(servers)
+        return Launched(ids, servers[0].reservation_id, rows, tx.was_postponed)
 
     def _create(
         self,

@@ -38,7 +38,8 @@ class LaunchOrder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
 class Launched(msgspec.Struct, frozen=True, array_like=True):
     server_ids: tuple[str, ...]
     reservation_id: str
-    # After a repeated idempotency key, only one batch of those that still exist.
+    # For another site's listings, so the home's own nodes may get none. After a repeated
+    # idempotency key, only one batch of those that still exist.
     servers: tuple[Server, ...]
     waited_for_rights: bool = False
 

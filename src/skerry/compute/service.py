@@ -15,7 +15,7 @@ from skerry.compute.images import serve_images
 from skerry.compute.key_life import KeyLife
 from skerry.compute.launch import RECALL, Launch, Launches, Recall
 from skerry.compute.limits import check_order
-from skerry.compute.orders import Action, Launched, LaunchOrder, Rebuild, Resize
+from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
 from skerry.compute.placement import Scheduler
 from skerry.compute.progress import Progress
 from skerry.compute.reconcile import Reconciler
@@ -148,10 +148,22 @@ class Compute:
             act = replace(act, min_ram_mb=image.min_ram_mb, min_disk_gb=image.min_disk_gb)
             if isinstance(action.key_name, str):
                 act = replace(act, public_key=await self._public_key(caller, action.key_name))
+        server = await self._act_at(home, act)
+        assert server is not None
+        return server
+
+    async def delete(self, caller: Caller, server_id: str, request_id: str) -> None:
+        home = await self._home_of(server_id)
+        is_here = home == self._homes.site
+        await self._act_at(
+            home, Act(caller.token, request_id, server_id, Delete(), is_brief=is_here)
+        )
+
+    async def _act_at(self, home: str, act: Act) -> Server | None:
         server = await self._homes.write(home, actions.ACT, act, self._siting.time_for_attempt())
-        if server.status == "DELETED":
+        if server is not None and server.status == "DELETED":
             self._listing.note_gone(server.id, server.project_id, server.revision)
-        elif home != self._homes.site:
+        elif server is not None and home != self._homes.site:
             self._listing.note_write(server)
         return server
 

@@ -12,7 +12,7 @@ from skerry.api.messages import Response, json_response
 from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id
 from skerry.api.routing import Access
 from skerry.compute.actions import visible_server
-from skerry.compute.orders import Action, Delete, Edit
+from skerry.compute.orders import Action, Edit
 from skerry.listing.query import Freshness
 from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import NotFound, Unavailable
@@ -152,7 +152,8 @@ async def update(call: Call) -> Response:
 
 
 async def delete(call: Call) -> Response:
-    await act(call, Delete())
+    request = call.request
+    await call.services.compute.delete(request.caller, request.params["id"], request.id)
     return Response(204)
 
 
