@@ -1,0 +1,167 @@
+"""Finds whom a piece of work waits for, and how often, without knowing how it works.
+
+Every two groups are one round trip apart, and a group's own nodes none, so simulated time counts
+round trips in turn. All that the work may not wait for is frozen as it begins: if it still ends in
+time and with the right result, it waited for nobody else. Each trial runs in a fork of the fleet.
+"""
+
+import math
+import os
+import pickle
+import random
+import traceback
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import product
+
+from simulation.fleet import Fleet, Layout
+from simulation.fleet.layout import member
+from simulation.world import World
+from simulation.world.network import LAN_DELAY_S, SimulatedNetwork
+from skerry.directory.membership import Memberships
+from skerry.mapper import replace
+from skerry.models.quota import Rights
+from skerry.net.topology import Group, group_of
+from skerry.quota.atlas import Atlas
+from tests.api.things import SITE
+
+ROUND_TRIP_S = 0.2
+# For commits, and for batches that are sent a moment later.
+LOCAL_WORK_S = 0.07
+# Past the bound of listings, and the time in which the directory and idle rights spread.
+SETTLE_S = 6.0
+SITES_A_REGION = 20
+
+
+class _NoJitter(random.Random):
+    def random(self):
+        return 0.0
+
+
+@dataclass
+class Work:
+    """It has begun. Once `has_ended`, `fault` says what is wrong with its result, if anything."""
+
+    has_ended: Callable[[], object]
+    fault: Callable[[], str] = str
+
+
+@dataclass
+class Trial:
+    """`begin` is called once the others are frozen.
+
+    `home` holds the servers in question, and the holders are those of the rights of `project`.
+    A job may first wait `timer_s` for a timer of its own.
+    """
+
+    begin: Callable[[], Work]
+    entry: str
+    home: str = SITE
+    project: str = ""
+    timer_s: float = 0.0
+
+
+class Stage:
+    """Requests enter at `entry`. The sites `other` and `third` are in another region."""
+
+    def __init__(self, world: World, sites: int) -> None:
+        layout = Layout(sites=sites, regions=max(2, sites // SITES_A_REGION))
+        self.world, self.fleet = world, Fleet(world, layout)
+        world.internet.chance = _NoJitter()
+        world.internet.delay_s = lambda one, other: (
+            LAN_DELAY_S if group_of(one.name) == group_of(other.name) else ROUND_TRIP_S / 2
+        )
+        self.fleet.start()
+        self.entry, self._unrelated = self.fleet.sites[-2:]
+        self.other, self.third = self.fleet.sites[3:5]
+        self.missing: list[str] = []
+
+    def settle(self) -> None:
+        self.world.run_for(SETTLE_S)
+
+    def cut_an_unrelated_site(self) -> None:
+        self.fleet.cut(self._unrelated)
+        self.missing.append(self._unrelated)
+
+    def import_unbuilt_site(self, enrolled: int) -> None:
+        """So many of its nodes have enrolled, and none has started. Its addresses are silent."""
+        fleet, internet, name = self.fleet, self.world.internet, f"unbuilt-{enrolled}"
+        members = [member(f"{name}/node-{n}", name) for n in (1, 2, 3)]
+        members[enrolled:] = [replace(each, token_keys=()) for each in members[enrolled:]]
+        beside, number = fleet.groups[self.entry], len(fleet.groups) + 1
+        site = Group(name, "site", number, beside.region, tuple(members), False, beside.position)
+        fleet.add_group(site := replace(site, must_open=enrolled > 0))
+        for each in members:
+            nobody = SimulatedNetwork(internet, fleet[each.name].identity, fleet.operator.loop)
+            internet.listeners[each.wan] = nobody, None
+        fleet.cut(name)
+        fleet.operator.run(Memberships(fleet.operator.program).put(None, site))
+        self.missing.append(name)
+
+    def round_trips(
+        self, prepare: Callable[["Stage"], Trial], waits_for: list[str], most: int
+    ) -> int | str:
+        """How many it made with only those to wait for, or why it did not end within `most`."""
+
+        def count() -> int | str:
+            trial = prepare(self)
+            *choices, last = product(*(self._choices(who, trial) for who in waits_for))
+            for choice in choices:
+                if isinstance(outcome := _in_a_fork(partial(self._run, trial, choice, most)), int):
+                    return outcome
+            return self._run(trial, last, most)
+
+        return _in_a_fork(count)
+
+    def _choices(self, who: str, trial: Trial) -> Iterator[list[str]]:
+        """The groups or nodes that a word of the table stands for. Any one choice must do."""
+        fleet, topology = self.fleet, self.fleet.operator.program.topology
+        regions = [fleet.groups[name] for name in fleet.regions]
+        indexes = [
+            [node.name for node in region.members if node.keeps_index]
+            for region in topology.nearest(trial.entry, regions)
+        ]
+        project = trial.project or fleet.tenant.project_id
+        holders = [Atlas(topology, str).hub_of(region, project) for region in fleet.regions]
+        for site in fleet.sites if who == "holders" else ():
+            holders += [site] * bool(fleet.leader(site).program.homes.local.get(Rights, project))
+        yield from {
+            "home": [[trial.home]],
+            "an index node": [[name] for name in next(filter(None, indexes))],
+            "the index": [[name for names in indexes for name in names]],
+            "a region": [[name] for name in fleet.regions],
+            "the regions": [fleet.regions],
+            "holders": [holders],
+            "every site": [fleet.sites],
+        }[who]
+
+    def _run(self, trial: Trial, choice: tuple[list[str], ...], most: int) -> int | str:
+        world, awake = self.world, {trial.entry, *(name for names in choice for name in names)}
+        for name, process in world.processes.items():
+            if name not in awake and group_of(name) not in awake:
+                process.pause()
+        began = world.now + trial.timer_s + LOCAL_WORK_S
+        work = trial.begin()
+        if not world.try_until(work.has_ended, began + most * ROUND_TRIP_S - world.now):
+            return f"had not ended after {most} round trips"
+        count = max(0, math.ceil((world.now - began) / ROUND_TRIP_S))
+        return work.fault() or count
+
+
+def _in_a_fork(work: Callable[[], int | str]) -> int | str:
+    reading, writing = os.pipe()
+    if (pid := os.fork()) == 0:
+        try:
+            try:
+                outcome = work()
+            except Exception:
+                outcome = traceback.format_exc(-3)
+            os.write(writing, pickle.dumps(outcome))
+        finally:
+            os._exit(0)
+    os.close(writing)
+    with open(reading, "rb") as pipe:
+        outcome = pickle.load(pipe)
+    os.waitpid(pid, 0)
+    return outcome
