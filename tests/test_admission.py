@@ -144,10 +144,12 @@ def test_a_burst_beside_another_projects_flood_is_served_in_full(world):
     assert all(fate.is_served for fate in fates if fate.kind == "launch")
 
 
-def test_a_project_that_was_refused_further_on_keeps_few_turns_for_a_while(world):
+def test_a_project_that_floods_further_on_keeps_few_turns_for_a_while(world):
     site = Site(world)
-    (refused,) = site.process.run(entered(site.admission, 1))
-    site.process.call(site.admission.leave, refused, True)
+    first, second = site.process.run(entered(site.admission, 2))
+    site.process.call(site.admission.leave, first, Overloaded("Everybody is refused."))
+    assert all(fate.is_served for fate in site.serve([(0, "one", "far")] * 100))
+    site.process.call(site.admission.leave, second, Overloaded("Slow down.", is_flood=True))
     fates = site.serve([(0, "one", "far")] * 20 + [(1, "other", "far")] * 100)
     assert sum(fate.is_served for fate in fates[:20]) == limits.MAX_TURNS_REINED
     assert all(fate.is_served and fate.took_s < 5.5 for fate in fates[20:])

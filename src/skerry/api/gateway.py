@@ -162,9 +162,13 @@ class Gateway:
                 raise
             response = error_response(out_of_time(request), request.path)
         except Exception as error:
+            if visit.turn:
+                self._admission.leave(visit.turn, error)
             response = self._response_to(error, request)
         finally:
             self._deadlines.pop(task, None)
+        if visit.turn:
+            self._admission.leave(visit.turn)
         self._finish(visit, response)
 
     def _response_to(self, error: Exception, request: Request) -> Response:
@@ -178,8 +182,6 @@ class Gateway:
 
     def _finish(self, visit: _Visit, response: Response) -> None:
         request = visit.request
-        if visit.turn:
-            self._admission.leave(visit.turn, response.status == 429)
         try:
             self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
         except Exception as error:

@@ -205,8 +205,8 @@ class Server:
             if turn.granted:
                 await turn.granted
             return await self._run(handler, peer, _request_in(body, handler.method))
-        except Overloaded:
-            self.admission.leave(turn, was_overloaded=True)
+        except Overloaded as error:
+            self.admission.leave(turn, error)
             raise
         finally:
             self.admission.leave(turn)

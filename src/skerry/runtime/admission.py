@@ -8,9 +8,9 @@ nothing, and must not keep its turn. A clock cannot tell it from one that is stu
 so a marker is sent through them: once that is back, whatever began before it has had its work done.
 
 Turns count requests. A project whose requests take most of the processor is also held to the pace
-that `charges.py` sets for it. A project whose request was refused further on is reined in here: it
-has fewer turns, and keeps each until its answer. So a flood is refused where it enters, and not by
-the one leader behind all entrances.
+that `charges.py` sets for it. A project that is refused further on for that reason is reined in
+here: it has fewer turns, and keeps each until its answer. So a flood is refused where it enters,
+and not by the one leader behind all entrances.
 
 A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
 longer than SHORT_WAIT_S is then refused, until nothing has been for as long again.
@@ -38,6 +38,8 @@ STANDING_S = 1.0
 MARK_AFTER_S = 0.005
 # A marker that takes this long has met an election or a stalled leader, not a queue.
 STALL_S = 0.25
+_FLOOD = "is_flood"
+_TOO_MUCH = "This project asks for more than the site has room for. Nothing was done. Slow down."
 
 
 class _Queue:
@@ -103,8 +105,8 @@ class Admission:
             self._is_marking = True
             self._runtime.spawn(self._mark_while_busy(), "mark turns")
 
-    def leave(self, ticket: Ticket, was_overloaded: bool = False) -> None:
-        if was_overloaded and not ticket.was_shed:
+    def leave(self, ticket: Ticket, failure: BaseException | None = None) -> None:
+        if isinstance(failure, Overloaded) and failure.details.get(_FLOOD) and not ticket.was_shed:
             self._rein_in(ticket.project_id)
         if ticket in (held := self._running) or ticket in (held := self._lingering):
             del held[ticket]
@@ -227,4 +229,6 @@ class Admission:
     def _shed_one(self, ticket: Ticket) -> Overloaded:
         ticket.was_shed = True
         self._runtime.counts["requests_shed"] += 1
+        if self._is_held_back(ticket.project_id):
+            return Overloaded(_TOO_MUCH, **{_FLOOD: True})
         return Overloaded("This site is overloaded. Nothing was done. Try again shortly.")

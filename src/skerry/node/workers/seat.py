@@ -140,8 +140,7 @@ class Seat:
             unknown = OutcomeUnknown("The node failed while serving the request.")
             answer = messages.Answer(asked.number, b"", PackedError.of(unknown))
         if turn:
-            was_overloaded = answer.failure is not None and answer.failure.kind == "Overloaded"
-            self._admission.leave(turn, was_overloaded)
+            self._admission.leave(turn, answer.failure and answer.failure.unpack())
         self.line.send(answer)
 
     async def _do(self, asked: messages.Question) -> bytes:
