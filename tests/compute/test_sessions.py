@@ -2,6 +2,8 @@
 
 import pytest
 
+from benchmarks.lives import give_each_host_an_agent
+from skerry.compute import sessions
 from skerry.compute.protocol import (
     ATTACH,
     EXCHANGE,
@@ -13,7 +15,7 @@ from skerry.compute.protocol import (
     Report,
 )
 from skerry.compute.reports import REMOVALS_WAIT_S
-from skerry.compute.sessions import Session
+from skerry.compute.sessions import Session, Sessions
 from skerry.models.servers import Server
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
@@ -187,3 +189,21 @@ def test_a_held_exchange_ends_in_time_and_at_once_with_its_session(puppet):
     puppet.hello()
     with pytest.raises(Conflict, match="session has ended"):
         held.result(within_s=0.01)
+
+
+def test_a_busy_leader_gives_its_agents_fewer_and_fuller_answers(make_site, monkeypatch):
+    monkeypatch.setattr(sessions, "NEWS_PER_S", 10)
+    monkeypatch.setattr(sessions, "NEWS_BURST", 2)
+    site = make_site(hosts=4, host_vcpus=32)
+    give_each_host_an_agent(site.fleet)
+    site.tenant.boot()
+    site.world.run_for(1)
+    sizes, news = [], Sessions._news
+    monkeypatch.setattr(Sessions, "_news", lambda s, told: sizes.append(len(told)) or news(s, told))
+    launches = []
+    for _ in range(40):
+        launches.append(site.tenant.launch().expect(202).id)
+        site.world.run_for(0.01)
+    site.world.run_for(0.6)
+    assert {site.store.get(Server, server_id).status for server_id in launches} == {"ACTIVE"}
+    assert sum(sizes) == 40 and sum(map(bool, sizes)) <= 12

@@ -8,6 +8,7 @@ import asyncio
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from operator import attrgetter
 
 import msgspec
 
@@ -36,6 +37,7 @@ from skerry.models.servers import GuestSetup, Server
 from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.batches import until_full
+from skerry.runtime.budget import Budget
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 
 # Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
@@ -43,12 +45,16 @@ ROUND_S = 5.0
 SILENT_ROUNDS = 3
 # An exchange may be answered this much early, so that one wake-up serves many.
 HOLD_SLACK_S = 0.2
+# An answer with news and the next exchange cost the leader about as much as a launch. Past this
+# many, agents wait their turn, and each answer carries more (journal/request-path.md).
+NEWS_PER_S, NEWS_BURST, NEWS_STEP_S = 1000, 500, 0.01
 RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
 
 # Makes every agent attach again, so that the claims are compared with the guests afresh.
 # Returns the hosts that count as up but did not.
 RECHECK = Method[None, list[str]]("compute.recheck", None, list[str])
+_INSTRUCTED_AT = attrgetter("instructed_at")
 
 
 @dataclass
@@ -69,6 +75,11 @@ class Session:
     changed: dict[tuple[str, str], Claim] = field(default_factory=dict)
     # Its exchanges that wait for news, each with the revision that the agent has.
     held: dict[asyncio.Future[News], int] = field(default_factory=dict)
+
+    def may_have_news(self, after: int) -> bool:
+        return (
+            bool(self.unsent) or max(map(_INSTRUCTED_AT, self.changed.values()), default=0) > after
+        )
 
     def instructions(self, after: int) -> list[tuple[str, Guest]]:
         changed, unsent = self.changed, self.unsent
@@ -99,6 +110,10 @@ class Sessions:
             homes, progress, self._sessions, lambda number: self._end([self._sessions[number]])
         )
         self._of_host: dict[str, Session] = {}
+        self._news_budget = Budget(homes.runtime.clock, NEWS_PER_S, NEWS_BURST)
+        # The sessions that may have news for a held exchange, in the order of their turns.
+        self._due: dict[int, Session] = {}
+        self._is_pacing = False
         self._next_recheck = 0.0
         # Every held exchange, oldest first, with the time at which it gets an empty answer.
         self._held: dict[asyncio.Future[News], tuple[Session, float]] = {}
@@ -170,9 +185,11 @@ class Sessions:
         reply: asyncio.Future[News] = self._loop.create_future()
         if after is None:
             reply.set_result(self._news([]))
-        elif found := session.instructions(after):
+        elif not self._is_pacing and (found := session.instructions(after)):
             reply.set_result(self._news(found))
         else:
+            if self._is_pacing and session.may_have_news(after):
+                self._due[session.number] = session
             session.held[reply] = after
             self._held[reply] = session, self._loop.time() + HOLD_S
             self._timer = self._timer or self._loop.call_later(HOLD_S, self._release_overdue)
@@ -220,7 +237,6 @@ class Sessions:
         """Only to each claim's own session: a site may have thousands, and they all wait."""
         if changes is None:
             return self._end(list(self._sessions.values()))
-        touched = {}
         for change in changes if self._of_host else ():
             claim = (after := change.after) or change.before
             if claim and (session := self._of_host.get(claim.host)):
@@ -228,11 +244,21 @@ class Sessions:
                     session.changed.pop((claim.host, claim.server_id), None)
                 else:
                     session.changed[claim.host, claim.server_id] = claim
-                    touched[session.number] = session
-        for session in touched.values():
+                    self._due[session.number] = session
+        if not self._is_pacing:
+            self._release_due()
+
+    def _release_due(self) -> None:
+        self._is_pacing = False
+        for session in list(self._due.values()):
             for reply, revision in list(session.held.items()):
+                if session.may_have_news(revision) and not self._news_budget.take():
+                    self._is_pacing = True
+                    self._loop.call_later(NEWS_STEP_S, self._release_due)
+                    return
                 if found := session.instructions(revision):
                     self._release(reply, found)
+            del self._due[session.number]
 
     def _session(self, peer: Identity, number: int) -> Session:
         session = self._sessions.get(number)
@@ -244,6 +270,7 @@ class Sessions:
     def _end(self, sessions: list[Session]) -> None:
         for session in sessions:
             del self._sessions[session.number]
+            self._due.pop(session.number, None)
             for host in session.hosts:
                 del self._of_host[host]
             for reply in session.held:

@@ -140,7 +140,7 @@ class Seat:
             unknown = OutcomeUnknown("The node failed while serving the request.")
             answer = messages.Answer(asked.number, b"", PackedError.of(unknown))
         if turn:
-            self._admission.leave(turn, answer.failure and answer.failure.unpack())
+            self._admission.leave(turn, answer.failure.unpack() if answer.failure else None)
         self.line.send(answer)
 
     async def _do(self, asked: messages.Question) -> bytes:
