@@ -130,6 +130,17 @@ def test_a_poller_is_served_during_a_cut_and_then_gets_all_that_happened(fleet, 
     assert poller.seen.items() >= expected.items()
 
 
+def test_a_site_that_is_back_lists_its_own_servers_again_before_the_index_has_heard(fleet):
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    expected = happenings_in_a_cut(fleet, poller, "site-003")
+    for node in fleet.nodes("site-003"):
+        node.program.listing._publisher.publish = lambda copies: None
+    fleet.heal()
+    poller.client = fleet.tenant.at("site-003")
+    assert poller.poll(after_s=5).expect(200).headers["skerry-unavailable-sites"] == "0"
+    assert poller.seen.items() >= expected.items()
+
+
 def test_a_rebuilt_index_knows_from_its_peer_what_is_old(fleet):
     fleet.tenant.at("site-002").boot(site="site-002")
     come_and_go(fleet.tenant, "site-002")

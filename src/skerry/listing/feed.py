@@ -15,6 +15,9 @@ from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Overloaded
 
+# Every launch rewrites a host, so they are not followed.
+READ_HOSTS_EVERY_S = 2.0
+
 
 class Feed:
     def __init__(self, rpc: Rpc, mirror: Mirror, publisher: Publisher) -> None:
@@ -30,10 +33,18 @@ class Feed:
         return self._publisher.subscribe(peer, request)
 
     async def _run(self) -> None:
+        copy, hosts_read_at, hosts_revision = self._mirror.copy, -math.inf, -1
         while True:
             await self._publisher.has_subscribers.wait()
             is_fresh = False
             with suppress(Overloaded):
                 is_fresh = await self._mirror.refresh(since=-math.inf)
-            self._publisher.publish([self._mirror.copy] if is_fresh else [])
+            now = self._clock.monotonic()
+            if copy.revision != hosts_revision and now > hosts_read_at + READ_HOSTS_EVERY_S:
+                copy.hosts, hosts_read_at, hosts_revision = (
+                    self._mirror.read_hosts(),
+                    now,
+                    copy.revision,
+                )
+            self._publisher.publish([copy] if is_fresh else [])
             await asyncio.sleep(rounds.until_next(self._beat_at, self._clock.monotonic()))

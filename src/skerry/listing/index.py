@@ -94,6 +94,8 @@ class Index:
         elif was.as_of < now - DOUBTED_S:
             self.note_outage(copy, Outage(was.as_of, now, was.revision))
         version.as_of = update.as_of
+        if not update.project:
+            copy.hosts = update.hosts
         self.hold(copy, copy.as_of)
         return Fit.APPLIED
 

@@ -17,6 +17,7 @@ from skerry.listing.search import Found, Searcher, Sought
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.site_copy import SiteCopy, Update
 from skerry.mapper import Homes
+from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from skerry.runtime.errors import Invalid, Unavailable
 
@@ -79,6 +80,10 @@ class Mirror:
         if why:
             raise Invalid(why)
         return found
+
+    def read_hosts(self) -> dict[str, str]:
+        hosts = self._homes.local.query(Host)
+        return {host.name: host.status for host in hosts if host.status != "UP"}
 
     def floors(self, since: float) -> Floors:
         self._date()

@@ -10,7 +10,7 @@ its peers of each outage in which it has answered polls, and they list those cha
 
 import math
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 
 from skerry.listing import rows
 from skerry.listing.arrivals import FROM_THE_START, Floors, Outage
@@ -98,17 +98,27 @@ class Polls:
         self._retired_at: dict[int, float] = {}
         self._seen_retiring: set[int] = set()
 
-    def news(self, stamp_ms: int, since: float) -> News:
-        rank = (since, since) if since > self._index.stirred_at else None
-        return News(stamp_ms, lambda site: self.floors(site, since), rank)
+    def news(self, stamp_ms: int, since: float, asker: int) -> News:
+        is_calm = since > self._index.stirred_at and not self._is_out(asker)
+        floors_of = partial(self.floors, since=since, asker=asker)
+        return News(stamp_ms, floors_of, (since, since) if is_calm else None)
 
-    def floors(self, site: int, since: float) -> Floors:
+    def floors(self, site: int, since: float, asker: int | None = None) -> Floors:
+        """An asker reads its own site, which is therefore back before this node has heard so."""
         copy, now = self._index.copies.get(site), self._now()
         if since > now:
             return NOTHING_NEW
         if copy is None:
             return Floors(FROM_THE_START, FROM_THE_START)
-        return copy.arrivals.floors(since, copy.revision, copy.as_of >= now - DOUBTED_S)
+        floors = copy.arrivals.floors(since, copy.revision, is_available=not self._is_out(site))
+        return (
+            floors._replace(living=FROM_THE_START)
+            if site == asker and self._is_out(site)
+            else floors
+        )
+
+    def _is_out(self, site: int) -> bool:
+        return self._index.watermarks.get(site, -math.inf) < self._now() - DOUBTED_S
 
     def why_incomplete(
         self, project: bytes, since: float, sites: dict[int, str], is_of_all: bool

@@ -94,3 +94,5 @@ class SiteSummary(msgspec.Struct, frozen=True, array_like=True):
     site: str
     age_ms: int | None
     servers: int
+    # The status of each host that is not up, by its name. None if that is not known.
+    hosts: dict[str, str] | None = None

@@ -91,10 +91,11 @@ class RegionListing:
             return (await self._page(peer, request, arrived_at))[0]
         since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
         self._require_in_touch(peer, query.project)
-        news = self._polls.news(query.updated_at__gte, since)
+        asker = self._rpc.topology.group(peer.site).number
+        news = self._polls.news(query.updated_at__gte, since, asker)
         answer, watermarks = await self._page(peer, request, arrived_at, news)
         self._require_in_touch(peer, query.project)
-        answer.floors = self._polls.floors(request.without_site, since)
+        answer.floors = self._polls.floors(request.without_site, since, asker)
         sites = lateness.live_sites
         if query.site is not None:
             sites = {number: name for number, name in sites.items() if name == query.site}
@@ -204,7 +205,11 @@ class RegionListing:
         for number, name in self._lateness.live_sites.items():
             copy = self.index.copies.get(number)
             age_ms = at_most_ms(now - copy.oldest().as_of) if copy else None
-            summaries.append(SiteSummary(name, age_ms, len(copy.rows) if copy else 0))
+            summaries.append(
+                SiteSummary(
+                    name, age_ms, len(copy.rows) if copy else 0, copy.hosts if copy else None
+                )
+            )
         return summaries
 
     def _require_ready(self) -> None:

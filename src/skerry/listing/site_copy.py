@@ -62,6 +62,8 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     arrivals: SentArrivals | None = None
     # Only on the wire: each row is its body alone, as the rest follows from that.
     is_bare: bool = False
+    # As in a SiteSummary.
+    hosts: dict[str, str] | None = None
 
     def gone_ids(self) -> list[bytes]:
         gone = (self.gone[at : at + ID_BYTES] for at in range(0, len(self.gone), ID_BYTES))
@@ -115,6 +117,7 @@ class SiteCopy(Version):
         self.forgotten = 0
         self.losses: dict[bytes, int] = {}
         self.arrivals = Arrivals()
+        self.hosts: dict[str, str] | None = None
         self.digest = 0
         self.late: dict[bytes, Version] = {}
         # Of the projects that have lately been set apart.
@@ -138,6 +141,7 @@ class SiteCopy(Version):
         version = self.late.get(project, self)
         update = Update(self.number, version.revision, 0, version.as_of, project=project)
         update.forgotten, update.omitted = self.forgotten, self.last_buried
+        update.hosts = self.hosts
         if not project:
             for each in list(dict.fromkeys([*self.late, *apart]))[:MAX_LATE_PROJECTS]:
                 version = self.late.get(each, self)

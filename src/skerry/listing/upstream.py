@@ -293,6 +293,7 @@ def _is_own(update: Update, site: int) -> bool:
         and all(0 <= each < MAX_REVISION for each in (update.forgotten or 0, update.omitted))
         and all(_is_own_grave(grave, site) for grave in update.graves)
         and update.arrivals is None
+        and set((update.hosts or {}).values()) <= {"DOWN", "MAINTENANCE", "UNKNOWN"}
         and not _repeats_an_id(update)
     )
 

@@ -77,6 +77,13 @@ class Host(Record, kw_only=True, frozen=True):
         return uuid_of_number("host", self.number)
 
     @property
+    def status(self) -> str:
+        """In the words of Nova's `host_status`."""
+        if self.fenced or self.disabled:
+            return "DOWN" if self.fenced else "MAINTENANCE"
+        return "UP" if self.up else "UNKNOWN"
+
+    @property
     def free(self) -> Shape:
         return self.capacity - self.used
 

@@ -47,6 +47,8 @@ def test_host_status_follows_the_host_in_every_reply(fleet):
         ({"forced_down": True}, "DOWN"),
     ):
         admin.put(f"{COMPUTE}/os-services/{host}", change).expect(200)
+        assert admin.show(server_id).server["host_status"] == status
+        fleet.world.run_for(3.5)
         assert statuses() == {status}
     for client in (fleet.tenant, admin.using("2.15")):
         assert "host_status" not in client.show(server_id).server
@@ -61,12 +63,14 @@ def test_a_cut_makes_host_status_unknown_and_keeps_the_page_within_its_age(fleet
     cut_at = fleet.world.now
     while fleet.world.now < cut_at + 8:
         began_at, reply = fleet.world.now, admin.list("all_tenants=1&freshness=true").expect(200)
-        assert fleet.world.now - began_at < 2 and reply.json["freshness"]["age_ms"] <= 5000
+        assert fleet.world.now - began_at < 0.5 and reply.json["freshness"]["age_ms"] <= 5000
         healthy, cut = reply.json["servers"]
-        assert cut["host_status"] == "UNKNOWN"
+        assert cut["host_status"] == ("UNKNOWN" if cut["status"] == "UNKNOWN" else "UP") or (
+            fleet.world.now > cut_at + 4 and cut["host_status"] == "UNKNOWN"
+        )
         assert cut["skerry:age_ms"] >= (fleet.world.now - cut_at) * 1000
         fleet.world.run_for(0.2)
-    assert healthy["host_status"] == "UP"
+    assert (healthy["host_status"], cut["host_status"]) == ("UP", "UNKNOWN")
     assert admin.show(cut_id).server["host_status"] == "UNKNOWN"
 
 

@@ -116,9 +116,11 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     servers = servers.with_deleted() if asked.with_deleted else servers
     if asked.wants_plan:
         return json_response({"plan": servers.explain()})
-    page, statuses = await servers.page(asked.limit, asked.marker), None
+    reading = servers.page(asked.limit, asked.marker)
     if with_hosts:
-        statuses, page = await host_statuses.of_page(call, page)
+        statuses, page = await host_statuses.beside(call, reading, asked.conditions.get("site"))
+    else:
+        statuses, page = None, await reading
     members: dict[str, object] = {}
     if page.cursor:
         members["servers_links"] = next_link(request, page.cursor)
