@@ -31,6 +31,8 @@ class SiteQuota:
         self, homes: Homes, tokens: Tokens, knows_its_use: Callable[[], bool] = lambda: True
     ) -> None:
         self._homes, self._copy = homes, tokens.copy
+        # By project: the launches and notes that came before its record.
+        self._early: dict[str, list[Parked]] = {}
         ledger_of = partial(project_region, homes.topology)
         self._atlas = Atlas(homes.topology, ledger_of, homes.rpc.is_out_of_reach)
         site = Site(
@@ -137,19 +139,23 @@ class SiteQuota:
         return self._runner.lag_s()
 
     def _await_record(self, project_id: str, waiting: Parked) -> None:
-        async def fetch() -> None:
-            homes = self._homes
-            refusal: Refused = project_deleted(project_id)
-            try:
-                await self._copy.catch_up(homes.topology.group(self._atlas.ledger_of(project_id)))
-            except Unavailable as error:
-                refusal = error
-            if homes.local.row(Project, project_id):
+        if project_id not in self._early:
+            self._homes.runtime.spawn(self._fetch_record(project_id), "fetch a new project")
+        self._early.setdefault(project_id, []).append(waiting)
+
+    async def _fetch_record(self, project_id: str) -> None:
+        homes = self._homes
+        refusal: Refused = project_deleted(project_id)
+        try:
+            await self._copy.catch_up(homes.topology.group(self._atlas.ledger_of(project_id)))
+        except Unavailable as error:
+            refusal = error
+        is_here = homes.local.row(Project, project_id) is not None
+        for waiting in self._early.pop(project_id):
+            if is_here:
                 waiting.retry()
             else:
                 waiting.refuse(refusal)
-
-        self._homes.runtime.spawn(fetch(), "fetch a new project")
 
     async def _take_up(self) -> None:
         """Find the rights of deleted projects, a restore's inherited use, and unfilled reserves."""
