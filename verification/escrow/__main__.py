@@ -50,6 +50,7 @@ SEARCHES = {
     ),
     "retired, ledger restored": Bounds(retirements="a", restores=(LEDGER,), recounts=1, delays=0),
     "403: censuses overlap": Race(censuses=2, changes=2, elections=0),
+    "403: room goes to others": Race(censuses=2, changes=2, elections=0, finds_room=True),
     "403: a leader changes": Race(censuses=1, changes=2, elections=1),
 }
 WALKS_A_JOB = 25

@@ -3,6 +3,10 @@
 Site `a` has no rights, and two launches. The centre `c` and site `b` launch and delete at will, and
 the limit changes. Any one note at a time is held back and repeated, and the others come at once or
 never. Either end may lose its memory. Each site counts for its most while a launch waited.
+
+With `finds_room` the first census may find room, and `a` answers counts too. So the centre learns
+tickets from answers, begins rounds unasked, and judges an ended round again by later readings.
+Only `a`'s answers are then held back, and only `b`'s use changes.
 """
 
 import pickle
@@ -25,7 +29,7 @@ from verification.escrow.stage import FALSE, LEDGER, ONE, PROJECT, Broken
 
 PARKED = SimpleNamespace(patience_s=8.0)
 # A census's other fields only say when to act and whom to ask, and here it may act at any time.
-EVIDENCE = "_number", "_askers", "_uncounted", "_rounds"
+EVIDENCE = "_number", "_askers", "_uncounted", "_rounds", "_undecided"
 
 
 class Race(NamedTuple):
@@ -34,6 +38,7 @@ class Race(NamedTuple):
     censuses: int
     changes: int
     elections: int
+    finds_room: bool = False
 
     def model(self):
         return Model(*self)
@@ -42,15 +47,16 @@ class Race(NamedTuple):
 class Model:
     """A state is (census, line, use at b and c and the limit, each launch's worst, held, left)."""
 
-    def __init__(self, censuses, changes, elections):
-        self._values, self._most_censuses = Numbering(), censuses
+    def __init__(self, censuses, changes, elections, finds_room):
+        self._values, self._most_censuses, self._finds_room = Numbering(), censuses, finds_room
+        self._changing = ("b",) if finds_room else ("b", "c", "limit")
         self._site = Site(
             "c", stage.atlas_of(stage.topology_of("abc")), Policy(), stage.runtime_of(), bool
         )
         self._centre, self._asker = cache(self._centre), cache(self._asker)
         self._note = cache(self._note)
         census, line = self._centre(None, "elect", 0)[0], self._values.number(Line.begin(_Draws(0)))
-        self.start = census, line, (1, 1, 2), (), None, (2, changes, elections)
+        self.start = census, line, (int(not finds_room), 1, 2), (), None, (2, changes, elections)
 
     def check(self, state):
         line = self._values[state[1]]
@@ -63,7 +69,7 @@ class Model:
         if launches:
             left = launches - 1, changes, elections
             yield ("launch",), (census, self._asker(line, None), now, (*worst, now), held, left)
-        for place, name in enumerate(("b", "c", "limit") if changes else ()):
+        for place, name in enumerate(self._changing if changes else ()):
             then = (*now[:place], (5 if name == "limit" else 1) - now[place], *now[place + 1 :])
             seen = tuple((max(b, then[0]), max(c, then[1]), min(n, then[2])) for b, c, n in worst)
             yield (
@@ -79,7 +85,8 @@ class Model:
         for move, after, note in self._notes(state):
             yield move, after
             if note is not None:
-                yield (*move, "(delayed)"), (*after[:4], note, after[5])
+                if not self._finds_room or move[0] == "a answers":
+                    yield (*move, "(delayed)"), (*after[:4], note, after[5])
                 yield (*move, "(heard)"), self._deliver(after, note)
         if held is not None:
             yield ("the delayed note comes",), self._deliver(state, held)
@@ -89,17 +96,21 @@ class Model:
         ticket = self._values[line].last_ticket
         if worst:
             yield ("a asks",), state, self._note("a", "ask", ticket, 0)
-        for action in ("begin", "conclude"):
+        for action in ("begin", "conclude", "judge"):
             after, verdict = self._centre(census, action)
             yield (action,), (after, *state[1:]), verdict
         # A count may come late too, and is then answered with an old number.
         for count in self._values[census][1]:
             for name, amount in (("b", at_b), ("c", at_c), (LEDGER, limit)):
                 yield (name, "answers", count), state, self._note(name, "answer", count, amount)
+            if worst and self._finds_room:
+                yield ("a answers", count), state, self._note("a", "answer", count, ticket)
 
     def _note(self, sender, kind, number, amount):
         if kind == "ask":
             note = Ask(sender, 0, ONE, ONE, number, is_stuck=True)
+        elif sender == "a":
+            note = Counted(number, NOTHING, NOTHING, [ONE], ticket=amount)
         elif sender == LEDGER:
             note = Standing(number, ONE * amount, NOTHING, {}, [])
         else:
@@ -139,6 +150,8 @@ class Model:
             counts += (next(note.census for note in sent if isinstance(note, Count)),)
         elif action == "conclude" and census._rounds:
             census._conclude(census._rounds.pop(0), 0.0, send)
+        elif action == "judge" and census._undecided:
+            census._judge_again(census._undecided[0], send)
         fields = {name: vars(census)[name] for name in EVIDENCE}
         verdicts = [self._values.number(("c", n)) for n in sent if isinstance(n, Verdict)]
         return self._values.number((fields, counts)), verdicts[0] if verdicts else None

@@ -51,6 +51,7 @@ RETIRE = Bounds(retirements="a", recounts=2, launches=0, delays=0)
 REFILL = Bounds(limit=2, reserves="a", mints=2, pays=0, limits=(0, 2), delays=0)
 REVIVE = Bounds(restores=(LEDGER,), is_revived=True, launches=0)
 RACE = Race(censuses=2, changes=1, elections=0)
+ROOM = Race(censuses=2, changes=2, elections=0, finds_room=True)
 
 # fmt: off
 RULES = [
@@ -144,7 +145,12 @@ RULES = [
     Rule("A census takes no answer to an earlier one", RACE, (FALSE,),
          "census.Census.hear", "if round_.number <= answer.census:", "if True:"),
     Rule("A census speaks only for asks that came before it", RACE, (FALSE,),
-         "census.Census._conclude", "round_.tickets.get(site, 0)", "asker.ask.ticket"),
+         "census.Census._give_verdicts", "is_hopeless=is_hopeless,", "ticket=asker.ask.ticket,"),
+    Rule("A ticket in an answer waits for the next census", ROOM, (FALSE,),
+         "census.Census._give_verdicts", "is_hopeless=is_hopeless,",
+         "ticket=asker.ticket or verdict.ticket,"),
+    Rule("A site's peak counts only for the launches that were waiting", ROOM, (FALSE,),
+         "census.Census._judge_again", "is_pursued=True", "ticket=asker.ticket"),
     Rule("A verdict spares later launches", RACE, (FALSE,),
          "waiting.Line.judge", "waiter.ticket > verdict.ticket", "False"),
     Rule("A new line has new tickets", Race(censuses=1, changes=1, elections=1), (FALSE,),

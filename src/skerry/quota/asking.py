@@ -8,6 +8,9 @@ from typing import NamedTuple
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 
+# The longest that a launch waits to share an ask with those that follow it.
+MOST_QUIET_S = 0.1
+
 
 class Stage(Enum):
     NEARBY = "It asks the nearest holders, or its hub."
@@ -42,6 +45,14 @@ class Asking:
     hoped: dict[str, Size] = field(default_factory=dict)
     """What each holder is likely to pay beyond the need, until it has answered."""
     overdue_at: float = math.inf
+    far_since: float = math.inf
+    """When it first asked beyond the holders that it knows."""
+    quiet_until: float = -math.inf
+    is_held: bool = False
+
+    @property
+    def due(self) -> float:
+        return min(self.overdue_at, self.quiet_until) if self.is_held else self.overdue_at
 
     @property
     def coming(self) -> Size:
@@ -51,6 +62,16 @@ class Asking:
         if not self.promised:
             self.overdue_at = now + STEPS[self.stage].patience_s
         self.promised += need
+
+    def note_far_ask(self, now: float) -> None:
+        """An ask for each launch would swamp the centre, so the pauses between asks double."""
+        self.far_since = min(self.far_since, now)
+        self.quiet_until = now + min(now - self.far_since, MOST_QUIET_S)
+
+    def holds(self, need: Size, now: float) -> bool:
+        """Whether that need waits to share an ask with the launches that follow."""
+        self.is_held = bool(need and self.promised) and now < self.quiet_until
+        return self.is_held
 
     def note_payment(self, payer: str, amount: Size) -> None:
         self.hoped.pop(payer, None)

@@ -1,23 +1,22 @@
 """The centre's last resort for a short site: it reads every holder's use, and gathers what is idle.
 
-A refusal needs only a lower bound on use, so a site that is silent or unknown cannot make it false.
-Every figure in it is read after the launch arrived: the site asked after that, a census speaks only
-for asks that came before it began, and each holder answers after a commit.
-
+It goes on, round after round, until each launch has been paid or its `Tally` shows no room for it.
 Gathered rights go to whole launches, in the order in which their sites asked. So two half-funded
 sites cannot take from each other for ever.
 """
 
 import logging
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
-from skerry.quota.notes import Ask, Count, Counted, Note, Recount, Standing, Verdict
+from skerry.quota.notes import Ask, Count, Counted, Note, Recount, Standing
 from skerry.quota.picture import ONE_OF_EACH, Picture
+from skerry.quota.tally import Tally
 
 Send = Callable[[str, Note, bool], None]
 
@@ -25,7 +24,7 @@ Send = Callable[[str, Note, bool], None]
 PATIENCE_S, MOST_PATIENCE_S = 0.8, 3.0
 GAP_S = 0.08
 GAP_S_PER_SITE = 0.001
-MAX_OPEN = 3
+MAX_OPEN, MAX_UNDECIDED = 3, 8
 STRETCH = 4
 # After so many in a row that find room but not the rights, it asks every site to send its totals
 # again. That heals a lost payment. Only if all answer and rights are still missing does it recount.
@@ -39,6 +38,8 @@ class _Asker:
     ask: Ask
     wants: list[Size] = field(default_factory=list)
     idle: Size = NOTHING
+    ticket: int = 0
+    """The newest launch that was short when it last answered."""
 
 
 @dataclass(slots=True)
@@ -46,12 +47,13 @@ class _Round:
     number: int
     began: float
     ends_at: float
-    tickets: dict[str, int]
+    tally: Tally
     awaited: dict[str, None]
-    used: dict[str, Size] = field(default_factory=dict)
-    standing: Standing | None = None
+    is_wide: bool
+    uncounted: tuple[str, ...] = ()
     has_paid: bool = False
-    is_wide: bool = False
+    judged: Size = NOTHING
+    """The tally's total at its last verdicts."""
 
 
 class Census:
@@ -60,6 +62,9 @@ class Census:
         self._askers: dict[str, _Asker] = {}
         self._uncounted: dict[str, int] = {}
         self._rounds: list[_Round] = []
+        self._undecided: deque[_Round] = deque(maxlen=MAX_UNDECIDED)
+        self._silent: list[str] = []
+        self._blamed: list[str] = []
         self._next_at = -math.inf
         self._failures, self._failed_at = 0, -math.inf
         self._patience_s, self._logged_at = PATIENCE_S, -math.inf
@@ -89,30 +94,43 @@ class Census:
         if not self._number - 2 * MAX_OPEN <= answer.census <= self._number:
             return
         if not self._rounds or answer.census < self._rounds[0].number:
-            # The holder is slow and not away, and asking it more often would make it slower.
-            self._patience_s = min(2 * PATIENCE_S + self._patience_s / 2, MOST_PATIENCE_S)
+            if sender in self._silent:
+                # It is slow and not away, and asking it more often would make it slower.
+                self._patience_s = min(2 * PATIENCE_S + self._patience_s / 2, MOST_PATIENCE_S)
             return
-        for round_ in self._rounds:
+        for round_ in (*self._undecided, *self._rounds):
             if round_.number <= answer.census:
                 round_.awaited.pop(sender, None)
                 if isinstance(answer, Standing):
-                    round_.standing = answer
+                    self._take_standing(round_, answer)
                 else:
-                    round_.used[sender] = answer.used
+                    round_.tally.count(sender, answer.used)
         if isinstance(answer, Counted) and (answer.wants or sender in self._askers):
             incarnation = self._picture.entry(sender).incarnation
             ask = Ask(sender, incarnation, NOTHING)
             asker = self._askers.setdefault(sender, _Asker(ask))
-            asker.wants, asker.idle = answer.wants, answer.idle
+            asker.wants, asker.ticket = answer.wants, answer.ticket
+            # It may have answered before an earlier round's payment came, and must not get two.
+            asker.idle = answer.idle + self._coming(sender)
 
     def wake(self, now: float, pool: Size, send: Send) -> None:
         """`pool` is what the centre's own site could pay."""
         if self._rounds:
             self._fund(pool, now, send)
+        for round_ in self._undecided:
+            if round_.tally.total != round_.judged:
+                self._judge_again(round_, send)
         while self._rounds and self._is_over(self._rounds[0], now):
             self._conclude(self._rounds.pop(0), now, send)
         if self._uncounted and len(self._rounds) < MAX_OPEN and now >= self._next_at:
             self._begin(now, send)
+        if not self._askers:
+            self._undecided.clear()
+
+    def _take_standing(self, round_: _Round, standing: Standing) -> None:
+        reserves, tally = standing.reserves.items(), round_.tally
+        tally.reserves = {site: size for site, size in reserves if not self._atlas.is_retired(site)}
+        tally.limit, round_.uncounted = standing.limit, standing.uncounted
 
     def _begin(self, now: float, send: Send) -> None:
         picture = self._picture
@@ -132,18 +150,23 @@ class Census:
         lag_s = STRETCH * picture.lag_s()
         gap_s += lag_s
         self._number += 1
-        self._rounds.append(
-            _Round(self._number, now, now + self._patience_s + lag_s, self._uncounted, awaited)
-        )
-        self._rounds[-1].is_wide = is_wide
+        tickets = {site: asker.ticket for site, asker in self._askers.items() if asker.wants}
+        tickets |= {site: max(t, tickets.get(site, 0)) for site, t in self._uncounted.items()}
+        ends_at = now + self._patience_s + lag_s
+        self._rounds.append(_Round(self._number, now, ends_at, Tally(tickets), awaited, is_wide))
         self._uncounted, self._next_at = {}, now + gap_s
         picture.runtime.counts["quota_censuses"] += 1
         incarnation = picture.entry(picture.centre).incarnation
         for group in awaited:
-            # A lone asker would pay in each round what the last one had just brought it.
-            is_alone = len(self._askers) == 1 and group in self._askers
-            count = Count(self._number, incarnation, NOTHING if is_alone else recall, is_wide)
+            # A lone asker would pay in each round what the last one had just brought it, and one
+            # that is being paid would lose the part of a launch that it has.
+            keeps = group in self._askers and (len(self._askers) == 1 or self._coming(group))
+            count = Count(self._number, incarnation, NOTHING if keeps else recall, is_wide)
             send(group, count, True)
+
+    def _coming(self, site: str) -> Size:
+        bookings = self._picture.entry(site).bookings.values()
+        return sum((change.at_least(NOTHING) for change, _ in bookings), NOTHING)
 
     def _is_over(self, round_: _Round, now: float) -> bool:
         return now >= round_.ends_at or all(map(self._atlas.is_out_of_reach, round_.awaited))
@@ -167,7 +190,7 @@ class Census:
                     round_.has_paid = True
 
     def _conclude(self, round_: _Round, now: float, send: Send) -> None:
-        picture, standing = self._picture, round_.standing
+        picture = self._picture
         silent = [group for group in round_.awaited if not self._atlas.is_retired(group)]
         picture.note_silence(silent)
         is_away = all(map(self._atlas.is_out_of_reach, silent))
@@ -177,40 +200,20 @@ class Census:
             self._logged_at = now
             extra = {"project_id": picture.project_id, "awaited": silent}
             log.info("a quota census went unanswered", extra=extra)
-        reserves = standing.reserves if standing else {}
-        taken = round_.used | {
-            site: size.at_least(round_.used.get(site, NOTHING))
-            for site, size in reserves.items()
-            if not self._atlas.is_retired(site)
-        }
-        total, is_short = sum(taken.values(), NOTHING), False
         if round_.is_wide and not is_away:
             self._wide_at = now + PATIENCE_S
         elif round_.is_wide:
             # A payment that was sent again must have time to arrive, and its payee to report it.
             self._unreached, self._healed_at = silent, now + PATIENCE_S * bool(silent)
         is_searched = self._failures >= WIDE_AFTER and round_.began >= self._healed_at
-        suspects = (*(standing.uncounted if standing else ()), *self._unreached * is_searched)
+        suspects = (*round_.uncounted, *self._unreached * is_searched)
         blamed = silent or list(dict.fromkeys(filter(self._atlas.is_out_of_reach, suspects)))
         is_hopeless = is_searched and is_away and bool(blamed)
-        for site, asker in list(self._askers.items()):
-            elsewhere, used = total - taken.get(site, NOTHING), round_.used.get(site, NOTHING)
-            room = standing.limit - elsewhere - used if standing else None
-            is_short |= any(room is None or room.covers(want) for want in asker.wants)
-            is_counted_later = site in self._uncounted or any(
-                site in r.tickets for r in self._rounds
-            )
-            if site in round_.tickets or not is_counted_later:
-                kept = [
-                    name
-                    for name in reserves
-                    if name != site and taken.get(name) != round_.used.get(name)
-                ]
-                limit = standing.limit if standing else None
-                ticket = round_.tickets.get(site, 0)
-                send(site, Verdict(ticket, limit, elsewhere, kept, blamed, is_hopeless), True)
-            if not is_counted_later:
-                del self._askers[site]
+        self._silent, self._blamed = silent, blamed
+        is_short = self._give_verdicts(round_, is_hopeless, send)
+        if is_short or round_.has_paid:
+            round_.judged = round_.tally.total
+            self._undecided.append(round_)
         if round_.has_paid or not is_short:
             self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
         elif is_away and round_.began >= self._failed_at:
@@ -218,3 +221,31 @@ class Census:
         if self._failures and is_searched and not (silent or self._unreached):
             self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
             send(picture.ledger, Recount(), True)
+
+    def _give_verdicts(self, round_: _Round, is_hopeless: bool, send: Send) -> bool:
+        """True if some launch may have room, and has not been paid."""
+        tally, is_short = round_.tally, False
+        for site, asker in list(self._askers.items()):
+            room = tally.room(site)
+            may_fit = any(room is None or room.covers(want) for want in asker.wants)
+            is_short |= may_fit
+            is_in_a_round = any(site in later.tally.tickets for later in self._rounds)
+            if may_fit and asker.ticket and not (is_in_a_round or self._silent):
+                self._uncounted.setdefault(site, asker.ticket)
+            is_pursued = is_in_a_round or site in self._uncounted
+            if site in tally.tickets or not is_pursued:
+                verdict = tally.verdict(site, self._blamed)
+                send(site, replace(verdict, is_hopeless=is_hopeless, is_pursued=is_pursued), True)
+            if not is_pursued:
+                del self._askers[site]
+        return is_short
+
+    def _judge_again(self, round_: _Round, send: Send) -> None:
+        """Tell the sites whose launches have lost their room since the round ended."""
+        tally = round_.tally
+        taken, round_.judged = tally.total - round_.judged, tally.total
+        for site, asker in self._askers.items():
+            if site in tally.tickets and (room := tally.room(site)) is not None:
+                before = room + taken
+                if any(before.covers(want) and not room.covers(want) for want in asker.wants):
+                    send(site, replace(tally.verdict(site, self._blamed), is_pursued=True), True)

@@ -27,6 +27,8 @@ REBALANCE_S, REBALANCE_S_PER_SITE = 0.1, 0.002
 STRAINED_REBALANCE_S = 2.0
 MOVE_EVERY_S = GREET_AGAIN_S = 5.0
 IN_TOUCH_S = 1.0
+# A project's first launches may come at many sites at once, and need what a new centre would move.
+SETTLE_S = 0.4
 # With this many times a need to spare, nobody has to be careful with it.
 AMPLE = 8
 # A step does about a millisecond of dealing, or sends this many greetings or hints, and pauses.
@@ -109,6 +111,8 @@ class Centre:
 
     def wake(self, now: float, pool: Size, send: Send) -> None:
         self._census.wake(now, pool, send)
+        if self._move_at == -math.inf:
+            self._rebalance_at, self._move_at = now + SETTLE_S, now + 4 * SETTLE_S
         if self._may_rebalance and now >= self._rebalance_at:
             picture, self._is_changed = self._picture, False
             gap_s = STRAINED_REBALANCE_S if picture.lag_s() else REBALANCE_S

@@ -86,6 +86,8 @@ class Counted(_Note):
     idle: Size
     wants: list[Size]
     """What its waiting launches need, oldest first."""
+    ticket: int = 0
+    """The newest of them. A census that begins after this note has come can speak for it."""
 
 
 class Standing(_Note):
@@ -112,6 +114,8 @@ class Verdict(_Note):
     silent: list[str]
     is_hopeless: bool = False
     """Every other site has been asked, and the silent ones are known to be out of reach."""
+    is_pursued: bool = False
+    """Another round will speak for the site, so it need not ask again."""
 
 
 class Notice(_Note):

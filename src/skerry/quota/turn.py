@@ -107,7 +107,7 @@ class Turn:
             memory.state_at,
             memory.watch(site, rights, step.now),
             centre.due if centre else math.inf,
-            line.asking.overdue_at if line else math.inf,
+            line.asking.due if line else math.inf,
             min(waiter.gives_up_at for waiter in line.waiters)
             if line and line.waiters
             else math.inf,
@@ -161,6 +161,8 @@ class Turn:
             case Verdict() if line:
                 line.judge(note, purse.rights.used, self._project_id)
                 line.asking.note_verdict()
+                if note.is_pursued:
+                    line.asking.note_ask(line.size, self._step.now + 4 * self._site.lag_s())
             case Report() | Counted() | Standing():
                 if centre := self._centre():
                     centre.hear(sender, note, self._step.now, self._send)
@@ -286,7 +288,8 @@ class Turn:
         for payee, pay in purse.payments() if count.repeats else ():
             self._send(payee, pay, is_urgent=True)
         self._send(centre, self._take_report())
-        self._send(centre, Counted(count.census, purse.rights.used, idle, wants), is_urgent=True)
+        ticket = short[-1].ticket if short else 0
+        self._send(centre, Counted(count.census, purse.rights.used, idle, wants, ticket), True)
 
     def _tend_line(self) -> bool:
         """Ask for what is lacking. True if some launches can be decided first."""
@@ -308,7 +311,8 @@ class Turn:
         if is_due:
             line.asking.note_silence()
             self._replace_silent_centre(line.asking)
-        if need := line.size.beyond(idle + line.asking.coming):
+        need = line.size.beyond(idle + line.asking.coming)
+        if not line.asking.holds(need, now) and need:
             self._ask(line, need)
         return False
 
@@ -333,9 +337,12 @@ class Turn:
         # On a fleet that is short of CPU, asking again soon would make it shorter.
         asking.note_ask(need, self._step.now + 4 * self._site.lag_s())
         if asking.stage is not Stage.NEARBY or self._centre_name == name:
+            asking.note_far_ask(self._step.now)
             return self._pass_to_centre(ask)
         with only_advice(self._site.runtime):
             ask = self._ask_nearby(ask, asking)
+        if ask.need or self._memory.habits.hints is None:
+            asking.note_far_ask(self._step.now)
         if ask.need:
             self._site.runtime.counts["quota_far_waits"] += 1
             self._pass_to_centre(ask)
