@@ -36,6 +36,7 @@ typedef struct PyModuleDef {
 #define Py_tp_members 72
 #define Py_tp_getset 73
 #define Py_tp_free 74
+#define METH_KEYWORDS 0x0002
 #define METH_NOARGS 0x0004
 #define METH_O 0x0008
 #define METH_FASTCALL 0x0080
@@ -67,6 +68,9 @@ PyObject *PyErr_SetFromErrno(PyObject *);
 void PyErr_SetObject(PyObject *, PyObject *);
 void PyErr_SetString(PyObject *, const char *);
 
+char *PyByteArray_AsString(PyObject *);
+PyObject *PyByteArray_FromStringAndSize(const char *, Py_ssize_t);
+Py_ssize_t PyByteArray_Size(PyObject *);
 int PyBytes_AsStringAndSize(PyObject *, char **, Py_ssize_t *);
 PyObject *PyBytes_FromStringAndSize(const char *, Py_ssize_t);
 const char *PyUnicode_AsUTF8AndSize(PyObject *, Py_ssize_t *);

@@ -21,9 +21,12 @@ typedef struct {
     Cached *cache;
 } Table;
 
-typedef struct { PyObject base; PyObject *view, *peer, *home; long long written_bytes; } Rows;
+/* `home` and the view's bound `get` and `put` are set only for a transaction. */
+typedef struct { PyObject base; PyObject *view, *peer, *home, *get, *put; long long written_bytes; } Rows;
 
 static PyTypeObject *table_type;
+/* A bytearray. A fresh buffer would have to grow several times for each row. */
+static PyObject *scratch;
 static struct {
     PyObject *table, *get, *put, *delete, *revision, *restored_at, *now_ms, *random;
     PyObject *was_postponed, *refuse, *carry_over, *reindex;
@@ -115,6 +118,11 @@ static Table *table_of(PyObject *kind) {
     return (Table *)wrong_type("expected a model");
 }
 
+static PyObject *row_at(Rows *rows, PyObject *key) {
+    if (rows->get) return PyObject_CallFunctionObjArgs(rows->get, key, NULL);
+    return PyObject_CallMethodObjArgs(rows->view, names.get, key, NULL);
+}
+
 /* Takes a model and the parts of a key. */
 static PyObject *read_one(Rows *rows, PyObject *const *arguments, Py_ssize_t count, bool decodes) {
     Table *table = has_arguments(count, 1, 1 + MOST_KEY_PARTS) ? table_of(arguments[0]) : NULL;
@@ -122,7 +130,7 @@ static PyObject *read_one(Rows *rows, PyObject *const *arguments, Py_ssize_t cou
     PyObject *parts[1 + MOST_KEY_PARTS] = {table->prefix};
     memcpy(parts + 1, arguments + 1, (count - 1) * sizeof *parts);
     PyObject *key = pack_key(NULL, parts, count);
-    PyObject *row = key ? PyObject_CallMethodObjArgs(rows->view, names.get, key, NULL) : NULL;
+    PyObject *row = key ? row_at(rows, key) : NULL;
     PyObject *found = row;
     if (decodes && row && row != Py_None) {
         /* Only transactions fill the cache: what a plain read decodes is seldom wanted again. */
@@ -159,13 +167,19 @@ static PyObject *reads_new(PyTypeObject *type, PyObject *arguments, PyObject *ke
 static PyObject *edits_new(PyTypeObject *type, PyObject *arguments, PyObject *keywords) {
     PyObject *writes, *peer, *home;
     if (!PyArg_UnpackTuple(arguments, "Edits", 3, 3, &writes, &peer, &home)) return NULL;
-    return rows_new(type, writes, peer, home);
+    Rows *rows = (Rows *)rows_new(type, writes, peer, home);
+    if (rows && (rows->get = of_view(rows, &names.get)) && (rows->put = of_view(rows, &names.put)))
+        return &rows->base;
+    Py_DecRef((PyObject *)rows);
+    return NULL;
 }
 
 static void rows_free(Rows *rows) {
     Py_DecRef(rows->view);
     Py_DecRef(rows->peer);
     Py_DecRef(rows->home);
+    Py_DecRef(rows->get);
+    Py_DecRef(rows->put);
     free_object(&rows->base);
 }
 
@@ -204,13 +218,16 @@ static Py_ssize_t field_count(Bytes row) {
     return header[0] < 0xA0 || row.size < 3 ? header[0] & 0x0F : header[1] << 8 | header[2];
 }
 
-static PyObject *stamped(Rows *rows, Table *table, PyObject *record) {
+/* A copy of `given[0]`, with the revision and with each named field set to a further argument. */
+static PyObject *changed(Rows *rows, Table *table, PyObject *const *given, PyObject *fields) {
     PyObject *revision = of_view(rows, &names.revision);
-    PyObject *copy = revision ? PyObject_CallFunctionObjArgs(table->copy, record, NULL) : NULL;
+    PyObject *copy = revision ? PyObject_CallFunctionObjArgs(table->copy, given[0], NULL) : NULL;
     /* Nobody else has seen the copy, so it is not too late to change it. */
-    bool is_stamped = copy && PyObject_GenericSetAttr(copy, names.revision, revision) == 0;
+    bool is_set = copy && PyObject_GenericSetAttr(copy, names.revision, revision) == 0;
+    for (Py_ssize_t i = fields ? PyTuple_Size(fields) : 0; is_set && i; i--)
+        is_set = PyObject_GenericSetAttr(copy, PyTuple_GetItem(fields, i - 1), given[i]) == 0;
     Py_DecRef(revision);
-    if (is_stamped) return copy;
+    if (is_set) return copy;
     Py_DecRef(copy);
     return NULL;
 }
@@ -218,30 +235,32 @@ static PyObject *stamped(Rows *rows, Table *table, PyObject *record) {
 static PyObject *encoded_over(Rows *rows, Table *table, PyObject *record, PyObject *old_row) {
     Bytes old;
     if (old_row != Py_None && !read_bytes(old_row, &old)) return NULL;
-    PyObject *row = PyObject_CallFunctionObjArgs(table->encode, record, NULL);
+    if (!is_done(PyObject_CallFunctionObjArgs(table->encode, record, scratch, NULL))) return NULL;
+    PyObject *row = PyBytes_FromStringAndSize(PyByteArray_AsString(scratch), PyByteArray_Size(scratch));
     if (!row || old_row == Py_None || field_count(old) <= table->field_count) return row;
     PyObject *whole = PyObject_CallMethodObjArgs(&rows->base, names.carry_over, row, old_row, NULL);
     Py_DecRef(row);
     return whole;
 }
 
-static PyObject *store(Rows *rows, PyObject *given, bool may_exist) {
-    PyObject *old_row = NULL, *record = NULL, *row = NULL, *stored = NULL;
-    Table *table = table_of((PyObject *)given->ob_type);
-    PyObject *key = table ? table_key_of(table, given) : NULL;
+static PyObject *store(Rows *rows, PyObject *const *given, Py_ssize_t count, PyObject *fields,
+                       bool may_exist) {
+    PyObject *old_row = NULL, *row = NULL, *stored = NULL;
+    Table *table = has_arguments(count, 1, 1) ? table_of((PyObject *)given[0]->ob_type) : NULL;
+    PyObject *record = table ? changed(rows, table, given, fields) : NULL;
+    PyObject *key = record ? table_key_of(table, record) : NULL;
     Bytes packed, encoded;
     if (!key || !read_bytes(key, &packed)) goto end;
-    if (!(old_row = PyObject_CallMethodObjArgs(rows->view, names.get, key, NULL))) goto end;
+    if (!(old_row = row_at(rows, key))) goto end;
     int is_home = PySequence_Contains(table->homes, rows->home);
     if (is_home < 0) goto end;
     if (!is_home || !(may_exist || old_row == Py_None)) {
-        stored = PyObject_CallMethodObjArgs(&rows->base, names.refuse, given, NULL);
+        stored = PyObject_CallMethodObjArgs(&rows->base, names.refuse, record, NULL);
         goto end;
     }
-    if (!(record = stamped(rows, table, given))) goto end;
     if (!(row = encoded_over(rows, table, record, old_row)) || !read_bytes(row, &encoded)) goto end;
     if (!keep_indexes(rows, table, key, old_row, record)) goto end;
-    if (!is_done(PyObject_CallMethodObjArgs(rows->view, names.put, key, row, NULL))) goto end;
+    if (!is_done(PyObject_CallFunctionObjArgs(rows->put, key, row, NULL))) goto end;
     rows->written_bytes += packed.size + encoded.size;
     forget(table, old_row);
     remember(table, encoded, record);
@@ -255,16 +274,19 @@ end:
     return stored;
 }
 
-static PyObject *edits_put(Rows *rows, PyObject *record) { return store(rows, record, true); }
+static PyObject *edits_put(Rows *rows, PyObject *const *given, Py_ssize_t count, PyObject *fields) {
+    return store(rows, given, count, fields, true);
+}
 
-static PyObject *edits_add(Rows *rows, PyObject *record) { return store(rows, record, false); }
+static PyObject *edits_add(Rows *rows, PyObject *const *given, Py_ssize_t count, PyObject *fields) {
+    return store(rows, given, count, fields, false);
+}
 
 static PyObject *edits_delete(Rows *rows, PyObject *record) {
     Table *table = table_of((PyObject *)record->ob_type);
     PyObject *key = table ? table_key_of(table, record) : NULL, *old_row = NULL;
     Bytes packed;
-    if (key && read_bytes(key, &packed))
-        old_row = PyObject_CallMethodObjArgs(rows->view, names.get, key, NULL);
+    if (key && read_bytes(key, &packed)) old_row = row_at(rows, key);
     bool is_gone = old_row == Py_None;
     if (old_row && !is_gone && keep_indexes(rows, table, key, old_row, Py_None)) {
         is_gone = is_done(PyObject_CallMethodObjArgs(rows->view, names.delete, key, NULL));
@@ -292,8 +314,8 @@ static PyType_Slot reads_slots[] = {
     {Py_tp_new, reads_new},         {Py_tp_dealloc, rows_free},       {Py_tp_methods, reads_methods},
     {Py_tp_members, reads_members}, {Py_tp_getset, reads_properties}, {0}};
 
-static PyMethodDef edits_methods[] = {METHOD("put", edits_put, METH_O),
-                                      METHOD("add", edits_add, METH_O),
+static PyMethodDef edits_methods[] = {METHOD("put", edits_put, METH_FASTCALL | METH_KEYWORDS),
+                                      METHOD("add", edits_add, METH_FASTCALL | METH_KEYWORDS),
                                       METHOD("delete", edits_delete, METH_O), {0}};
 static PyMemberDef edits_members[] = {
     MEMBER("_writes", T_OBJECT_EX, Rows, view), MEMBER("_home", T_OBJECT_EX, Rows, home),
@@ -314,6 +336,7 @@ bool add_records(PyObject *module) {
            NAME(revision, "revision") && NAME(restored_at, "restored_at") && NAME(now_ms, "now_ms") &&
            NAME(random, "random") && NAME(was_postponed, "was_postponed") && NAME(refuse, "_refuse") &&
            NAME(carry_over, "_carry_over") && NAME(reindex, "_reindex") &&
+           (scratch = PyByteArray_FromStringAndSize(NULL, 0)) &&
            (table_type = add_type(module, &table)) &&
            (edits_slots[0].value = add_type(module, &reads)) && add_type(module, &edits);
 }

@@ -74,7 +74,7 @@ class Table:
         homes: tuple[str, ...],
         field_count: int,
         decode: Callable[[bytes], Any],
-        encode: Callable[[Any], bytes],
+        encode_into: Callable[[Any, bytearray], None],
         copy: Callable[[Any], Any],
         is_cached: bool,
         /,
@@ -105,9 +105,9 @@ class Edits(Reads):
     def random(self) -> Random: ...
     @property
     def was_postponed(self) -> bool: ...
-    def put(self, record: _Record, /) -> _Record:
-        """Store the record, and return it with its new revision."""
-    def add(self, record: _Record, /) -> _Record:
+    def put(self, record: _Record, /, **changes: Any) -> _Record:
+        """Store the record with those fields changed, and return that with its new revision."""
+    def add(self, record: _Record, /, **changes: Any) -> _Record:
         """Like `put`, but a Conflict if the key is taken."""
     def delete(self, record: Any, /) -> None:
         """Remove whatever has this record's key."""

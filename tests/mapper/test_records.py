@@ -66,7 +66,7 @@ def test_a_newer_versions_fields_survive_many_rewrites_of_a_cached_record(new_ho
     tx, _ = new_home()
     tx.add(NewerCrate(shelf="a", number=1, colour="red"))
     for filling in "xyz":
-        tx.put(replace(tx.get(Crate, "a", 1), filling=filling))
+        tx.put(tx.get(Crate, "a", 1), filling=filling)
     found = tx.get(NewerCrate, "a", 1)
     assert (found.filling, found.colour) == ("z", "red")
 
@@ -75,13 +75,15 @@ def mistakes(tx):
     taken = tx.put(Crate(shelf="a", number=1, label="taken"))
     return [
         (Conflict, lambda: tx.add(taken)),
-        (Conflict, lambda: tx.put(replace(taken, number=2))),
+        (Conflict, lambda: tx.put(taken, number=2)),
         (TypeError, lambda: tx.put(Permit(name="homed elsewhere"))),
         (TypeError, lambda: tx.put(replace(taken, filling=object()))),
         (TypeError, lambda: tx.delete(replace(taken, shelf=None))),
         (TypeError, lambda: tx.get(Crate, 1.5)),
         (TypeError, lambda: tx.get(Crate, *"too many parts")),
         (TypeError, tx.get),
+        (TypeError, tx.put),
+        (AttributeError, lambda: tx.put(taken, no_such_field=1)),
         (OverflowError, lambda: tx.row(Crate, "a", 2**64)),
         (AttributeError, lambda: tx.put("no record")),
     ]

@@ -27,27 +27,35 @@ def claim_on(reader: Reader, host: str, server_id: str) -> Claim:
     return claim
 
 
+def hosts_of(server: Server) -> tuple[str, ...]:
+    """Those on which it may have a claim."""
+    if move := server.move:
+        return (move.source,) if move.source == move.target else (move.source, move.target)
+    return () if server.host is None else (server.host,)
+
+
 def claims_of(reader: Reader, server: Server) -> list[Claim]:
-    move = server.move
-    hosts = dict.fromkeys((move.source, move.target)) if move else (server.host,)
-    found = (reader.get(Claim, host, server.id) for host in hosts if host is not None)
-    return [claim for claim in found if claim and not (claim.tombstone or claim.unknown)]
+    return [
+        claim
+        for host in hosts_of(server)
+        if (claim := reader.get(Claim, host, server.id)) and not (claim.tombstone or claim.unknown)
+    ]
 
 
 def hold(tx: Transaction, host: Host, claim: Claim) -> None:
     """Record a new claim. `host` must be its host's current record."""
     if not claim.unknown:
         _assert_room(host, claim.reserved)
-    tx.add(replace(claim, instructed_at=tx.revision, instructed_ms=tx.now_ms))
-    tx.put(replace(host, used=host.used + claim.reserved, guests=host.guests + 1))
+    tx.add(claim, instructed_at=tx.revision, instructed_ms=tx.now_ms)
+    tx.put(host, used=host.used + claim.reserved, guests=host.guests + 1)
 
 
 def instruct(tx: Transaction, claim: Claim, guest: Guest) -> None:
-    tx.put(replace(claim, guest=guest, instructed_at=tx.revision, instructed_ms=tx.now_ms))
+    tx.put(claim, guest=guest, instructed_at=tx.revision, instructed_ms=tx.now_ms)
 
 
 def reserve(tx: Transaction, claim: Claim, shape: Shape) -> Claim:
-    if not claim.reserved.covers(shape):
+    if shape != claim.reserved and not claim.reserved.covers(shape):
         _assert_room(host_named(tx, claim.host), shape - claim.reserved)
     return _resize(tx, claim, shape)
 
@@ -59,7 +67,8 @@ def cover(tx: Transaction, claim: Claim, found: Guest) -> None:
 
 def _assert_room(host: Host, growth: Shape) -> None:
     """A host may be over its capacity already, and then only what it lacks is barred."""
-    assert host.free.at_least(Shape()).covers(growth), f"{host} has no room for {growth} more"
+    has_room = host.has_room_for(growth) or host.free.at_least(Shape()).covers(growth)
+    assert has_room, f"{host} has no room for {growth} more"
 
 
 def _resize(tx: Transaction, claim: Claim, shape: Shape) -> Claim:
@@ -77,7 +86,6 @@ def release(tx: Transaction, claim: Claim) -> None:
     that the host removes the guest if it ever returns.
     """
     host = host_named(tx, claim.host)
-    host = replace(host, used=host.used - claim.reserved, guests=host.guests - 1)
     if host.fenced and claim.guest is not None:
         removal = replace(claim.guest, generation=claim.guest.generation + 1, power="absent")
         tombstone = replace(claim, reserved=Shape(), group_id=None, tombstone=True, unknown=False)
@@ -85,7 +93,7 @@ def release(tx: Transaction, claim: Claim) -> None:
         host = replace(host, tombstones=host.tombstones + 1)
     else:
         tx.delete(claim)
-    tx.put(host)
+    tx.put(host, used=host.used - claim.reserved, guests=host.guests - 1)
 
 
 def clear_tombstone(tx: Transaction, tombstone: Claim) -> None:

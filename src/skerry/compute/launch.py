@@ -13,7 +13,7 @@ from skerry.compute.progress import guest_of, hold_for
 from skerry.compute.settings import reconciled_settings
 from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
-from skerry.mapper import Homes, Procedure, Transaction, replace
+from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.schema import encode_record
 from skerry.models.hosts import Address, Host
 from skerry.models.servers import (
@@ -75,6 +75,7 @@ class Launches:
         self._tokens, self._quota, self._scheduler = tokens, quota, scheduler
         self._site = homes.site
         self._site_number = homes.topology.group(homes.site).number
+        self._default_network = addresses.default_network(self._site_number)
         homes.serve_write(LAUNCH, self._launch_once, any_node)
         homes.serve_write(RECALL, self._recall, any_node)
 
@@ -119,16 +120,14 @@ class Launches:
         except NoCapacity as refusal:
             if attempt is None:
                 raise
-            tx.put(replace(seen, declined=seen.declined | {entry: attempt}))
+            tx.put(seen, declined=seen.declined | {entry: attempt})
             return refusal.message
         tx.put(
-            replace(
-                seen,
-                fingerprint=launch.fingerprint,
-                server_ids=made.server_ids,
-                reservation_id=made.reservation_id,
-                sealed_password=sealed,
-            )
+            seen,
+            fingerprint=launch.fingerprint,
+            server_ids=made.server_ids,
+            reservation_id=made.reservation_id,
+            sealed_password=sealed,
         )
         return made
 
@@ -137,8 +136,7 @@ class Launches:
     ) -> Launched:
         """Room comes before quota, so that a full site never makes a launch wait for rights."""
         order, size = launch.order, launch.flavor.size
-        network = reconciled_settings(tx, self._site).network
-        network = network or addresses.default_network(self._site_number)
+        network = reconciled_settings(tx, self._site).network or self._default_network
         if launch.group is not None and launch.group.policy == "affinity":
             affinity.check_turn(tx, self._site, launch.group.id, launch.turn)
         need = Need(launch.flavor, launch.group, order.host, None, (), launch.runs_on)
@@ -203,7 +201,7 @@ class Launches:
                 key_name=order.key_name,
                 description=order.description,
                 metadata=order.metadata,
-                tags=tuple(dict.fromkeys(order.tags)),
+                tags=order.tags and tuple(dict.fromkeys(order.tags)),
                 security_groups=order.security_groups,
                 access_ipv4=order.access_ipv4,
                 access_ipv6=order.access_ipv6,

@@ -89,11 +89,11 @@ class Progress:
 
     def save(self, tx: Transaction, server: Server) -> Server:
         """Write the server, once every instruction to a fenced host has been answered for it."""
-        while claim := _stuck_on_fence(tx, server):
+        while server.task is not None and (claim := _stuck_on_fence(tx, server)):
             server = self._answer_for_fenced(tx, server, claim)
-        server = replace(server, updated_at=tx.now_ms)
         if server.status != "DELETED":
-            return tx.put(server)
+            return tx.put(server, updated_at=tx.now_ms)
+        server = replace(server, revision=tx.revision, updated_at=tx.now_ms)
         self._quota.release(tx, server.project_id, server.charge)
         addresses.release(tx, server.address, server.id)
         history.forget(tx, server)
@@ -101,7 +101,7 @@ class Progress:
             tx.delete(GuestSetup(server_id=server.id))
         tx.delete(server)
         deletions.record(tx, server)
-        return replace(server, revision=tx.revision)
+        return server
 
     # Starting steps.
 
@@ -471,8 +471,9 @@ def _restart_at_source(tx: Transaction, server: Server, move: Move) -> Server:
 
 
 def _stuck_on_fence(tx: Transaction, server: Server) -> Claim | None:
-    if server.task is not None:
-        for claim in claims.claims_of(tx, server):
-            if is_awaited(server, claim) and claims.host_named(tx, claim.host).fenced:
-                return claim
+    for name in claims.hosts_of(server):
+        if (host := tx.get(Host, name)) and host.fenced:
+            for claim in claims.claims_of(tx, server):
+                if claim.host == name and is_awaited(server, claim):
+                    return claim
     return None

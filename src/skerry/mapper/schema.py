@@ -27,7 +27,8 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only=Tru
 
 R = TypeVar("R", bound=Record)
 
-encode_record: Callable[[Record], bytes] = msgspec.msgpack.Encoder().encode
+_encoder = msgspec.msgpack.Encoder()
+encode_record: Callable[[Record], bytes] = _encoder.encode
 _decode_fields = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 
 
@@ -108,7 +109,7 @@ def model(
             ("site", "region") if home == "any" else (home,),
             len(fields),
             msgspec.msgpack.Decoder(kind).decode,
-            encode_record,
+            _encoder.encode_into,
             kind.__copy__,  # type: ignore[attr-defined]
             is_cached,
         )

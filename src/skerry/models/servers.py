@@ -43,8 +43,9 @@ _NOVA_VM_STATES = {
 
 def new_id(site_number: int, created_at: int, source: random.Random) -> str:
     """A version 7 UUID, so ids sort by age. Its fourth group is 0x8000 plus its site's number."""
-    time, noise = f"{created_at:012x}", f"{source.getrandbits(60):015x}"
-    return f"{time[:8]}-{time[8:]}-7{noise[:3]}-{0x8000 + site_number:04x}-{noise[3:]}"
+    time, site = created_at.to_bytes(6).hex("-", -4), (0x8000 + site_number).to_bytes(2).hex()
+    noise = source.getrandbits(60).to_bytes(8).hex()
+    return f"{time}-7{noise[1:4]}-{site}-{noise[4:]}"
 
 
 def site_number_of(server_id: str) -> int | None:
