@@ -8,7 +8,8 @@ answer cannot be overtaken (see journal/deadlines.md).
 import asyncio
 import math
 from contextvars import ContextVar
-from typing import NamedTuple
+
+import msgspec
 
 from skerry.runtime.process import Clock
 
@@ -16,7 +17,7 @@ from skerry.runtime.process import Clock
 TIMEOUT_S = 8.0
 
 
-class Errand(NamedTuple):
+class Errand(msgspec.Struct, frozen=True, gc=False):
     # By this process's monotonic clock.
     deadline: float = math.inf
     # Of the API request, where it entered the fleet.

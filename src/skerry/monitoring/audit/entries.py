@@ -5,6 +5,7 @@ that a client invents, stays out.
 """
 
 import datetime
+from functools import lru_cache
 from itertools import islice
 from typing import Any
 
@@ -78,7 +79,13 @@ _decode_flat = msgspec.json.Decoder(_Made).decode
 
 def timestamp(at: float) -> str:
     """These sort as text."""
-    return datetime.datetime.fromtimestamp(at, datetime.UTC).isoformat(timespec="milliseconds")
+    second, millisecond = divmod(int(at * 1000), 1000)
+    return f"{_second(second)}.{millisecond:03}+00:00"
+
+
+@lru_cache(maxsize=8)
+def _second(second: int) -> str:
+    return datetime.datetime.fromtimestamp(second, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S")
 
 
 def api_entry(node: str, change: ApiChange, user: str | None) -> Entry:
