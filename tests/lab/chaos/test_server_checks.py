@@ -184,6 +184,14 @@ def test_a_key_has_one_effect(story, repeat):
     assert story.broken == {"keys"}
 
 
+def test_a_key_binds_nothing_at_another_site(story):
+    story.launch(1, "a", key="k", home=0)
+    story.launch(2, "b", key="k", home=1)
+    assert not story.broken
+    story.launch(3, "c", 409, key="k", home=2, message="That idempotency key was used")
+    assert story.broken == {"keys"}
+
+
 def test_one_launch_without_a_key_makes_one_vm(story):
     story.launch(1, "a")
     story.show(2, row("twin", label="a"))

@@ -269,7 +269,7 @@ class Driver:
         if draw() < oddity / 2:
             order = order._replace(site=NO_SITE)
         if tries_key := draw() < oddity:
-            order = order._replace(key=habits.unique("key"))
+            order = order._replace(key=habits.key_for(tenant, order.site))
         if draw() < oddity / 4:
             order = order._replace(min_count=2, max_count=self._random.randint(2, 4))
         for vm in await habits.launch(account, order, entry, tries_key):

@@ -1,6 +1,7 @@
 """What a tenant does with its VMs: careful where a real client is, and racing where it can."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Coroutine
 from itertools import count
 from random import Random
@@ -35,6 +36,7 @@ class Habits:
         self._recorder, self._workload = recorder, workload
         self._part, self._random = part, random
         self._numbers = count()
+        self._keys_used = Counter[tuple[int, int]]()
         # Each tenant's poller that is not busy: its name, and the time that it asks for next.
         self._pollers: dict[Account, tuple[str, float] | None] = {}
 
@@ -45,6 +47,13 @@ class Habits:
     def is_another_parts(self, label: str) -> bool:
         """Each slice of a tenant looks after the VMs that it launched."""
         return label.startswith("vm-") and not label.startswith(f"vm-{self._part}-")
+
+    def key_for(self, tenant: int, site: int) -> str:
+        """New at that site. A tenant uses the same keys at every site that it names."""
+        if site == NO_SITE:
+            return self.unique("key")
+        self._keys_used[tenant, site] += 1
+        return f"key-{self._part}-{self._keys_used[tenant, site]}"
 
     def entry(self, home: int) -> int:
         if home == NO_SITE:

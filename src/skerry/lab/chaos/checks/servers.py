@@ -96,10 +96,10 @@ def _account_for(
 def _check_keys(
     launches: dict[str, list[Launch]], made: dict[str, dict[str, int]], findings: Findings
 ) -> None:
-    keyed: defaultdict[tuple[int, str], list[Launch]] = defaultdict(list)
+    keyed: defaultdict[tuple[int, int, str], list[Launch]] = defaultdict(list)
     for attempts in launches.values():
         if attempts[0].key:
-            keyed[attempts[0].tenant, attempts[0].key] += attempts
+            keyed[attempts[0].tenant, attempts[0].home, attempts[0].key] += attempts
     for attempts in keyed.values():
         findings.checked["keys"] += len(attempts) > 1
         done = [attempt for attempt in attempts if attempt.is_done]
@@ -110,6 +110,16 @@ def _check_keys(
             and attempt.status in ((403, 409) if attempt.label == first.label else (403,))
             for attempt in attempts
         )
-        if is_forgotten or len(bodies) > 1 or len({attempt.server for attempt in done}) > 1:
+        is_bound_falsely = any(
+            "idempotency key" in attempt.message
+            and not any(other.label != attempt.label and other.may_act for other in attempts)
+            for attempt in attempts
+        )
+        if (
+            is_forgotten
+            or is_bound_falsely
+            or len(bodies) > 1
+            or len({attempt.server for attempt in done}) > 1
+        ):
             story = "; ".join(f"{describe(attempt)} {attempt.server}" for attempt in attempts)
             findings.violation("keys", story)
