@@ -4,7 +4,7 @@ from collections import deque
 
 import pytest
 
-from skerry.models.quota import NOTHING, Appointment, Era, Ledger
+from skerry.models.quota import NOTHING, Appointment, Era, Keeps, Ledger
 from skerry.models.size import Size
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Books, Ledgers, read_ledger
@@ -227,6 +227,17 @@ def test_nonsense_makes_and_loses_no_right(play, sender, receiver, make_note, am
     assert all(each.covers(NOTHING) for each in idle)
     assert sum(idle, NOTHING) == play.ledger.out
     assert ONE.covers(play.ledger.out)
+
+
+def test_a_step_of_a_ledger_with_a_reserve_at_every_site_reads_each_account_a_few_times():
+    sites, reads = [f"site-{n}" for n in range(100)], []
+    store, atlas = stage.Store(), stage.atlas_of(stage.topology_of(sites))
+    era, reserves = Era(1, Keeps.NOTHING), dict.fromkeys(sites, ONE)
+    store.put(Ledger(project_id=PROJECT, limit=ONE, out=ONE * 2, era=era, reserves=reserves))
+    get = store.get
+    store.get = lambda *key: reads.append(key) or get(*key)
+    Ledgers(LEDGER, atlas).wake(step := Step(store, 0.0), PROJECT)
+    assert len(step.mail) == len(sites) < len(reads) < 20 * len(sites)
 
 
 def test_region_whose_sites_are_all_retired_has_the_centre_for_its_hub():

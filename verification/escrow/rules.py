@@ -85,7 +85,7 @@ RULES = [
          "ledger.Books._owed_to", "if held is None or", "if True or"),
     Rule("Sites burn idle rights while a reserve lacks them",
          REFILL._replace(limits=(0, 1)), (TAKEN,),
-         "ledger.Books._enforce", "if self._unminted.covers(self._owed) else", "if True else"),
+         "ledger.Books._enforce", "if unminted.covers(", "if True or unminted.covers("),
     Rule("What a reserve lacks outlives its site's restore",
          REFILL._replace(limits=(0, 1), restores=("a",), launches=0), (TAKEN,),
          "ledger.Books._meet", "account.held_lately", "None"),

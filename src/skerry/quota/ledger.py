@@ -236,8 +236,9 @@ class Books:
             is_news = (ledger.limit, ledger.out, ledger.era) != (saved.limit, saved.out, saved.era)
             if is_news:
                 self._census.setdefault(centre, 0)
+        spared = self._spared
         mail: dict[str, list[Note]] = {
-            site: [self._notice(site, *order)] for site, order in self._notices.items()
+            site: [self._notice(site, *order, spared)] for site, order in self._notices.items()
         }
         for site, census in self._census.items():
             sites = [account.site for account in self._accounts()]
@@ -406,18 +407,19 @@ class Books:
             ledger.limit if is_within or is_frozen else ledger.enforced.at_least(ledger.limit)
         )
         self.ledger = replace(ledger, enforced=enforced)
+        unminted, owed = self._unminted, {site: self._owed_to(site) for site in ledger.reserves}
         if is_within:
-            wanted = Keeps.ALL if self._unminted.covers(self._owed) else Keeps.RESERVE
+            wanted = Keeps.ALL if unminted.covers(sum(owed.values(), NOTHING)) else Keeps.RESERVE
         elif keeps is Keeps.ALL:
             wanted = Keeps.RESERVE if ledger.reserves else Keeps.NOTHING
         else:
             wanted = keeps if ledger.is_counting else Keeps.NOTHING
         if wanted is not keeps:
             self._begin_era(wanted)
-        most = NO_LIMIT if is_within else self._spared
-        for site in ledger.reserves:
-            owed = self._owed_to(site).at_most(most)
-            self._credit(self._account(site), owed.at_most(self._unminted))
+        left = unminted if is_within else unminted.at_most(self._spared)
+        for site, lacking in owed.items():
+            if amount := lacking.at_most(left):
+                left -= self._credit(self._account(site), amount)
 
     def _appoint(self, site: str) -> None:
         former = self.ledger.centre
@@ -437,7 +439,7 @@ class Books:
     def _notify(self, site: str) -> None:
         self._notices.setdefault(site, (0, NOTHING))
 
-    def _notice(self, site: str, order: int, booked: Size) -> Notice:
+    def _notice(self, site: str, order: int, booked: Size, spared: Size) -> Notice:
         ledger, account = self.ledger, self._tx.get(Account, self.ledger.project_id, site)
         is_in_count = account is not None and account.counted_era == ledger.era.number
         is_counted = is_in_count or not ledger.is_counting or account is None
@@ -453,7 +455,7 @@ class Books:
             has_counted_site=is_in_count and ledger.counted_era == ledger.era.number > 0,
             order=order,
             booked=booked,
-            spared=self._spared,
+            spared=spared,
         )
 
     def _account(self, site: str) -> Account:
