@@ -22,7 +22,6 @@ from skerry.runtime.errands import deadline_within, errand, outlast, time_left
 from skerry.runtime.errors import (
     Elsewhere,
     Forbidden,
-    Invalid,
     OutcomeUnknown,
     Overloaded,
     PackedError,
@@ -74,11 +73,6 @@ class _Procedure(NamedTuple, Generic[Handler]):
     allow: Allow
 
 
-def _not_understood(group: str, error: Invalid) -> Unavailable:
-    """A procedure's own refusal comes as an outcome. This is 0.3.0's word for one that it lacks."""
-    return Unavailable(f"{group} cannot take this request yet. Nothing was done. {error}")
-
-
 class RoutingStore:
     def __init__(self, runtime: Runtime, rpc: Rpc, replica: Replica | None) -> None:
         self._runtime, self._rpc, self.replica = runtime, rpc, replica
@@ -126,8 +120,6 @@ class RoutingStore:
             except OutcomeUnknown:
                 await outlast(self._clock, deadline)
                 raise
-            except Invalid as error:
-                raise _not_understood(group, error) from None
             except Overloaded as error:
                 if not isinstance(present_ms := error.details.get("stamp_ms"), int):
                     raise
@@ -151,8 +143,6 @@ class RoutingStore:
             outcome = await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)
         except OutcomeUnknown as error:
             raise Unavailable(f"Cannot read from {group}: {error}") from None
-        except Invalid as error:
-            raise _not_understood(group, error) from None
         return outcome.unwrap()
 
     def _find(self, table: dict[str, _Procedure[Handler]], name: str, caller: Identity) -> Handler:
