@@ -1,5 +1,11 @@
 # Absence at a cut site
 
+**Decision.** A site keeps its projects' rows by waiting on an index, which answers when they change. Only rows that are
+current can show that a name is free; otherwise a search that finds nothing gets 503.
+
+**Result.** An idle site has all 95 of its projects current, for 0.9 kbit/s. Under the peak's changes it pays 1.7 kbit/s
+and has none current, so a site that is cut then refuses such searches. Simulated, one run each.
+
 ## The problem
 
 Ansible creates a server when its search by name finds none, and a cut site with no index node listed only its own servers. The remedy in 0.3.0

@@ -1,5 +1,11 @@
 # How agents follow their site
 
+**Decision.** An agent's session lives in one leader's memory, and begins with the agent listing its guests. For a
+server at rest, the guest is the newer truth. Reports go in batches, at least 8 ms apart.
+
+**Result.** A change of leader, a restart and a restore take one path. At 2,000 simulated launches in a second, the gap
+cut report transactions from 392 to 128, and took launch to ACTIVE from 3 ms to 11.
+
 ## The problem
 
 An agent has to learn of claims within milliseconds, cost almost nothing while idle, and stay right when the leader

@@ -1,5 +1,11 @@
 # API workers
 
+**Decision.** A busy node starts workers, each with a copy of the store that it pulls from the replica. A request waits
+for one exchange with the node that began after it arrived.
+
+**Result.** A site went from about 550 launches a second, with their reads, to about 1,150. The target of 2,000 was
+missed, as the leader's one core is the limit.
+
 ## The problem
 
 A site used one core for each replica, however large its machines. A status call costs about 0.09 ms when hot, a launch with its

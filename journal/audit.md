@@ -1,5 +1,11 @@
 # An audit trail that a launch does not wait for
 
+**Decision.** Audit entries go to a list that a thread writes every 5 s, outside the transaction. Admins' and operators'
+entries are synced at once.
+
+**Result.** A lab uses 0.8% more CPU with the trail (-0.9 to 4.5 in six pairs). A killed process can lose up to 5 s of
+tenants' entries.
+
 The trail and the metrics are always on, and nodes are mostly asleep, so each request runs on a cold
 cache. On the test machine that makes a Python call cost about 5 µs and a `logging` record over 100.
 
@@ -30,8 +36,8 @@ took more CPU in all six pairs of runs. Timers inside the nodes showed where.
 | cores, against the lab beside it (six pairs) | +3.8% (1.5 to 7.4) | +0.8% (-0.9 to 4.5) |
 
 Now a request appends one tuple, and 256 of them are added up together while the code is warm. The
-batch is written every 5 s, by a timer that the first entry arms, so an idle node has none. The two
-columns are from different seeds on an overloaded machine. Launch p99 was lower with the trail in five
+batch is written every 5 s, by a timer that the first entry arms, so an idle node has none. The batching and the
+longer timer were not measured apart. The two columns are from different seeds on an overloaded machine. Launch p99 was lower with the trail in five
 pairs of the first series and two of the second, which is to say that these runs cannot see it.
 
 ## The request id

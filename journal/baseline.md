@@ -1,5 +1,10 @@
 # The baseline
 
+**Decision.** Later work is compared with commit `5d0fad5`.
+
+**Result.** On 30 sites it gave no wrong answer, with a launch p99 of 151 ms and 5.6 cores, in one run on a busy
+machine.
+
 Commit `5d0fad5`, tagged `baseline`, is the first that we ran through the whole main job and found complete. Two
 earlier candidates, `3208808` and `6c3ed8c`, ran the job but each had failing tests.
 

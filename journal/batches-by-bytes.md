@@ -1,5 +1,10 @@
 # Batches are bounded by bytes
 
+**Decision.** Every batch is cut by the bytes that its items write, at 2 MiB, and not by a count.
+
+**Result.** Large metadata can no longer wedge a site, and an ordinary burst is still one commit. The doctor names an
+instruction that is two minutes old.
+
 ## The problem
 
 An agent sent up to 256 reports at once, and the leader took them in one transaction. A report is

@@ -1,5 +1,12 @@
 # No call may stall a node
 
+**Decision.** Work whose cost grows with what a tenant has built runs in slices of 1 ms, in one lane, or gets an index
+or a window.
+
+**Result.** At ten times the usual size, no flood causes an election or fails a neighbour's call, where stalls had
+reached 4.5 s. Two aims were missed: a turn can still take 81 ms, and a flood raises a neighbour's p99 by far more than
+twofold.
+
 ## The problem
 
 [Timing each route once](calls.md) had missed the calls whose cost depends on what a tenant has built, and what happens when
@@ -28,7 +35,7 @@ no flood, the second tenant's status p99 is under 1 ms.
 | All 50,000 projects | 206 | 259 | 0 | 28 | 43 | 48 |
 | All role assignments | 57 | 156 | 0 | 9 | 3 | 3 |
 
-None of the floods now causes an election or fails a call of the second tenant. **Two aims are missed.** Some turns still take
+The changes below were measured only together. None of the floods now causes an election or fails a call of the second tenant. **Two aims are missed.** Some turns still take
 tens of milliseconds, the longest being 81 ms when eight admins begin to page through all servers at once. And a flood that fills the
 core raises a neighbour's p99 of 1 ms by far more than twofold.
 

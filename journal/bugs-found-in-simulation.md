@@ -1,5 +1,10 @@
 # What the simulator found
 
+**Decision.** Each simulated process has its own event loop. A check is changed only after its failure has been traced,
+and planted bugs show that the checks can fail.
+
+**Result.** The simulator found the bugs below, and their seeds are kept as tests. Most first failures were its own.
+
 [docs/simulation.md](../docs/simulation.md) describes the simulator. Every seed named here is in
 `simulation/failed_seeds.toml`, which the tests run. The model's finding is in
 [recovery-model.md](recovery-model.md).

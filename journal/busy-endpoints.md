@@ -1,5 +1,11 @@
 # A busy endpoint reuses the index's answers
 
+**Decision.** Above 50 pages a second, an endpoint reuses an index's answer until it is 1.2 s old, and takes its own
+site's rows from its mirror.
+
+**Result.** One node served 1,968 to 1,999 fleet pages a second of 2,000 offered, against 264 to 322. The median age
+went from about 0.37 s to 0.75.
+
 ## The problem
 
 One site has to serve 2,000 pages a second. Each page of the fleet was one request across the WAN, and at 1% loss
@@ -17,7 +23,7 @@ and the site launches and deletes meanwhile. Each run lasts 5 s, from cold. The 
 | Reuse, in one process | 1,968, 1,999, 1,983 | 380, 231, 420 | 1,192-1,199 | 1,994, 1,994, 1,999 | 0.32, 0.31, 0.32 |
 | Reuse, with API workers | 1,997, 1,995, 1,995 | 231, 364, 357 | 1,193-1,199 | 1,998 in each | -, 0.45, 0.43 |
 
-A dash is a run that did not count the workers' CPU. A fleet page cost one process 0.38 to 0.41 ms, and its median wait was 2 to 8 ms.
+The transport and the workers were not measured apart, nor were the rules of reuse below. A dash is a run that did not count the workers' CPU. A fleet page cost one process 0.38 to 0.41 ms, and its median wait was 2 to 8 ms.
 The first run in one process had 144 failures. The p99 includes the step from 30 pages a second to 2,000, when every tenant misses at once.
 
 ## What was chosen

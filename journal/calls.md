@@ -1,5 +1,11 @@
 # What every call costs
 
+**Decision.** Every route is timed by `benchmarks/calls.py`. Keystone's whole lists are read 1,000 rows at a time, and
+hypervisors are looked up by name.
+
+**Result.** The median call takes 0.3 ms of CPU. At ten times the usual size, the longest stall of those below fell from
+549 ms to 80. [A later look](bounded-work.md) found the calls that this missed.
+
 ## The problem
 
 The load test covers five kinds of call. A node serves everything on one event loop, so any other call that runs

@@ -1,6 +1,11 @@
 # Certificates that end by revocation, and never by date
 
-Certificates have no end date. Two parts of the price below were later removed: see [the last section](#ending-what-dates-used-to-end).
+**Decision.** Certificates have no end date, and nodes ignore the dates already issued. They end by revocation.
+
+**Result.** A fleet that is left alone still runs on day 366 and after thirty years, where 0.3.0's stopped. A discarded
+machine stays a member until somebody revokes it.
+
+Two parts of the price below were later removed: see [the last section](#ending-what-dates-used-to-end).
 
 ## The problem
 

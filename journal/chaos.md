@@ -1,5 +1,11 @@
 # Checking the promises from outside
 
+**Decision.** A checker that was written from the documents records clients' histories under faults, and judges them
+afterwards. Only the record of faults excuses a failed call.
+
+**Result.** It found two wrong answers in its first runs, and later needless 503s and rows missing from listings. Four
+of the last five campaigns below were clean in all 20 runs, and the other in 19.
+
 The simulator's checks share their authors' assumptions with the code. This checker was written from
 the documents and from probing the API, by a model that had not read the nodes' source. It has seen
 only the lab, the command line, and the names of other tests.

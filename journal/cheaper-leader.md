@@ -1,5 +1,11 @@
 # A cheaper leader
 
+**Decision.** Above 250 commits a second, requests wait up to 4 ms and share one. A change of a claim goes only to its
+host's session.
+
+**Result.** Pacing saves 7 to 20% of the leader's CPU. With 400 agents, a life fell from 18,200 µs to 1,100. The aims of
+2,000 lives a second with room to spare, and of 15% fewer cores, were missed.
+
 ## The problem
 
 One leader runs every transaction of its site, and should carry 2,000 lives a second with room to spare. A life is a launch, its
@@ -46,6 +52,7 @@ Faster packing of keys would have saved 0.2 µs of each of 32 calls, and was dro
   a site never saw it. With 400 agents and 50 lives a second, a life cost 18,200 µs in `lives.py --agent-a-host`. A change now goes
   only to its host's session, and it costs 1,100 µs, or 620 µs at 1,000 a second. Each agent's greeting also read every host, and no longer does.
 - **Freeing the log and the feeds** every 2 s paused the leader for 18 ms on average. A busy replica now frees them a little at a time.
+  What that gains by itself was not measured.
 - **The leader's syncs** often took over 8 ms. Its writer thread needs the interpreter twice for each, and CPython lets a busy thread
   keep that for 5 ms. We cut that to 0.5 ms, but at 1,529 lives a second it changed nothing that three pairs of runs could show: launch
   p99s of 46, 172 and 185 ms against 48, 136 and 293, at the same CPU. It was taken out again, after the other figures here were measured.

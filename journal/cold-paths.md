@@ -1,5 +1,11 @@
 # Shortening a cold node's paths
 
+**Decision.** A status call at its home runs from callbacks, a deletion that was applied gives 404 with no round trip,
+and reports share the next write's commit. Huge pages, pinning and Cython are not used.
+
+**Result.** A site's CPU fell by 9 to 10%, where we expected 25%, and by about 2% more in a second search. We found no
+large piece of work that could go.
+
 ## The problem
 
 On a 32-core AMD EPYC of family 26, commit `3558bf8` needed 105 ms of CPU for each site and second at 100 sites, where the
@@ -86,7 +92,7 @@ In a fleet's first half minute, quota is four times as busy as later, so short r
 ### What was built
 
 One `Reader` serves every local read, a replica that has never led keeps no feed of claims, the log writer no longer wraps the disk's
-future, and a server's view and a key take fewer steps. In five runs, each with a new seed, of which the last warmed up for a minute:
+future, and a server's view and a key take fewer steps. None of these was measured alone. In five runs, each with a new seed, of which the last warmed up for a minute:
 
 | | | | | | | Saved |
 |---|---|---|---|---|---|---|

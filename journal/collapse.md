@@ -1,5 +1,11 @@
 # A fleet that ran short of CPU stayed down
 
+**Decision.** A slow link or handshake is kept and not thrown away, fallbacks are rationed, and a process whose timers
+run late sheds requests.
+
+**Result.** A starved fleet is normal again 8 to 10 s after it gets its CPU back, where it had stayed down. Goodput on
+two cores of four is 66 to 70% of normal, short of the 80% that we wanted.
+
 ## The problem
 
 Several large runs collapsed for minutes with no fault injected, and relays died with `Too many open files`
@@ -51,7 +57,7 @@ The release ran with its own load generator, and the later code also has cheaper
 The last run began at 2,250 calls a second, for a reason that we did not find. Both squeezed runs of the release, this one and
 the one below, lost a relay. They also had 3 and 1 answers counted as wrong: each a resize that got 202 and did not finish in 30 s.
 
-The steps, all with seed 1:
+The steps, all with seed 1. Where a row names several changes, they were not measured apart.
 
 | | 1 core: goodput; normal after | 2 cores: goodput; normal after; a 429's p50 |
 |---|---|---|

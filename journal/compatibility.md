@@ -1,5 +1,11 @@
 # Speaking OpenStack without pretending
 
+**Decision.** Nothing is accepted and then ignored: unknown fields and filters get 400. There is one security group and
+a computed network API, and Tempest runs with no exclusion list.
+
+**Result.** 309 of Tempest's compute tests passed. Running the real tools also showed that user data and keys had never
+reached the driver.
+
 ## The problem
 
 Tenants' scripts must keep working, and nothing may be accepted and then ignored. Those pull against

@@ -1,5 +1,10 @@
 # A console that says only what it knows
 
+**Decision.** The page is changed in place, matching rows by key. A refusal is told only to the viewer that asked, and a
+site is as full as its scarcest resource.
+
+**Result.** A refresh no longer loses clicks or focus, and one tab's 401 is no longer shown to everyone as an outage.
+
 Outside checks of 0.3.0 found the console wrong in seven ways. Its browser tests had missed them: they clicked from a
 script to get around the redraw, never looked at a tab after a heal, and used hosts whose cores and memory filled alike.
 

@@ -1,5 +1,10 @@
 # One deadline for each request
 
+**Decision.** A request has one deadline, which each link converts to the next node's clock and the leader checks as it
+places the transaction. Nobody hears "unknown" before it.
+
+**Result.** A call never takes effect after a change that is sent after its 504. The price is that an unknown outcome is told only at the deadline, after 8 s.
+
 ## The problem
 
 Cut a site. Through another site, rebuild one of its servers, and get 504 after 8 s. Change the server at

@@ -1,5 +1,11 @@
 # What made the ordinary calls dearer
 
+**Decision.** Calls that leave a site stay doubled, and sites go on keeping rows. The one waste that we found, checking
+every link each second, was removed.
+
+**Result.** An idle site of 100 runs 25,800 bytecodes a second in place of 42,500. Only a small part of the rise in cost
+since `d613cf1` was won back.
+
 ## The problem
 
 On 100 real sites at the stated load, the sites used 16.1 cores where `d613cf1` used 14.7. A status call's p50 had gone from 2.9 ms to

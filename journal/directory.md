@@ -1,5 +1,11 @@
 # How the directory reaches every site
 
+**Decision.** Each home numbers its own changes, and every region keeps the last change to each record. Sites follow by
+a long poll, which pauses 0.4 s after a batch.
+
+**Result.** At 300 simulated sites, a load of 15,000 records was everywhere 0.7 s after its last write. At 30, the pause
+cut a site's transactions from 390 to 29.
+
 A site must log users in and launch while it is cut off, so it needs the whole directory beforehand:
 15,000 records at 300 sites, changed in 15 homes, each change visible within 5 s.
 

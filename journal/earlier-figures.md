@@ -1,5 +1,7 @@
 # Figures from earlier commits
 
+**Decision.** Figures that no longer describe the product are kept here, and not in the manual.
+
 The manual gives only figures that describe the present product. These stood in it until 0.4.0, and are kept as they were written.
 Later work changed much of what they measure.
 

@@ -1,5 +1,11 @@
 # The authority stays with the operator
 
+**Decision.** The certificate authority stays in the operator's directory. A service beside it runs while machines
+enrol, and no node can admit another.
+
+**Result.** The first node and the last host enrol in one way, and no private key crosses the network. That directory
+has to be backed up. The choice was argued, not measured.
+
 ## The problem
 
 A machine needs a certificate before it can talk to any node, and the first nodes have nobody to ask. Edge

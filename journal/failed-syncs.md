@@ -1,5 +1,11 @@
 # A failed sync, and the process that comes after it
 
+**Decision.** A starting replica writes its last loaded frame again, since that one alone can be in the page cache and
+not on the disk.
+
+**Result.** It costs one synced write at each start. The simulator now catches the old behaviour; the fix was not run
+against a real bad block.
+
 ## The problem
 
 An outside check put one bad block under a replica's log on ext4. The write failed, the node was restarted, and it then helped to

@@ -1,5 +1,11 @@
 # A family of loads, and what 0.3.0 does on it
 
+**Decision.** Quota is judged on eight kinds of load beside the stated one. Seeds 1 to 9 are for tuning, and 201 and up
+for reporting.
+
+**Result.** The policy of 0.3.0 had a p99 of 33 ms on the load that it was tuned on, and a mean of about 450 on the
+eight.
+
 ## The problem
 
 The benchmark had one load, and the quota policy of 0.3.0 was tuned on it until just under 1% of launches went to a far ledger. That put the p99 at 33 ms

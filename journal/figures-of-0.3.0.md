@@ -1,5 +1,8 @@
 # The figures of 0.3.0
 
+**Result.** At 300 sites, 0.3.0 gave no wrong answer in three runs of ten minutes. It missed its targets for the
+launch's p99, at 65 to 73 ms against 50, and for cores, at 49 against 24.
+
 This was the manual's page on performance until 0.4.0, and is kept as it was written. It has the only runs of ten minutes, of 1,000 real
 sites and of an hour's churn. Its pools, links and index have since been replaced. [Performance](../docs/performance.md) has today's figures.
 

@@ -1,5 +1,12 @@
 # The final check
 
+**Decision.** Before a release, the promises are listed afresh, and clients' histories under faults and load are checked
+against each.
+
+**Result.** No run below lost a write or exceeded a limit. The last run for 0.4.0 failed, as 516 listings named healthy sites
+or were refused after a very large burst. The check of 0.3.0 at the full peak passed on forty machines, and failed on
+twenty, which ran out of CPU.
+
 ## The check of 0.4.0
 
 Quota, the network, listings and the API's processes were all rewritten for 0.4.0, so the promises were listed afresh.

@@ -1,6 +1,12 @@
 # Forwarding between sites
 
-This is how release 0.3.0 forwarded calls. [A later design](one-way-across.md) replaced it.
+*Superseded by [One way across the WAN](one-way-across.md). This is how release 0.3.0 forwarded calls.*
+
+**Decision.** Each pair of sites that talks shares one link, and a site's other nodes pass their calls through the one
+that has it.
+
+**Result.** On 100 real sites, a forwarded launch's median beyond its round trip fell from 27.4 ms to 3.0. It saved no
+CPU.
 
 ## The problem
 

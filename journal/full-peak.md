@@ -1,5 +1,13 @@
 # What broke only at 300 sites
 
+*Both fixes are superseded: the quota notes by [direct payments](quota-direct-payments.md), and the bound on dials by
+[one way across](one-way-across.md).*
+
+**Decision.** Quota's notes got back-pressure, and a node's dials around a doubtful hub were bounded.
+
+**Result.** 400,000 VMs were then launched in 31 to 33 s, and a heal failed no call. A thousand sites did not hold. Both
+failures were fallbacks that add load just when something is slow.
+
 ## The problem
 
 Everything passed at 30 sites, and the simulator and the event model both ran 300. The first real run of 300 could not even

@@ -1,6 +1,11 @@
 # One hot site: 2,000 launches a second on one core
 
-The goal is 2,000 launches/s with their deletes at one site, at a p99 under 50 ms. A site now carries
+*The figures are from before a node had [workers](api-workers.md), or a leader [paced its commits](cheaper-leader.md).*
+
+**Decision.** A forwarded write runs as its frame is read, and `/healthz` says whether a node leads, so that clients can
+spare the leader.
+
+**Result.** The goal is 2,000 launches/s with their deletes at one site, at a p99 under 50 ms. A site now carries
 about that many, but with no room to spare: **the goal is missed when clients call all three nodes,
 and met in two runs of three when they spare the leader.** Figures are from a 32-core AMD EPYC VM
 with Python 3.11.2, three runs each. The same commit's capacity varied by a fifth between runs.
@@ -38,6 +43,8 @@ to time small changes, so I counted bytecodes: over 14,000, in 530 calls, for ea
 | Bounded admission ([overload.md](overload.md)), and a busy link gathers a turn's frames into one write | No collapse past capacity; no more capacity |
 | A forwarded write runs as its frame is read, with no task or deadline; cheaper keys, puts and feeds; no cycles behind refusals | Goodput under overload from 1,589, 1,792, 1,925 to 1,855, 2,067, 2,338, run alternately |
 | Clients call only the followers | The last row of the first table |
+
+The changes within a row were not measured apart.
 
 My wrong guess was the mapper. Packing keys led the bytecode count, but timed alone it is 10 µs of
 the 450. A cache of decoded rows was not built, as decoding a server takes 1 µs.

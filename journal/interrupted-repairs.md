@@ -1,5 +1,11 @@
 # Repairs that are interrupted
 
+**Decision.** Repairs are tested by freezing a command after each of its steps, and then killing it or a node. One lock
+keeps rotations and restores apart.
+
+**Result.** With one command at a time, no acknowledged write was lost and no limit exceeded. Ten faults in the commands
+were found and fixed, and three more by overlapping them.
+
 The chaos run injects faults, and the repair tests run repairs. This check, at commit `33c1959`, did both at once. It left
 out `group restore`.
 

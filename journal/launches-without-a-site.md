@@ -1,6 +1,13 @@
 # Launches that name no site
 
-How a key binds a body, and when it is forgotten, are superseded by [Keys belong to a site](keys-belong-to-a-site.md).
+*How a key binds a body, and when it is forgotten, are superseded by [Keys belong to a site](keys-belong-to-a-site.md).
+The last section is superseded by [Absence at a cut site](absence-at-a-cut-site.md).*
+
+**Decision.** A keyed launch numbers its attempts, and a site commits that it declined one before the next begins. Room
+is found by asking the real schedulers, through the regions, in shared calls.
+
+**Result.** Racing repeats make one server, and 409 means that no site has room. Among 300 simulated sites, the last one
+with room was found in 1,056 ms the first time, and 585 the next.
 
 ## The problem
 

@@ -1,5 +1,11 @@
 # Keeping a listing's age true, and small
 
+**Decision.** Watermarks are pushed, and dated by one reading of the publisher's clock every 5 s. Each update carries a
+digest of the site's rows. Two collectors share a region, in step with their sites.
+
+**Result.** At 300 simulated sites, the age's p99 is 1,127 to 1,167 ms against a target of 1,500, and an idle site sends
+5.4 kbit/s.
+
 ## The problem
 
 A listing's age is the oldest of 300 sites' watermarks, so it is a tail by construction: at 1% loss
@@ -83,7 +89,7 @@ A collector now publishes a late site as it arrives, and after 0.25 s turns to a
 | Frames a second | 4,300-4,327 | 4,264-4,288 |
 | An idle site: the mean, and the most in 10 s | 5.39 and 5.8 kbit/s | 5.39 and 6.7 kbit/s |
 
-The gain is about 120 ms, where 200 was the aim. One run of 60 s with one replica a site had a p99 of 1,767 ms, 87% of it from the first hop, so bad runs may gain more.
+The two changes were not measured apart. Their gain is about 120 ms, where 200 was the aim. One run of 60 s with one replica a site had a p99 of 1,767 ms, 87% of it from the first hop, so bad runs may gain more.
 It has not been run on real processes at 300 sites. The first version let the replaced replica push until its subscription lapsed, which took
 that site to 10.2 kbit/s for 12 s and failed the test of a slow fleet. It is now told to stop.
 

@@ -1,5 +1,11 @@
 # Keeping a cut site's rows across a restart of the index
 
+**Decision.** An index node saves a site's rows when it passes the bound, and one site a second otherwise. It reads a
+file back only for a site that nobody supplied in 10 s.
+
+**Result.** A cut site's servers stay listed after an index restarts, with an age that is never too small. The cost of
+the saves was not measured at 300 sites.
+
 The index lived only in memory, and a restarted node took a cut site's rows from a peer. With no
 peer to ask it listed that site with no rows, and Ansible answers an absent server with a twin.
 We had written this down as a limit that needs every index node to restart. Two of twenty chaos

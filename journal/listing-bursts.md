@@ -1,5 +1,9 @@
 # One tenant's burst
 
+**Decision.** A project whose changes are bulky is set apart, with its own watermark, and pulled by itself.
+
+**Result.** During a real burst of 15,000 servers, another tenant's rows at that site were at most 1.1 s old, against 7.4 to 8.3. A burst of rows that do not compress still took its own tenant past the bound.
+
 ## The problem
 
 With no fault, 4,000 servers with 30 metadata keys made their site 8 s old, so other tenants' servers there read `UNKNOWN`. A site had one watermark, which moved only when
@@ -22,7 +26,7 @@ Parts are now sized after compression. They start at 32 kB, double while one tak
 
 ## Results
 
-The greatest age that a reader saw, for the bursting tenant and for another at the same site. Each server has 30 keys of 100 bytes, and links lose 1% of packets.
+Setting projects apart and the new size of parts were measured only together. The greatest age that a reader saw, for the bursting tenant and for another at the same site. Each server has 30 keys of 100 bytes, and links lose 1% of packets.
 
 | | 0.3.0, own / other | now, own / other |
 |---|---|---|

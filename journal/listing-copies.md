@@ -1,5 +1,11 @@
 # A fixed number of copies of the index
 
+**Decision.** The index has 30 whole copies, in 15 regions chosen by geography. Past 1,050 sites the installer adds
+more.
+
+**Result.** At 1,000 simulated sites, a site's share of the WAN is 318 kbit/s at the peak, against 1,153 with a copy in
+every region. The age's p99 there is 1.5 to 3.0 s, by the geography.
+
 ## The problem
 
 Two nodes in every region held every server and took every change. A site's share of their memory and WAN traffic therefore grew with the fleet: over three times from 300 sites to 1,000.

@@ -1,5 +1,9 @@
 # What a page costs
 
+**Decision.** The index renders pages, a site's own rows come from the index with a patch, and reads are shared.
+
+**Result.** A page costs 1.3 to 1.6 ms of CPU, about two thirds of what it did. The aim was a third.
+
 ## The problem
 
 The fleet serves 2,000 pages a second, and has 24 cores for everything. The aim was a third of what listings
@@ -20,6 +24,8 @@ once on the same five cores. 20 sites, 1% loss, 50 s, on a busy machine; CPU ms 
 | | 4102 | 1.75 + 0.41 | 0.71 + 0.70 |
 
 ## What was done
+
+Rendering at the index and sharing reads were not measured apart.
 
 - **The index renders, and keeps each project's first page.** It sees 67 pages a second and an endpoint two, so
   only the index finds a row again. The endpoint joins the rows and replaces one byte with its URL. A page

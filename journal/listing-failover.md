@@ -1,5 +1,10 @@
 # Fewer rules for a failing index
 
+**Decision.** An index node compares any copy that is 2 s old with its peers'. That one rule replaces five.
+
+**Result.** With up to four index nodes lost, no site was over 3.0 s old in the simulator. A page may ask four nodes
+while all are catching up.
+
 ## The problem
 
 Each failed test had added a test of staleness with its own timers. An index node was passed over if it was in arrears, just back, alone, offered a site that it lacked,

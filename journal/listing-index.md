@@ -1,5 +1,12 @@
 # A full index in each region
 
+*Its copy in every region is superseded by [A fixed number of copies](listing-copies.md).*
+
+**Decision.** Index nodes hold every server of the fleet. Following demand, and asking every site, both lost.
+
+**Result.** At 300 simulated sites a page takes 31 ms at the median and 143 to 148 at p99. The others' p99 was over a
+second, and neither keeps all of a cut site's rows.
+
 ## The problem
 
 A tenant's servers lie at up to 300 sites, and its first page must take under 50 ms at the median

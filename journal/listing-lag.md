@@ -1,5 +1,13 @@
 # Index nodes that stayed behind their peers
 
+*Its rules for passing a node over are superseded by [Fewer rules for a failing index](listing-failover.md).*
+
+**Decision.** A publisher skips a subscriber that owes a confirmation, any peer may join a stalled pull, and a node that
+is far behind its peers lists nothing.
+
+**Result.** On overloaded links, the oldest copy stayed within 19 s, where it had grown without bound. An index node's
+restart left pages whole, where it had cost 26 s. Simulated, one run each.
+
 ## The problem
 
 Under faults at the full peak, some index nodes were over 30 s behind others for a site, and stayed so.
@@ -32,7 +40,7 @@ behind is passed over after 3 s, and lists nothing after 10 s.
 | Six times the peak's launches at 4% loss, 60 sites, seed 11: the oldest copy | 58 s after 60 s, and growing | at most 19 s |
 | One index node restarts, 100 sites, seed 12: pages not whole for | 26 s | 0 s |
 
-Both seeds were used while fixing. The first load is more than the longest links carry, so its pages still name sites.
+None of these changes was measured alone. Both seeds were used while fixing. The first load is more than the longest links carry, so its pages still name sites.
 
 Also tried on that first load: confirming every 24 kB (the oldest copy was 20 s at most), pushes of up to 1 MiB
 (26 s), and leaving a silent site's collector alone for 3 s instead of 1.2 (29 s). I expected take-overs to feed the

@@ -1,5 +1,12 @@
 # Taking over a site inside the bound
 
+*Its rules are superseded by [Fewer rules for a failing index](listing-failover.md).*
+
+**Decision.** A stand-in tries a second replica after one round, skips lost nodes, and may come from any region.
+
+**Result.** With up to four index nodes lost, no site was over 3.4 s old in the simulator, against 7.2 s or never taken
+over.
+
 ## The problem
 
 In [the check at 300 sites](final-check.md), healthy sites were named as unavailable for 4 s after one index node froze, and for

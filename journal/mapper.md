@@ -1,5 +1,10 @@
 # A mapper that refuses, against ROME's that pretends
 
+**Decision.** A thin mapper lies over the store. A query must be answered by one range or it raises, rows are arrays,
+and indexes are sparse.
+
+**Result.** It took about 600 lines, no call costs more than it looks, and a launch writes five keys.
+
 ## The problem
 
 Nova's code is written against SQL, and ROME kept that interface over a key-value store. Its queries fetched

@@ -1,5 +1,13 @@
 # Measuring the peak
 
+*The pools that it measures are superseded by [direct payments](quota-direct-payments.md). The method stands.*
+
+**Decision.** The peak is measured on twenty machines, with a burst's connections opened ahead, and beside a run of the
+other version.
+
+**Result.** Much of what looked like the fleet's tail was the measurement's. The same design gave launch p99s of 48 to
+123 ms, and the same machines later needed 1.45 times the CPU.
+
 ## The problem
 
 The headline is a p99 that sits on a cliff. About 0.86% of launches wait for a far ledger, and take hundreds of milliseconds; the next

@@ -1,5 +1,10 @@
 # Watching 300 sites that are idle most of the time
 
+**Decision.** The fleet's overview is pulled on demand, through the regions. A scrape logs in as a user of one project.
+
+**Result.** A site that nobody watches pays nothing for it. At 300 simulated sites a look takes about 0.23 s, and opens
+14 connections in place of 294.
+
 The console must show every site's health and fullness, and an idle site has a budget of 1% of a
 core. The listing index already knows each site's age and number of servers, but nothing of replicas
 or hosts.

@@ -1,5 +1,11 @@
 # One query engine
 
+**Decision.** Lists of servers, ports and group members are mapper queries. A home and the fleet share their words and
+conditions, but not one planner.
+
+**Result.** Sorting by several keys and `explain` are new. A page's bytecodes changed by -12 to +5%. The code grew,
+where we expected it to shrink.
+
 ## The problem
 
 The product's main relational query, the list of servers, went around the mapper. The listing package had its own filters, order, markers and merge.

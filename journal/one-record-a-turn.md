@@ -1,5 +1,10 @@
 # A busy process read one message a turn
 
+**Decision.** After three lone reads a link looks for more, and keeps looking while there is more.
+
+**Result.** 100 records take under ten turns in place of 100. All 18 fills of the final runs ended, where 8 of 18 had
+failed.
+
 ## The problem
 
 The first runs of the whole family on separate machines could not even fill the fleet. The fill launches 100,000 to 150,000 VMs as fast as

@@ -1,5 +1,11 @@
 # One way across the WAN
 
+**Decision.** An urgent call is sent twice, over two links between the same two processes. Links follow from the fleet
+map, and one hedge and one budget replace the other retries.
+
+**Result.** On 100 real sites at 1% loss, a forwarded status call's p99 beyond its round trip fell from 284 ms to 5.6,
+for twice the connections. The gain on a real WAN is not measured.
+
 ## The problem
 
 At 1% loss, a forwarded call's p99 was 282 ms beyond its round trip. A call is two packets, so 2% of calls lose one, and a
@@ -90,6 +96,7 @@ real processes at 1% loss, one run each (`skerry bench --fullness 0.2 --seconds 
 | 100, 0.12; in turn | before | 3.1 / 284 / 369 | 3.07 | 63 | 8,338 |
 | | after | 2.5 / **5.6** / 15 | 2.76 | 69 | 17,194 |
 
+The links that follow from the map, the one hedge and the one budget were not measured alone; only twins were, above.
 The differences in CPU are within that machine's noise. Memory and WAN bytes at 1,000 sites were not measured.
 
 `python -m tests.net.sweep 0 47` freezes or kills two or three nodes on a call's way. All 1,939 calls were served, and the slowest took

@@ -1,5 +1,11 @@
 # Overlapping quota polls
 
+*Superseded by [direct payments](quota-direct-payments.md), which has no polls.*
+
+**Decision.** A ledger begins a second poll while one holder has been awaited for 0.6 s, and one answer counts for both.
+
+**Result.** Of 76,000 simulated launches of a large tenant at its limit, under faults, 12 got 503 or 504, against 118.
+
 ## The problem
 
 Under faults at the full peak, six calls of a tenant at its limit ran out of their 7.5 s ([final-check.md](final-check.md)). Three rounds of

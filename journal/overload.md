@@ -1,5 +1,11 @@
 # Overload: what to admit, and how to know
 
+**Decision.** A request's turn ends when a marker has come back through the leader, and not by the clock. Deletes go
+first, and a flood gets few turns.
+
+**Result.** Goodput at twice the capacity is 94 to 100% of the best, with a p99 of 147 to 169 ms in place of 5 s. Beside
+a flood, others' p99 is 1.3 to 1.6 times their usual one.
+
 Figures are from one site of three nodes on a quiet 32-core AMD EPYC VM with Python 3.11.2, three
 runs each, from `benchmarks/pressure.py`. The timed spans were short, 2 to 6 s at each load.
 
@@ -18,7 +24,7 @@ were shed as readily as launches, so the site also filled up.
 | 409 from a site full of undeleted VMs, a second | 527 to 606 | 0 |
 | Launches whose connection broke, a second | 202 to 780 | 0 |
 
-Goodput at twice capacity is now 94 to 100% of the best, with no election and no 504.
+The marker and the rules for what to refuse were measured only together. Goodput at twice capacity is now 94 to 100% of the best, with no election and no 504.
 
 ## Telling a far wait from a local one
 

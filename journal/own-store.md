@@ -1,5 +1,10 @@
 # Our own replicated store, and not etcd at each site
 
+**Decision.** Each site runs our own Raft, with transactions as functions at the leader.
+
+**Result.** Racing launches never retry, and a replica notices an old disk. Measured later, it takes about a third of
+etcd's CPU. The price is that we owe the evidence that etcd has.
+
 ## The problem
 
 A launch must claim a host, spend quota and record a VM at once, at one site, 2,000 times a second over 300 sites. A

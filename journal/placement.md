@@ -1,5 +1,11 @@
 # Choosing a host
 
+**Decision.** The scheduler scans once, and takes the emptier half of the hosts in turn. Once every host is over 75%
+full, it takes the fuller half.
+
+**Result.** At 40 hosts it costs 52 µs against a scan's 220, and writes half the keys of an index. At 97% full it
+refused nothing, where spreading refused 8.9%.
+
 ## The problem
 
 Transactions are serial at a site's leader, and one site must take 2,000 launches a second with their deletes.

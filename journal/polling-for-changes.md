@@ -1,5 +1,10 @@
 # Polling for changes
 
+**Decision.** A `changes-since` poll asks every site, and each site keeps its latest 10,000 deletions.
+
+**Result.** A poller misses nothing or is refused. It pays about 508 ms for the median page at 300 sites, by an earlier
+measurement, so this suits a few pollers and not thousands.
+
 ## The problem
 
 `changes-since` was one more filter on the index. A poller moves its time forward after each answer, so it lost whatever an answer left out: all that a

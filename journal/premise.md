@@ -1,5 +1,11 @@
 # What site homing buys
 
+**Decision.** Each VM's records are homed at its site, and not in one central group.
+
+**Result.** On 12 real sites, a launch's median was 10 to 11 ms against 63 to 153, but homing did not reliably win the
+p99. A cut site served all of its reads and deletes, where the central design served none. One group carried 30 to 45
+sites' load.
+
 ## The question
 
 Skerry homes each VM's records at its site, and pays for that with quota escrow, a listing index and forwarding.

@@ -1,5 +1,11 @@
 # Paying directly: why the ledger left the launch's path
 
+**Decision.** A short site asks the nearest holders, who pay it directly. The centre only advises, and a 403 needs only
+a lower bound on use.
+
+**Result.** A miss costs one round trip to a holder, where it took 250 to 520 ms through the ledger. A race of 50 real
+sites became slower, at 1.8 to 3.3 s against 1.0 to 1.4.
+
 ## The problem
 
 Up to 0.3.0 every right moved along a tree: ledger, pool, site. A miss that the pool could not cover went to the ledger, through a

@@ -1,7 +1,13 @@
 # Eras: keeping a limit exact while sites pay each other
 
-[A later entry](quota-across-restores.md) adds deletions that a restore undoes, and reserves, with their searches and rules. The
-second assumption below was false.
+*[A later entry](quota-across-restores.md) adds deletions that a restore undoes, and reserves, with their searches and rules. The
+second assumption below was false.*
+
+**Decision.** A recount begins a new era, in which each site states what it had traded and then refuses the old era's
+payments. That one step lowers a limit, finds lost rights, and settles a restore or a retirement.
+
+**Result.** A search of 10.3 million states of the real code finds no broken promise, and finds one when any listed rule
+is taken out.
 
 **Problem.** A short site now asks the nearest holders, and they pay it directly. So the ledger no
 longer knows who holds what. It still has to lower a limit, find rights that were lost on the way,

@@ -1,5 +1,13 @@
 # The shape of the escrow
 
+*Superseded by [direct payments](quota-direct-payments.md) and [eras](quota-eras.md).*
+
+**Decision.** A site borrows from two lenders, its region's pool and the project's ledger. A 403 follows a poll of every
+holder.
+
+**Result.** The limit held in a model of 3.2 million states. A true 403 took several more rules, each found by a
+failure.
+
 ## The problem
 
 A launch has to commit at one site, a cut site has to keep launching, and the limit has to hold

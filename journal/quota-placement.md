@@ -1,5 +1,11 @@
 # Where spare rights rest, and whom a short site asks
 
+**Decision.** Spare rights are dealt by an auction on what each project has drawn. A short site asks the nearest
+holders, and for more than it needs.
+
+**Result.** At 300 simulated sites, the mean p99 of the wait on eight kinds of load is 104 to 112 ms, against 450. On
+the stated load it is 59, against the earlier policy's 33.
+
 ## The problem
 
 With [direct payments](quota-direct-payments.md), a miss costs one round trip to whoever holds the rights: 20 to 40 ms inside a region, and up to
@@ -43,6 +49,9 @@ Its waits over 45 ms were 4.1% of launches. By where the rights were as the wait
 | It was meant to, but did not | 0.7 | This overstates late refills: a burst that has just spent the region's rights counts here too. |
 
 ## What was kept
+
+Not every rule was measured alone. The hub's bid was measured with the finer auction, and the three rules that begin with the
+rich holder only together. The last two rules have no figure of their own.
 
 - **The hub bids for the sites that the project has not used yet.** With a finer auction, that took the first class from 1.7 to 0.7, and the p99 from 105 to 82.
 - **A short site asks ahead,** for a multiple of what its burst has drawn so far. On the stated load at 100 sites this took 0.3 points off the waits over 42 ms:

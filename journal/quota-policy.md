@@ -1,5 +1,12 @@
 # Where idle rights sit
 
+*Superseded by [the later placement](quota-placement.md), which tells how this policy came to fit only its benchmark.*
+
+**Decision.** Spare rights are auctioned among sites and regions' pools, by the waits that they save on the stated load.
+
+**Result.** At 300 simulated sites, 0.84 to 0.87% of launches were slow, where an oracle sends 0.60% to a ledger and the
+target allows 1%.
+
 ## The problem
 
 A wait on the region's pool fits in 50 ms, and a wait on a ledger does not. So the launch p99 is met

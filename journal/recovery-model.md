@@ -1,5 +1,10 @@
 # Model-checking recovery
 
+**Decision.** The store's rules for a replica that forgets are model-checked, and so is each rule's absence.
+
+**Result.** The recovery rules held at every size. The boot mark did not, and was mended. All but one of the rules are
+shown to be needed.
+
 ## The problem
 
 Raft assumes that a disk never forgets. The store does not, so it adds rules of its own: a recovery

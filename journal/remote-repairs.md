@@ -1,5 +1,11 @@
 # Repairs with nobody at the site
 
+**Decision.** A node takes a few orders over the operator's own connection, each safe to repeat. None runs a command or
+installs code. A restore stops every replica before it restores any.
+
+**Result.** No repair needs a shell at the site. Under load, rotations, a drain and a region's restore failed no call.
+An interrupted restore leaves its group stopped until the command is run again.
+
 ## The problem
 
 A restore, an upgrade and a new certificate all change files on a machine and may need a new process.

@@ -1,5 +1,9 @@
 # Rendering a server
 
+**Decision.** A server is rendered as one `msgspec` struct for every microversion, with shared parts encoded once.
+
+**Result.** A row takes 6.2 to 7.4 µs, against 44 with dicts and `json`. A text template only tied.
+
 ## The problem
 
 At the peak the fleet answers 18,000 status calls and 2,000 listings of 100 rows a second: up to
@@ -20,7 +24,7 @@ caches, on a shared AMD EPYC machine.
 | **`msgspec` structs, shared parts encoded once** | **6.2-7.4** | **1.4** |
 | the same at microversion 2.1 | 4.6-5.4 | 1.0 |
 
-I expected the f-string to win by half, and was ready to pay for it with hand-made escaping and a
+The structs and the sharing of parts were not measured apart. I expected the f-string to win by half, and was ready to pay for it with hand-made escaping and a
 template for each microversion. It only ties, even with one microversion and no branch for metadata
 or tags. Encoding a page of structs takes 1.0 µs a row; the rest is Python reading fields and making
 objects, and a template has to read the same fields.

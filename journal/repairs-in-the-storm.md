@@ -1,5 +1,11 @@
 # Repairs among the simulator's faults
 
+**Decision.** The whole-fleet simulation has an operator who runs the real repairs during its faults, and its checks
+follow each restore.
+
+**Result.** It found the eight faults below, most of them after a restore. The one marked as open was closed by
+[eras](quota-eras.md).
+
 Each repair had tests of its own, on a quiet fleet or with one chosen interruption. None ran in a
 storm, and the backups in those tests were taken while every server was at rest.
 

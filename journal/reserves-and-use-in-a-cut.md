@@ -1,6 +1,12 @@
 # Reserves, and quota as seen during a cut
 
-A site no longer asks for its reserve: [the ledger fills it](quota-across-restores.md).
+*A site no longer asks for its reserve: [the ledger fills it](quota-across-restores.md).*
+
+**Decision.** The ledger reminds each site of its reserve. During a cut, a silent site's use is taken from the listing,
+with its age, and the limit from the project's record.
+
+**Result.** `GET /limits` answers during a cut: on six sites in 1.6 s, against 0.18 with all connected. A lab of 0.3.0
+was upgraded under load with no wrong answer, once one had been mended.
 
 ## The problem
 

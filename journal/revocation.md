@@ -1,5 +1,10 @@
 # Revoking certificates when some sites hear nothing for a month
 
+**Decision.** A certificate carries a generation, and the fleet map holds floors below which it no longer counts.
+
+**Result.** A site that is cut during a rotation still accepts its peers' new keys, and a rotation under load failed no
+call. A cut site accepts a revoked certificate until it heals.
+
 ## The problem
 
 The first fleet map admitted a certificate by its name. So a dead node's replacement, enrolled under the

@@ -1,5 +1,10 @@
 # Power cuts and a first install, on separate machines
 
+**Decision.** Power cuts and the manual's install are tried on separate machines, beside a build without the log's sync.
+
+**Result.** 31 power cuts lost nothing in 52,695 checks, where that build failed 1,107 of 13,621. The install showed seven
+faults. No process has run under its systemd unit.
+
 ## The problem
 
 A killed process loses no page cache, so no test on one machine can tell a synced write from one that is

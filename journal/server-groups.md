@@ -1,5 +1,11 @@
 # Letting an affinity group move, and never split
 
+**Decision.** An affinity group's pin has numbered turns, and its site must end a turn before the region moves it. A
+fence cannot be lifted while members are left behind.
+
+**Result.** A refused launch no longer pins a group for good, and no fence splits one. An empty group that is pinned to
+a cut site gets 503.
+
 ## The problem
 
 Two faults were seen on a running lab. A launch that was refused for lack of room left an empty group

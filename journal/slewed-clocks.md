@@ -1,5 +1,10 @@
 # Ages on a clock that a time daemon slews
 
+**Decision.** Ages are measured on `CLOCK_MONOTONIC_RAW`, plus time suspended. A round trip that contradicts a bound
+replaces it.
+
+**Result.** A time daemon can no longer make an age too small. A reading takes three clock reads in place of one.
+
 ## The problem
 
 Ages were measured on `CLOCK_BOOTTIME`, allowing 0.2% between two machines, which is right for the kernel's own NTP discipline. chrony

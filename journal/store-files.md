@@ -1,5 +1,11 @@
 # The store's own files, against SQLite and LMDB
 
+**Decision.** The store has its own log and snapshots, with keys in memory, 128 kB of zeros written ahead, and a thread
+for the sync.
+
+**Result.** A commit takes 176 to 188 µs of CPU, against 246 to 271 with SQLite as the log. Checksums and running in the
+simulator decided it, more than speed.
+
 ## The problem
 
 A site commits about 27 small transactions a second, and each is synced by two replicas. A hand-written format has to

@@ -1,5 +1,11 @@
 # Replicas that forget
 
+**Decision.** Every message carries incarnations, a group's first start needs all of its founders, and a replica that
+may have forgotten copies the best log before it counts.
+
+**Result.** A disk that was restored from an image cannot vote with what it forgot. A model found one hole in the boot
+mark, which is closed.
+
 ## The problem
 
 Raft assumes that a disk keeps what it synced. A disk restored from an image passes every checksum and has forgotten

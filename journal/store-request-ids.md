@@ -1,5 +1,13 @@
 # Forgetting request ids without trusting a clock
 
+*Its 15 s rule for late calls is superseded by [One deadline for each request](deadlines.md).*
+
+**Decision.** A caller stamps its request. A home that drops outcomes raises a floor to their highest stamp, and runs
+nothing at or below it.
+
+**Result.** A request runs at most once, whatever any clock says, in bounded memory and with no extra round trip. The
+options were weighed, not measured.
+
 ## The problem
 
 A write is sent again after a change of leader, and an attempt that was stuck in a partition may arrive minutes later. So

@@ -1,5 +1,10 @@
 # What a site's store costs, and how it compares with etcd
 
+**Decision.** A leader asks one eager follower, and the other catches up with the heartbeat. There are no read leases.
+
+**Result.** A write is two messages and two syncs. The store takes under a third of etcd 3.4's CPU, and met
+the target of half its p99 in three runs of six.
+
 ## The problem
 
 A site does 27 writes and 67 reads a second, so a replica sleeps between nearly all of its messages. On the machine
@@ -17,7 +22,7 @@ In a textbook group of three, a write is two appends, two acknowledgements, two 
 - A follower's read is one request and one answer, which brings along any entries that it lacks.
 - A heartbeat is usually not answered, and a follower moves its election timer rather than letting it fire.
 
-So a write is two messages and two syncs, and a read is two messages; a test counts them. Regions ask every follower at
+So a write is two messages and two syncs, and a read is two messages; a test counts them. What each rule gains by itself was not measured. Regions ask every follower at
 once, because with 1% loss the second-quickest of four is much better than the slower of two.
 
 This has two prices. A watcher on the lazy follower runs up to a heartbeat late. And an acknowledged write is usually on
@@ -28,7 +33,7 @@ exactly two disks for the next 750 ms, where eager replication would soon have i
 The first version used 0.19 cores a site, and `perf` put 57% of that in the interpreter. So the steady path was
 rewritten to make fewer calls: reads got small messages of their own, a received message advances the replica at once,
 the writer became a callback, and rare checks moved to a review five times a second. Run side by side, that saved 7%
-(0.494 against 0.461 cores for three sites). Most of the cost seems to be paid once a
+(0.494 against 0.461 cores for three sites), and no one of the four was measured alone. Most of the cost seems to be paid once a
 wake-up, whatever runs in it. A later profile of whole nodes under the peak load was flat, with no function of the
 store or its disk above 3%.
 

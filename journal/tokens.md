@@ -1,5 +1,11 @@
 # Tokens that a stolen site cannot turn into an admin's
 
+**Decision.** Any site signs tokens, and a token is good unless a node has later evidence against it. An admin's rights
+count only from a region, or at the signer's own site.
+
+**Result.** A check takes 0.5 µs when cached and 144 at first sight, and waits for nobody. Two ways up from a stolen
+site remain: a weak password, and watching an admin log in.
+
 Any site must issue tokens that work everywhere, even while cut off, and edge cabinets get broken
 into. The check also sits on every request, and inside transactions, where it cannot wait.
 

@@ -1,5 +1,10 @@
 # A vouch must not reuse a term
 
+**Decision.** A vouch leaps the term by the operator's clock, and a replica that it contradicts has its state replaced.
+
+**Result.** A replica that was left out can no longer diverge unseen. The simulator and the model now both vouch, and
+the model broke the first design twice.
+
 ## The problem
 
 `skerry group vouch` lets a replica recover from any majority, where it would otherwise wait for

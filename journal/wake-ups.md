@@ -1,5 +1,10 @@
 # Where a node's CPU goes
 
+**Decision.** TLS runs straight on the socket, handlers run on tasks that are kept, and all requests share one timer.
+
+**Result.** Eight sites used 5% less CPU, where we expected a quarter. A node's cost is mostly that of waking on cold
+caches, and the messages alone need 9 to 22 cores at the peak.
+
 ## The problem
 
 The first run of the peak load used 7.3 cores for 30 sites, where the target allows 2.4. That is about 3 ms of CPU for
@@ -39,6 +44,7 @@ threefold: a core that has gone idle is much dearer to wake.
 
 So TLS now runs straight on the socket, handlers run on tasks that are kept, and all requests share one deadline timer.
 From the table we expected a quarter off. Side by side on the same seed, 8 sites went from 2.13 to 2.03 cores: **5%**.
+In a fleet, the three were not measured apart.
 The table's costs do not add up, because much of each is the first touch of memory that the next layer would have paid for
 anyway.
 

@@ -1,5 +1,11 @@
 # The lab's WAN is a relay that works out what TCP would do
 
+**Decision.** The lab's WAN is a relay on a bare epoll loop, which delays bytes as TCP would under loss. It needs no
+root.
+
+**Result.** At 250 ms and 1% loss, it is close to the kernel's TCP on small messages, and carries 67 kB/s flat out
+against 80 to 90. A message costs 47 µs.
+
 ## The problem
 
 The lab needs delay, loss and cuts between sites, outside the nodes and without root. Loopback loses
