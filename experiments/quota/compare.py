@@ -8,7 +8,6 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import cache
 from statistics import mean
 
-import star
 from causes import cause_of
 from model import Fleet, Run, Tally
 
@@ -86,12 +85,11 @@ def main() -> None:
     parser.add_argument("--set", nargs="*", default=[], metavar="SETTING=VALUE")
     parser.add_argument("--notes", action="store_true", help="break the notes down by type")
     parser.add_argument("--causes", action="store_true", help="say why launches were slow")
-    parser.add_argument("--star", action="store_true", help="run the design in star.py")
     options = parser.parse_args()
     changes = (setting.split("=") for setting in options.set)
-    policy = star.POLICY if options.star else Policy()
+    policy = Policy()
     policy = dataclasses.replace(policy, **{k: type(getattr(policy, k))(v) for k, v in changes})
-    with ProcessPoolExecutor(options.jobs, None, star.install if options.star else None) as pool:
+    with ProcessPoolExecutor(options.jobs) as pool:
         runs = {
             (kind, seed): [
                 pool.submit(run_part, kind, seed, n, policy, options) for n in range(PARTS)

@@ -214,7 +214,7 @@ class Run:
         self.tally.counts += self._counts
         if len({vm.site for vm in trace.prefill + trace.launches}) == 1:
             self.tally.counts["one_site_launches"] = self.tally.counts["launches"]
-            self.tally.counts["one_site_waits"] = len(self.tally.waits_s)
+            self.tally.counts["one_site_waits"] = sum(s > 0.05 for s in self.tally.waits_s)
         return self.tally
 
     def store(self, group: str) -> Store:

@@ -1,4 +1,4 @@
-from skerry.quota import placement
+from skerry.quota import centre, placement
 from skerry.quota.centre import Centre
 from skerry.quota.habits import Habits
 from tests.quota.probes import FAR, NEAR, fill
@@ -12,8 +12,8 @@ def test_a_fault_in_the_placement_of_rights_stops_no_replica_and_changes_no_answ
     for process in fleet.world.processes.values():
         process.runtime.report_bug = lambda error, _: bugs.append(error)
     advice = [(Habits, name) for name in ("learn", "demand_at", "patience_s", "choose_holders")]
-    advice += [(placement, name) for name in ("deal", "fresh_hints", "transfers", "better_centre")]
-    advice += [(Centre, "_route")]
+    advice += [(placement, name) for name in ("deal", "transfers", "better_centre")]
+    advice += [(Centre, "_route"), (centre, "fresh_hints")]
     for owner, name in advice:
         monkeypatch.setattr(owner, name, lambda *_: 1 / 0)
 

@@ -13,6 +13,8 @@ from skerry.net.topology import Group, Topology
 from skerry.quota import placement
 from skerry.quota.atlas import Atlas
 from skerry.quota.centre import NOTES_A_STEP, Centre
+from skerry.quota.habits import Habits
+from skerry.quota.hints import fresh_hints
 from skerry.quota.notes import Ask, Count, Hints, Report
 from skerry.quota.picture import Picture
 from skerry.quota.policy import Policy
@@ -43,8 +45,9 @@ def report(name, spare=NOTHING, servers=1):
 
 
 def test_no_site_is_the_hub_for_most_of_a_regions_projects(site):
-    hubs = Counter(site.atlas.hub_of("region-3", f"project-{n}") for n in range(1000))
-    assert max(hubs.values()) < 3 * 1000 / len(site.atlas.regions["region-3"])
+    region = site.atlas.region_of("site-70")
+    hubs = Counter(site.atlas.hub_of(region, f"project-{n}") for n in range(1000))
+    assert max(hubs.values()) < 3 * 1000 / len(site.atlas.regions[region])
 
 
 def test_centre_of_a_project_on_1000_sites_sends_few_notes_a_step_and_then_falls_silent(site):
@@ -68,10 +71,35 @@ def test_site_is_not_told_again_of_holders_that_have_hardly_changed(site):
 
     def hints_after_deal(spare):
         list(placement.deal(picture, spare, 0.0))
-        return placement.fresh_hints(picture, picture.entry("site-1"))
+        return fresh_hints(picture, picture.entry("site-1"), launches=1)
 
     assert "site-0" in dict(hints_after_deal(SMALL * 4))
     assert not hints_after_deal(SMALL * 4 + Size(0, 1, 0))
+
+
+def test_a_project_with_one_site_keeps_the_rest_of_its_spare_at_the_nearest(site):
+    picture, atlas = Picture(site, "homely"), site.atlas
+    picture.hear(report("site-70", servers=10), 0.0)
+    list(placement.deal(picture, SMALL * 30, 0.0))
+    others = sorted(atlas.sites(), key=lambda name: atlas.round_trip_ms("site-70", name))
+    shares = {name: entry.share for name, entry in picture.entries.items()}
+    assert shares.pop("site-70") == 0.5
+    assert max(shares, key=shares.get) == others[1]
+
+
+def test_a_hub_is_told_of_the_holders_before_any_site_in_its_region_has_launched(site):
+    picture, atlas = Picture(site, "thrifty"), site.atlas
+    hub = picture.hub_of(list(atlas.regions_near(atlas.region_of("site-70")))[-1])
+    picture.hear(report("site-70", servers=50), 0.0)
+    picture.hear(report(hub, servers=0), 0.0)
+    list(placement.deal(picture, SMALL * 2, 0.0))
+    assert "site-70" in dict(fresh_hints(picture, picture.entry(hub), launches=10))
+
+
+def test_a_short_site_asks_beyond_the_holder_that_should_just_have_enough(site):
+    habits = Habits(hints=[(f"site-{n}", SMALL) for n in range(1, 9)])
+    asks = [ask for _, ask, _ in habits.choose_holders(Ask("site-0", 0, SMALL, SMALL), site, 0.0)]
+    assert [(ask.amount, ask.need) for ask in asks] == [(SMALL, SMALL), *[(SMALL, NOTHING)] * 2]
 
 
 def test_census_recalls_nothing_from_the_only_site_that_it_gathers_for(site):

@@ -37,7 +37,7 @@ class Appointment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     site: str = ""
 
 
-@model("rights", home="site", key=("project_id",))
+@model("rights", home="site", key=("project_id",), is_cached=True)
 class Rights(Record, kw_only=True, frozen=True):
     project_id: str
     used: Size = NOTHING

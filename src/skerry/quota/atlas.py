@@ -1,12 +1,17 @@
 """The fleet map, as the quota protocol reads it."""
 
+import math
 from collections.abc import Callable
+from functools import lru_cache
 from zlib import crc32
 
 from skerry.net.topology import Group, Topology
 
 # What a round trip costs besides the distance that it covers.
 ACCESS_MS = 20.0
+# In a fleet with more, neighbours count as one, so that a project's hubs and deals stay few.
+MOST_REGIONS = 20
+TRIPS_KEPT = 4096
 
 
 def pick(names: list[str], key: str) -> str:
@@ -25,6 +30,9 @@ class Atlas:
         self._regions: dict[str, list[str]] | None = None
         self._near: dict[str, dict[str, float]] = {}
         self._serving: frozenset[str] | None = None
+        self._around: dict[tuple[str, float], tuple[str, ...]] = {}
+        self._counted_as: dict[str, str] = {}
+        self.round_trip_ms = lru_cache(TRIPS_KEPT)(self._round_trip_ms)
         topology.watch(self._forget)
 
     @property
@@ -32,8 +40,10 @@ class Atlas:
         """The serving sites of each region that has any. The most central come first."""
         if self._regions is None:
             self._regions = {}
-            for site in self._topology.served_sites():
-                self._regions.setdefault(site.region, []).append(site.name)
+            served = self._topology.served_sites()
+            self._counted_as = self._merged({site.region: site.name for site in served})
+            for site in served:
+                self._regions.setdefault(self._counted_as[site.region], []).append(site.name)
             for sites in self._regions.values():
                 some = sites[:: 1 + len(sites) // 8]
                 sites.sort(key=lambda site: sum(self._topology.distance_ms(site, s) for s in some))
@@ -64,7 +74,8 @@ class Atlas:
         return group is not None and group.retired
 
     def region_of(self, name: str) -> str:
-        return self._topology.group(name).region
+        region = self._topology.group(name).region
+        return region if region in self.regions else self._counted_as.get(region, region)
 
     def hub_of(self, region: str, project_id: str) -> str:
         """Where a site asks when it knows of no holder. Projects differ, to spread the work."""
@@ -79,8 +90,26 @@ class Atlas:
             self._near[region] = {name: trip_ms for trip_ms, name in sorted(trips)}
         return self._near[region]
 
-    def round_trip_ms(self, one: str, other: str) -> float:
+    def around(self, region: str, within_ms: float) -> tuple[str, ...]:
+        """The regions that near, in the map's order, so that equal sets are equal."""
+        if (key := (region, within_ms)) not in self._around:
+            near = self.regions_near(region)
+            self._around[key] = tuple(name for name in self.regions if near[name] <= within_ms)
+        return self._around[key]
+
+    def _round_trip_ms(self, one: str, other: str) -> float:
         return 0.0 if one == other else ACCESS_MS + self._topology.distance_ms(one, other)
 
+    def _merged(self, sites: dict[str, str]) -> dict[str, str]:
+        """Given a site of each region, the nearest to each of some regions that lie far apart."""
+        nearest = {region: (math.inf, region) for region in sites}
+        for _ in range(min(MOST_REGIONS, len(sites))):
+            _, farthest = max((gap_ms, region) for region, (gap_ms, _) in nearest.items())
+            for region, site in sites.items():
+                gap_ms = self._round_trip_ms(site, sites[farthest])
+                nearest[region] = min(nearest[region], (gap_ms, farthest))
+        return {region: chosen for region, (_, chosen) in nearest.items()}
+
     def _forget(self, _changed: Group) -> None:
-        self._regions, self._near, self._serving = None, {}, None
+        self._regions, self._near, self._around, self._serving = None, {}, {}, None
+        self.round_trip_ms.cache_clear()

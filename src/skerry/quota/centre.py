@@ -14,6 +14,7 @@ from skerry.models.size import Size
 from skerry.quota import placement
 from skerry.quota.census import Census, Send
 from skerry.quota.habits import generous
+from skerry.quota.hints import fresh_hints
 from skerry.quota.notes import Appoint, Ask, Counted, Hints, Recount, Report, Standing
 from skerry.quota.picture import Picture
 from skerry.quota.step import Site, only_advice
@@ -42,7 +43,7 @@ class Centre:
         self._picture = Picture(site, project_id)
         self._census = Census(self._picture, site.runtime.random.getrandbits(61))
         self._atlas, self._policy = site.atlas, site.policy
-        self._is_changed, self._hints_earned = False, float(NOTES_A_STEP)
+        self._is_changed, self._launches_a_deal = False, 1
         self._rebalance_at = self._deal_at = self._move_at = -math.inf
         self._dealt_spare = self._largest_need = NOTHING
         self._recount_after = ORDERS_AN_ERA
@@ -86,10 +87,8 @@ class Centre:
                     self._to_hint.pop(note.site, None)
                     if entry.demand:
                         self._to_hint[note.site] = None
-                earned = self._hints_earned + self._policy.hints_a_launch * len(note.draws)
-                self._hints_earned = min(earned, NOTES_A_STEP)
                 if not was_known:
-                    entry.hints, self._deal_at = {}, -math.inf
+                    entry.hints, self._deal_at = [], -math.inf
             case Standing() if sender == picture.ledger:
                 picture.hear_ledger(note, now)
                 self._census.hear(sender, note)
@@ -172,8 +171,9 @@ class Centre:
 
     def _plan(self, spare: Size, now: float) -> Iterator[int]:
         picture = self._picture
+        self._launches_a_deal, picture.launches = max(1, picture.launches), 0
         yield from placement.deal(picture, spare, now)
-        hubs = [self._atlas.hub_of(region, picture.project_id) for region in self._atlas.regions]
+        hubs = list(map(picture.hub_of, self._atlas.regions))
         holders = (e.name for e in picture.entries.values() if e.share and not e.is_known)
         users = sorted((e for e in picture.known() if e.demand), key=lambda e: e.demand)
         self._to_greet = [*holders, *(hub for hub in hubs if not picture.entry(hub).is_known)]
@@ -200,31 +200,19 @@ class Centre:
         if better and picture.entry(better).is_known:
             self._move_at = now + MOVE_EVERY_S
             send(picture.ledger, Appoint(better), False)
-        written_to, orders = {picture.centre: None}, picture.orders
+        orders = picture.orders
         for payer, payee, amount in placement.transfers(picture):
             if payer.name != picture.centre or now < payee.heard_at + IN_TOUCH_S:
                 ask = picture.book(payer.name, Ask(payee.name, payee.incarnation, amount), now)
                 send(payer.name, ask, False)
-                if payer.name != picture.ledger:
-                    written_to[payee.name if payer.name == picture.centre else payer.name] = None
             elif now > self._called.get(payee.name, -math.inf) + IN_TOUCH_S:
                 # This site may be cut off, and would then pay away all that it has to live on.
                 self._called[payee.name] = now
                 send(payee.name, Hints([], wants_report=True), False)
         if picture.orders - orders >= placement.MAX_PAYEES // 2:
             self._is_changed, self._rebalance_at = True, now + REBALANCE_S
-        self._hint(written_to, send)
-
-    def _hint(self, written_to: dict[str, None], send: Send) -> None:
-        """Hints ride on other notes. Those that go alone are earned by launches, busiest first."""
-        picture = self._picture
-        for name in written_to:
-            if hints := placement.fresh_hints(picture, picture.entry(name)):
-                send(name, Hints(hints), False)
         for _ in range(min(len(self._to_hint), NOTES_A_STEP)):
-            if self._hints_earned < 1:
-                break
             name, _ = self._to_hint.popitem()
-            if hints := placement.fresh_hints(picture, picture.entry(name)):
-                self._hints_earned -= 1
+            if hints := fresh_hints(picture, picture.entry(name), self._launches_a_deal):
                 send(name, Hints(hints), False)
+        self._is_changed |= bool(self._to_hint)

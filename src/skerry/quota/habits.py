@@ -17,6 +17,7 @@ from skerry.quota.policy import Policy
 from skerry.quota.step import Site
 
 MAX_DRAWS_A_REPORT, MAX_CHANGES_KEPT = 16, 96
+MOST_TIMES_ASKED, MOST_HOLDERS_ASKED = 4, 10
 _ANY_USE = Size(UNLIMITED, UNLIMITED, UNLIMITED)
 # By then, a holder that was drained has been topped up.
 REFILL_S = 0.5
@@ -24,7 +25,7 @@ REFILL_S = 0.5
 
 def generous(amount: Size, spare: Size, policy: Policy) -> Size:
     """A site that has missed once is likely to miss again, before its centre has topped it up."""
-    return amount.at_least(spare.part(policy.generosity).at_most(amount * policy.most_times))
+    return amount.at_least(spare.part(policy.generosity).at_most(amount * MOST_TIMES_ASKED))
 
 
 @dataclass(slots=True)
@@ -62,7 +63,6 @@ class Habits:
         self.changes.append((now_ms, sign, size))
 
     def learn(self, policy: Policy) -> None:
-        """The launches of one burst add little more to its demand than one does."""
         (instances, cores, ram_mb), changes = self.draw, self.changes
         stands_for = 1 + self.changes_dropped / MAX_CHANGES_KEPT
         while changes:
@@ -74,8 +74,7 @@ class Habits:
             self.drawn_at_ms = at_ms
             if sign > 0:
                 self.draws.append(Size(round(instances), round(cores), round(ram_mb)))
-                weight = policy.weight_in_burst + max(0, at_ms - self.launched_at_ms) / 1000
-                self.demand = self.demand_at(at_ms, policy) + stands_for * min(1.0, weight)
+                self.demand = self.demand_at(at_ms, policy) + stands_for
                 self.launched_at_ms = at_ms
         self.draw, self.changes_dropped = (instances, cores, ram_mb), 0
 
@@ -107,14 +106,18 @@ class Habits:
         """The nearest that should have spare rights, the ask for each, and its likely surplus."""
         if now - self.asked_at > REFILL_S:
             self.asked.clear()
-        self.asked_at, need, wanted, count = now, ask.need, ask.amount, site.policy.holders_asked
+        policy, self.asked_at, need, wanted = site.policy, now, ask.need, ask.amount
+        sought, count = ask.amount + ask.need.part(policy.margin - 1), 0
         for holder, planned in self.hints or ():
+            if count == MOST_HOLDERS_ASKED or (count >= policy.least_asked and not sought):
+                return
             asked = self.asked.get(holder, NOTHING)
-            part = wanted.at_most(left := planned.beyond(asked))
-            is_useful = part and left.covers(ask.need.part(0.25)) and holder != ask.site
-            if is_useful and count and not site.atlas.is_out_of_reach(holder):
-                # It is asked for everything, as it may well have more than was planned.
-                needed = need.at_most(left)
-                yield holder, replace(ask, amount=wanted, need=needed), part - needed
-                self.asked[holder], count = asked + part, count - 1
-                wanted, need = wanted - part, need - needed
+            left = planned.beyond(asked)
+            is_useful = left.at_most(sought or ask.need) and holder != ask.site
+            if is_useful and not site.atlas.is_out_of_reach(holder):
+                part, needed = wanted.at_most(left), need.at_most(left)
+                # It is asked for everything, as those before it may have less than was planned.
+                amount = wanted.at_least(ask.need)
+                yield holder, replace(ask, amount=amount, need=needed), part - needed
+                self.asked[holder], count = asked + part, count + 1
+                wanted, need, sought = wanted - part, need - needed, sought.beyond(left)

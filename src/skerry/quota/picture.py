@@ -1,6 +1,7 @@
 """What a project's centre believes about who holds its spare rights. It may be wrong or lost."""
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 from skerry.mapper import replace
@@ -17,6 +18,9 @@ MOST_SPARE = Size(instances=2**20, cores=2**23, ram_mb=2**35)
 ONE_OF_EACH = Size(1, 1, 1)
 DRAWS_KEPT, MANY_BOOKINGS = 128, 12
 
+# A round trip, the holder at its end, and what was planned for that.
+Hint = tuple[float, str, float]
+
 
 @dataclass(slots=True)
 class Entry:
@@ -32,7 +36,11 @@ class Entry:
     target: Size = NOTHING
     low: Size = NOTHING
     """It is topped up to its target when it has less than this."""
-    hints: dict[str, Size] = field(default_factory=dict)
+    planned: float = 0.0
+    """Its target, as a multiple of the project's least draw."""
+    odds: float = 0.0
+    """The share of the project's launches that it will make, or pass on as a hub."""
+    hints: list[Hint] = field(default_factory=list)
     """As it was last told."""
     stuck_at: float = -math.inf
     heard_at: float = -math.inf
@@ -58,8 +66,11 @@ class Picture:
         self.limit: Size | None = None
         self.reserves: dict[str, Size] = {}
         self.draws: list[Size] = []
-        self.largest_draw = NOTHING
-        self.holders: dict[str, list[Entry]] = {}
+        self.ladder: list[tuple[float, float]] = []
+        """Some draws, as multiples of the least, and the share of launches that each stands for."""
+        self.launches = 0
+        """That it has heard of since the last deal."""
+        self.holders: dict[str, list[Entry]] = defaultdict(list)
         """By region, those with the largest targets first."""
         self.spare = NOTHING
         """Of all the entries."""
@@ -69,6 +80,9 @@ class Picture:
 
     def entry(self, name: str) -> Entry:
         return self.entries.get(name) or self.entries.setdefault(name, Entry(name))
+
+    def hub_of(self, region: str) -> str:
+        return self.atlas.hub_of(region, self.project_id)
 
     def hear(self, report: Report, now: float) -> Entry:
         entry = self.entry(report.site)
@@ -82,6 +96,7 @@ class Picture:
         entry.is_known, entry.incarnation, entry.used = True, report.incarnation, report.used
         entry.may_hold = bool(report.used or report.spare or entry.bookings)
         entry.demand, entry.heard_at = report.demand, now
+        self.launches += len(report.draws)
         for draw in report.draws:
             self._sample(draw)
         return entry

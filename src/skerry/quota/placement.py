@@ -1,20 +1,20 @@
 """Where a project's spare rights should rest, learned from the project alone. It is only advice.
 
-A draw is what a site needed in hand for a launch not to wait. The sample of a project's draws says
-what each further part of the spare is worth to a holder, and demand says how often. Parts go to the
-highest bidder: first among the regions, then among a region's sites and its hub. Amounts are shares
-of the spare until they become targets. Long work yields its cost, so that it can be paused.
+Demand says how often each site launches. The spare is auctioned first among the regions, each of
+which also serves those near it, and then among a region's sites and its hub. Amounts are shares of
+the spare until they become targets. Long work yields its cost, so that it can be paused.
 """
 
 import heapq
-import math
-from bisect import bisect
-from collections.abc import Generator, Iterator
-from itertools import filterfalse, islice
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import partial
+from itertools import filterfalse
 
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.quota.atlas import pick
+from skerry.quota.auction import Cover, Pools, auction
 from skerry.quota.picture import ONE_OF_EACH, Entry, Picture
 from skerry.quota.policy import Policy
 
@@ -22,61 +22,15 @@ from skerry.quota.policy import Policy
 MOST_WITHOUT_SERVERS = 0.45
 # A transfer that fills less of a target than this is not worth its messages.
 CRUMB = 0.05
-MAX_PAYERS, MAX_PAYEES, MAX_HINTS = 8, 16, 12
-
-
-class Cover:
-    """The share of a project's draws that a part of its spare would cover, made concave."""
-
-    def __init__(self, draws: list[Size], spare: Size, policy: Policy) -> None:
-        sizes = sorted(max(1e-9, draw.share_of(spare)) for draw in draws)
-        points = [(size, (n + 1) / len(sizes)) for n, size in enumerate(sizes)]
-        # The next draw may be larger than any so far: twice as large is half as likely.
-        size = self.largest = sizes[-1]
-        unseen = policy.unseen_draws / len(sizes) + policy.unseen_share
-        while size < 1:
-            size *= 1.5
-            points.append((size, 1 + unseen * (1 - self.largest / size)))
-        xs, ys = [0.0], [0.0]
-        for x, y in points:
-            while xs[1:] and (ys[-1] - ys[-2]) * (x - xs[-1]) <= (y - ys[-1]) * (xs[-1] - xs[-2]):
-                del xs[-1], ys[-1]
-            xs.append(x)
-            ys.append(y)
-        self.sizes, self._covered = [*xs, xs[-1] + 9], [*ys, ys[-1]]
-
-    def __call__(self, part: float) -> float:
-        xs, ys = self.sizes, self._covered
-        n = bisect(xs, part, hi=len(xs) - 1)
-        return ys[n - 1] + (ys[n] - ys[n - 1]) * (part - xs[n - 1]) / (xs[n] - xs[n - 1])
-
-
-def _auction(
-    amount: float, bids: dict[str, tuple[float, float]], cover: Cover, policy: Policy
-) -> Generator[int, None, dict[str, float]]:
-    """What each bidder wins, given its weight and what it had."""
-    won, grain, sizes = dict.fromkeys(bids, 0.0), amount / len(bids) / 4, cover.sizes
-
-    def offer(bidder: str) -> tuple[float, str, float]:
-        (weight, had), held = bids[bidder], won[bidder]
-        step = sizes[bisect(sizes, held + max(grain, held / 10), hi=len(sizes) - 1)] - held
-        gain = weight * (cover(held + step) - cover(held)) / step
-        return -gain * (1 + policy.incumbency * (held + step / 2 < had)), bidder, step
-
-    offers = sorted(map(offer, bids))
-    while amount > 0:
-        _, bidder, step = offers[0]
-        if amount < sizes[1] / 2 and not won[bidder]:
-            # Too little for a launch is of more use where there are rights already.
-            bidder = max(won, key=lambda name: (won[name], bids[name]))
-        won[bidder], amount = won[bidder] + min(step, amount), amount - step
-        heapq.heapreplace(offers, offer(offers[0][1]))
-        yield 4
-    return won
+MAX_PAYERS, MAX_PAYEES = 8, 16
+MOST_LOTS, LOTS_A_SITE = 48, 4
+# Hints are judged by the draws at these quantiles, times a factor, which stand for these shares.
+LADDER = ((0.3, 1, 0.5), (0.7, 1, 0.3), (0.92, 1, 0.15), (1.0, 1, 0.04), (1.0, 4, 0.01))
 
 
 def _weight(entry: Entry, now: float, policy: Policy) -> float:
-    return entry.demand_at(now, policy) + policy.resident * math.sqrt(max(0, entry.used.instances))
+    servers = float(max(0, entry.used.instances))
+    return entry.demand_at(now, policy) + policy.resident * float(servers**0.75)
 
 
 def deal(picture: Picture, spare: Size, now: float) -> Iterator[int]:
@@ -84,45 +38,57 @@ def deal(picture: Picture, spare: Size, now: float) -> Iterator[int]:
     atlas, policy = picture.atlas, picture.policy
     regions, fleet, cover = atlas.regions, atlas.sites(), Cover(picture.draws, spare, policy)
     sites: dict[str, dict[str, float]] = {region: {} for region in regions}
-    had, strays, users = dict.fromkeys(regions, 0.0), policy.to_strays, []
+    had, rarities, users = dict.fromkeys(regions, 0.0), 1 / 3, []
     for entry in picture.known():
         region, weight = atlas.region_of(entry.name), _weight(entry, now, policy)
         # The more sites it has used but little, the likelier the next launch is at a new one.
-        strays += policy.to_strays * min(weight, policy.one_off) / math.sqrt(max(1.0, weight))
-        if picture.is_provided_for(entry):
-            continue
-        if weight > policy.one_off:
-            sites[region][entry.name] = weight - policy.one_off
+        rarities += min(weight, 1.0) / max(1.0, weight / 2) ** 1.5
         had[region] += entry.share
-        users += [entry] * (weight > 0)
+        if weight and not picture.is_provided_for(entry):
+            sites[region][entry.name] = weight
+            users.append(entry)
     yield 2 * len(picture.entries)
 
     # With rights to spare many times over, every site can have some, and keep them in a cut.
-    everywhere = 1 / (4 * len(fleet))
-    shares = dict.fromkeys(fleet, everywhere) if 4 * cover.largest < everywhere else {}
-    if len(users) == 1 and (only := users[0]).used:
+    everywhere, largest = 1 / (4 * len(fleet)), cover.draws[-1]
+    shares = dict.fromkeys(fleet, everywhere) if 4 * largest < everywhere else {}
+    only = users[0] if len(users) == 1 and users[0].used else None
+    if only:
         # It may well double where it is. The rest is for a new start, should that site be lost.
-        share = max(0.5, 3 * cover.largest, only.used.share_of(spare))
+        share = max(0.5, 3 * largest, only.used.share_of(spare))
         shares[only.name] = min(share, 1 - everywhere * len(shares))
-        sites[atlas.region_of(only.name)] = {}
-    unseen = {region: strays * len(regions[region]) / len(fleet) for region in regions}
-    bids = {r: (sum(sites[r].values()) + unseen[r], had[r]) for r in regions}
-    parts = yield from _auction(1 - sum(shares.values()), bids, cover, policy)
+    strays = {r: policy.strays * rarities * len(regions[r]) / len(fleet) for r in regions}
+    known = {region: sum(sites[region].values()) for region in regions}
+    total, pools = sum(known.values()) + sum(strays.values()), _pools(picture, known, strays)
+    parts = yield from auction(1 - sum(shares.values()), MOST_LOTS, pools, had, cover, policy)
     for region, part in parts.items():
-        hub, near = atlas.hub_of(region, picture.project_id), sites[region]
-        if users == [picture.entries.get(hub)] and users[0].used:
-            hub = next((site for site in regions[region] if site != hub), hub)
-        won = {hub: part}
-        if part and near:
+        hub, near = picture.hub_of(region), sites[region]
+        for name, weight in near.items():
+            picture.entry(name).odds = weight / total
+        picture.entry(hub).odds = (strays[region] + near.get(hub, 0.0)) / total
+        if only and only.name in near:
+            others = (site for site in regions[region] if site != only.name)
+            near = {min(others, key=partial(atlas.round_trip_ms, only.name), default=hub): 1.0}
+        else:
             # Anybody in the region can find what the hub holds, but must wait for it.
-            total = sum(near.values())
-            apart = total - sum(weight**2 for weight in near.values()) / total
-            pull = policy.hub_pull * apart + policy.stray_pull * unseen[region]
-            near[hub] = near.get(hub, 0.0) + pull
-            bids = {name: (weight, picture.entry(name).share) for name, weight in near.items()}
-            won = yield from _auction(part, bids, cover, policy)
+            near[hub] = near.get(hub, 0.0) + policy.stray_pull * strays[region]
+        bids: Pools = {(name,): weight for name, weight in near.items()}
+        before = {name: picture.entry(name).share for name in near}
+        won = yield from auction(part, LOTS_A_SITE * len(near), bids, before, cover, policy)
         shares |= {name: shares.get(name, 0.0) + share for name, share in won.items() if share}
     yield from _set_targets(picture, shares, spare, cover)
+
+
+def _pools(picture: Picture, known: dict[str, float], strays: dict[str, float]) -> Pools:
+    """Rights are worth something to every region within reach, and most to their own."""
+    policy, around = picture.policy, picture.atlas.around
+    pools: Pools = defaultdict(float)
+    for region, weight in known.items():
+        # At a site that it uses they save the whole wait, and serve in a cut.
+        pools[region,] += 2 * weight + strays[region]
+        pools[around(region, policy.near_ms)] += policy.near_worth * (weight + strays[region])
+        pools[around(region, policy.far_ms)] += policy.far_worth * (weight + strays[region])
+    return pools
 
 
 def _set_targets(
@@ -132,7 +98,7 @@ def _set_targets(
     most, left, reached = spare.part(MOST_WITHOUT_SERVERS), spare, 1e-9
     awaited = before = NOTHING
     for entry in picture.entries.values():
-        entry.share, entry.target, entry.low = 0.0, NOTHING, NOTHING
+        entry.share, entry.planned, entry.target, entry.low = 0.0, 0.0, NOTHING, NOTHING
     for name, share in shares.items():
         entry, reached = picture.entry(name), reached + share
         entry.share, target = share, spare.part(reached) - before
@@ -151,28 +117,15 @@ def _set_targets(
         more = left if entry.used else left.at_most(most.beyond(entry.target))
         entry.target, left = entry.target + more.at_least(NOTHING), left.beyond(more)
         entry.low = entry.low.at_least(entry.target.part(0.5))
-    picture.entry(picture.ledger).target, picture.holders = left + awaited, {}
-    picture.largest_draw = spare.part(min(1.0, cover.largest))
+    picture.entry(picture.ledger).target = left + awaited
+    picture.holders.clear()
+    draws, least = cover.draws, min(picture.draws, key=lambda draw: draw.share_of(spare))
+    picture.ladder = [
+        (times * draws[int(at * (len(draws) - 1))] / draws[0], odds) for at, times, odds in LADDER
+    ]
     for entry in sorted((e for e in picture.known() if e.target), key=lambda e: -e.target.cores):
-        picture.holders.setdefault(picture.atlas.region_of(entry.name), []).append(entry)
-
-
-def fresh_hints(picture: Picture, entry: Entry) -> list[tuple[str, Size]]:
-    """The nearest holders, unless the site is unlikely to miss, or knows them well enough."""
-    atlas, enough, total, is_news = picture.atlas, picture.largest_draw * 2, entry.low, False
-    if not (entry.is_known and atlas.is_site(entry.name)) or total.covers(enough):
-        return []
-    regions = atlas.regions_near(atlas.region_of(entry.name))
-    holders = (e for r in regions for e in picture.holders.get(r, [])[:4] if e is not entry)
-    hints = {holder.name: holder.target for holder in islice(holders, MAX_HINTS)}
-    for name, target in islice(hints.items(), 3):
-        told = entry.hints.get(name, NOTHING).cores
-        is_news |= not (total.covers(enough) or target.cores / 2 <= told <= target.cores * 2)
-        total += target
-    if not is_news:
-        return []
-    entry.hints = hints
-    return sorted(hints.items(), key=lambda hint: atlas.round_trip_ms(entry.name, hint[0]))
+        entry.planned = 1 / (least.share_of(entry.target) or 1)
+        picture.holders[picture.atlas.region_of(entry.name)].append(entry)
 
 
 def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
@@ -203,7 +156,7 @@ def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
     for payer in rich:
         # A launch that needed the ledger's would wait for a region's commit.
         is_astray = (
-            bool(picture.holders)
+            any(picture.holders.values())
             if payer is ledger
             else not (payer.used or half.covers(payer.spare))
         )
@@ -224,7 +177,7 @@ def better_centre(picture: Picture, now: float) -> str | None:
     """A site that is much nearer the middle of the project's demand, if there is one."""
     atlas, policy = picture.atlas, picture.policy
     weights = dict.fromkeys(atlas.regions, 1 / len(atlas.regions))
-    hubs, own = {region: atlas.hub_of(region, picture.project_id) for region in weights}, []
+    hubs, own = {region: picture.hub_of(region) for region in weights}, []
     for entry in picture.known():
         weights[atlas.region_of(entry.name)] += _weight(entry, now, policy)
         own += [entry.name] * bool(entry.used)

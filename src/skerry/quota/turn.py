@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import islice
 
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING, Era, Keeps, Rights
@@ -32,7 +33,7 @@ from skerry.quota.waiting import Line, unreachable
 
 # For a reserve that the ledger has yet to fill, and inherited use that it has yet to count.
 SLOW_RETRY_S = 3.0
-MAX_HOPS = 8
+MAX_HOPS, MOST_OTHER_HUBS = 8, 3
 MAX_WANTS = 256
 
 
@@ -225,7 +226,7 @@ class Turn:
 
     def _serve(self, ask: Ask, is_direct: bool) -> None:
         spare, habits = self._unneeded() if ask.is_forced else self._spare(), self._memory.habits
-        is_waiting = is_direct and ask.ticket and not ask.order
+        is_waiting = is_direct and ask.need and not ask.order
         amount = generous(ask.amount, spare, self._site.policy) if is_waiting else ask.amount
         paid = (
             NOTHING
@@ -239,8 +240,9 @@ class Turn:
         rest = replace(ask, amount=ask.amount.beyond(paid), need=need, order=0)
         rest.is_blind = False
         if ask.is_blind:
-            self._ask_for_another(rest)
-        if not ask.is_hedged:
+            with only_advice(self._site.runtime):
+                rest = self._ask_for_another(rest)
+        if rest.need and not ask.is_hedged:
             self._pass_to_centre(rest)
 
     def _pay(self, ask: Ask, amount: Size, is_direct: bool = False) -> Size:
@@ -349,15 +351,9 @@ class Turn:
 
     def _ask_nearby(self, ask: Ask, asking: Asking) -> Ask:
         """Returns what must be asked of the centre as well."""
-        site, habits, centre, need = self._site, self._memory.habits, self._centre_name, ask.need
+        site, habits, need = self._site, self._memory.habits, ask.need
         if habits.hints is None:
-            hub = self._atlas.hub_of(self._atlas.region_of(site.name), self._project_id)
-            if hub in (site.name, centre):
-                return ask
-            # The ledger is slow, and the hub may know the centre.
-            is_hedged = centre != self._ledger
-            self._send(hub, replace(ask, is_blind=True, is_hedged=is_hedged), is_urgent=True)
-            return ask if is_hedged else replace(ask, need=NOTHING)
+            return self._ask_hubs(ask)
         habits.learn(site.policy)
         # A burst is likely to go on for as long as it has.
         surplus = Size(*map(round, habits.draw)).at_least(need).part(site.policy.surplus)
@@ -368,12 +364,26 @@ class Turn:
             need -= part.need
         return replace(ask, amount=need, need=need)
 
-    def _ask_for_another(self, ask: Ask) -> None:
-        """The centre is asked too, so these holders owe nothing, and pass nothing on."""
-        site, trip_ms = self._site, self._atlas.round_trip_ms
-        with only_advice(site.runtime):
-            wanted = replace(ask, amount=ask.need * 2)
-            for holder, part, _ in self._memory.habits.choose_holders(wanted, site, self._step.now):
-                way_ms = trip_ms(site.name, holder) + trip_ms(holder, ask.site)
-                if way_ms < 2 * trip_ms(ask.site, self._centre_name):
-                    self._send(holder, replace(part, need=NOTHING), is_urgent=True)
+    def _ask_hubs(self, ask: Ask) -> Ask:
+        """Only its own passes the ask on. Returns what must be asked of the centre as well."""
+        site, atlas, centre = self._site, self._atlas, self._centre_name
+        region = atlas.region_of(site.name)
+        for neighbour in islice(atlas.regions_near(region), 1, 1 + MOST_OTHER_HUBS):
+            hub = atlas.hub_of(neighbour, self._project_id)
+            if atlas.round_trip_ms(site.name, hub) < site.policy.hubs_within_ms:
+                self._send(hub, replace(ask, need=NOTHING), is_urgent=True)
+        if (hub := atlas.hub_of(region, self._project_id)) in (site.name, centre):
+            return ask
+        # The ledger is slow, and the hub may know the centre.
+        is_hedged = centre != self._ledger
+        self._send(hub, replace(ask, is_blind=True, is_hedged=is_hedged), is_urgent=True)
+        return ask if is_hedged else replace(ask, need=NOTHING)
+
+    def _ask_for_another(self, ask: Ask) -> Ask:
+        """As a hub, for a site that knows of no holder. Returns what is left for the centre."""
+        habits, need = self._memory.habits, ask.need
+        wanted = replace(ask, amount=ask.amount + need.part(0.5))
+        for holder, part, _ in habits.choose_holders(wanted, self._site, self._step.now):
+            self._send(holder, part, is_urgent=True)
+            need -= part.need
+        return replace(ask, amount=need, need=need)
