@@ -66,6 +66,7 @@ _VERBS = {
     ConfirmResize: "confirm",
     RevertResize: "revert",
 }
+_FOR_ADMINS = (Migrate, Evacuate, ResetState)
 # Each gives a stranded server a host again.
 _RESCUES = ("evacuate", "rebuild", "hard_reboot")
 
@@ -176,9 +177,8 @@ class Actions:
 def _check_rights(caller: Caller, server: Server, action: Action) -> None:
     if caller.is_admin:
         return
-    for_admins = isinstance(action, Migrate | Evacuate | ResetState)
-    caller.require("admin" if for_admins else "member", server.project_id)
-    if not server.locked or isinstance(action, Lock):
+    caller.require("admin" if type(action) in _FOR_ADMINS else "member", server.project_id)
+    if server.locked_by is None or isinstance(action, Lock):
         return
     if isinstance(action, Unlock):
         if server.locked_by == "admin":

@@ -75,7 +75,8 @@ def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
 def find_free(tx: Transaction, network: str, count: int) -> list[str]:
     """Up to `count` free addresses."""
     numbers = usable(network)
-    if count == 1 and tx.row(Address, first := _text(tx.random.choice(numbers))) is None:
+    first = _text(numbers[int(tx.random.random() * len(numbers))])
+    if count == 1 and tx.row(Address, first) is None:
         return [first]  # The usual case, without the cost of the rest.
     found: dict[str, None] = {}
     draws = map(tx.random.choice, repeat(numbers, RANDOM_DRAWS + count))

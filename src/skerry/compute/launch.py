@@ -172,15 +172,10 @@ class Launches:
         name: str,
     ) -> Server:
         order, now_ms = launch.order, tx.now_ms
-        setup = GuestSetup(
-            server_id=new_id(self._site_number, now_ms, tx.random),
-            user_data=order.user_data,
-            public_key=launch.public_key,
-            sealed_password=sealed,
-        )
+        has_setup = not (order.user_data is None and launch.public_key is None and sealed is None)
         server = tx.add(
             Server(
-                id=setup.server_id,
+                id=new_id(self._site_number, now_ms, tx.random),
                 project_id=caller.project_id,
                 user_id=caller.user_id,
                 name=name,
@@ -208,15 +203,16 @@ class Launches:
                 disk_config=order.disk_config,
                 config_drive=order.config_drive,
                 has_user_data=order.user_data is not None,
-                has_setup=not setup.is_empty,
+                has_setup=has_setup,
                 image_minimum=launch.image_minimum,
             )
         )
         hold_for(tx, host, server, server.flavor, guest_of(server, "running"))
         if address is not None:
             tx.add(Address(address=address, server_id=server.id))
-        if server.has_setup:
-            tx.put(setup)
+        if has_setup:
+            setup = GuestSetup(server_id=server.id, user_data=order.user_data)
+            tx.put(setup, public_key=launch.public_key, sealed_password=sealed)
         return server
 
 

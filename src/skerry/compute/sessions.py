@@ -8,7 +8,6 @@ import asyncio
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from operator import attrgetter
 
 import msgspec
 
@@ -36,7 +35,7 @@ from skerry.models.hosts import Claim, Guest, Host
 from skerry.models.servers import GuestSetup, Server
 from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
-from skerry.runtime.batches import until_full
+from skerry.runtime import batches
 from skerry.runtime.budget import Budget
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError
 
@@ -48,13 +47,14 @@ HOLD_SLACK_S = 0.2
 # An answer with news and the next exchange cost the leader about as much as a launch. Past this
 # many, agents wait their turn, and each answer carries more (journal/request-path.md).
 NEWS_PER_S, NEWS_BURST, NEWS_STEP_S = 1000, 500, 0.01
+# More than any instruction takes that has no options.
+PLAIN_GUEST_BYTES = 2048
 RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
 
 # Makes every agent attach again, so that the claims are compared with the guests afresh.
 # Returns the hosts that count as up but did not.
 RECHECK = Method[None, list[str]]("compute.recheck", None, list[str])
-_INSTRUCTED_AT = attrgetter("instructed_at")
 
 
 @dataclass
@@ -77,9 +77,10 @@ class Session:
     held: dict[asyncio.Future[News], int] = field(default_factory=dict)
 
     def may_have_news(self, after: int) -> bool:
-        return (
-            bool(self.unsent) or max(map(_INSTRUCTED_AT, self.changed.values()), default=0) > after
-        )
+        for claim in self.changed.values():
+            if claim.instructed_at > after:
+                return True
+        return bool(self.unsent)
 
     def instructions(self, after: int) -> list[tuple[str, Guest]]:
         changed, unsent = self.changed, self.unsent
@@ -88,15 +89,17 @@ class Session:
                 del changed[key]
             elif claim.guest and (not claim.unknown or claim.is_removal):
                 unsent[key] = claim.guest
-        if len(unsent) == 1:
-            (host, _), guest = unsent.popitem()
-            return [(host, guest)]
         return self.send(list(unsent)) if unsent else []
 
     def send(self, keys: list[tuple[str, str]]) -> list[tuple[str, Guest]]:
         """As many of those unsent instructions as suit one reply."""
-        taken = ((key[0], self.unsent.pop(key)) for key in keys)
-        return list(until_full(taken, lambda item: len(msgspec.msgpack.encode(item))))
+        taken, room = [], batches.BATCH_BYTES
+        for key in keys:
+            taken.append(item := (key[0], guest := self.unsent.pop(key)))
+            room -= len(msgspec.msgpack.encode(item)) if guest.options else PLAIN_GUEST_BYTES
+            if room <= 0:
+                break
+        return taken
 
 
 class Sessions:
