@@ -1,5 +1,6 @@
 import pytest
 
+from skerry.quota.asking import STEPS, Stage
 from skerry.quota.atlas import Atlas
 from skerry.quota.ledger import Ledgers
 from tests.quota.probes import (
@@ -300,6 +301,23 @@ def test_ask_of_the_hub_passes_a_stalled_connection(borrower):
     fleet.world.internet.partition([fleet.leader(site).name], [fleet.leader(hub).name])
     tenant.launch(1, site).expect(202)
     assert [count(fleet, site, n) for n in ("quota_waits", "quota_far_waits")] == [1, 0]
+
+
+def test_a_hub_that_is_known_to_be_cut_off_costs_no_launch_a_timeout(fleet):
+    atlas = Atlas(fleet.operator.program.topology, str)
+    tenants = [fleet.new_tenant(f"web-{n}", cores=8) for n in range(7)]
+    hubs = [atlas.hub_of("region-02", tenant.project_id) for tenant in tenants]
+    hub = max(sorted(hubs), key=hubs.count)
+    site = atlas.regions["region-02"][-1]
+    first, *others = (tenant for tenant, own in zip(tenants, hubs, strict=True) if own == hub)
+    fleet.cut(hub)
+    fleet.world.run_for(20)
+    first.at(site).launch(1, site).expect(202)
+    fleet.world.run_for(10)
+    for tenant in others:
+        began = fleet.world.now
+        tenant.at(site).launch(1, site).expect(202)
+        assert fleet.world.now - began < STEPS[Stage.NEARBY].patience_s
 
 
 def test_ask_of_the_hub_does_not_wait_for_the_sites_disks(borrower):

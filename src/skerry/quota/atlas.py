@@ -80,7 +80,10 @@ class Atlas:
     def hub_of(self, region: str, project_id: str) -> str:
         """Where a site asks when it knows of no holder. Projects differ, to spread the work."""
         sites = self.regions.get(region) or self.sites()
-        return pick(sites[: (len(sites) + 1) // 2], project_id + region)
+        hub = pick(sites[: (len(sites) + 1) // 2], project_id + region)
+        if self.is_out_of_reach(hub):
+            return next((site for site in sites if not self.is_out_of_reach(site)), hub)
+        return hub
 
     def regions_near(self, region: str) -> dict[str, float]:
         """The round trip to every region, nearest first."""
