@@ -86,6 +86,15 @@ restart takes.
 
 ## The simulator
 
+One run each, while release 0.4.0 was being finished:
+
+| Command | Result |
+|---|---|
+| `python -m simulation --seeds 54000000:54006000` | None of 4,740 `store`, 1,200 `failover` and 60 `fleet` seeds failed. |
+| `python -m simulation --scenario fleet --seeds 55000000:55000300` | None of 300 failed. |
+| `python -m simulation.planted` | All 45 planted bugs were caught. |
+| `verification/recovery/run` | Nine searches, of 15 million states in all, found no violation. Each of the 16 variants that need no `--large` found one. |
+
 At `5c452f6`:
 
 | command | seeds | failed |

@@ -23,7 +23,7 @@ in the event model. On eight other kinds of load, the same policy has a mean p99
 
 ## 0.3.0 in its event model
 
-These are simulated waits for rights at `d613cf1`, in milliseconds, for seeds 201, 202 and 203. `experiments/family/first_policy.py` made them, with 60 s of warm-up and
+These are simulated waits for rights at `d613cf1`, in milliseconds, for seeds 201, 202 and 203. `experiments/family/first_policy.py`, as of `e3a4fda`, made them, with 60 s of warm-up and
 180 s timed. A site's commit takes 2 ms. Timing 540 s instead, on seed 201 at 300 sites, gave p99s of 393 on `roomy`, 503 on `mixed`, 479 on `tight`, 493 on `bursty` and 32 on
 the stated load. "Fits four" is the share of launches whose site held the idle rights for four of that size.
 

@@ -96,7 +96,7 @@ class Reads:
         """A record as it is stored, with any fields that this version does not know."""
 
 class Edits(Reads):
-    """The busiest part of `mapper.Transaction`, which has `_refuse`, `_carry_over` and `_reindex`."""
+    """The busiest part of `mapper.Transaction`, with `_refuse`, `_carry_over` and `_reindex`."""
 
     def __init__(self, writes: Any, peer: Any, home: str, /) -> None: ...
     @property

@@ -130,7 +130,7 @@ def test_a_write_is_not_refused_while_its_forgotten_copy_may_still_land(
 
 
 def test_a_write_is_not_refused_by_a_node_that_serves_both_copies(world, nodes, monkeypatch):
-    """As one of 0.3.0 does."""
+    """As it does once it has forgotten the first."""
     monkeypatch.setattr(twins.Twins, "is_second", lambda *_: False)
     call, fates = write_to_a_node_that_sheds_one(nodes)
     world.run_for(1)

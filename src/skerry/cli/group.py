@@ -79,6 +79,8 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
 @yes_option
 @wait_option
 @group_argument
+# It brings a group back with no backup. It is off because acknowledged writes may be lost. Give it
+# when the replica that has them will not return in time (journal/vouching.md).
 @click.option("--accept-loss", is_flag=True, help="Go on even with a disk known to be damaged.")
 def vouch(
     fleet_dir: Path, as_json: bool, yes: bool, patience_s: int, name: str, accept_loss: bool

@@ -39,6 +39,8 @@ def _note_register_check(context: click.Context, _: click.Parameter, even_if_old
 
 
 # Marks a command that publishes from the register, which `with_crew` then checks first.
+# The option keeps a lost copy or a lying node from blocking a revocation. It is off because an old
+# map readmits revoked machines. Give it only in those two cases (journal/remote-repairs.md).
 publishes_map = click.option(
     "--even-if-old",
     is_flag=True,

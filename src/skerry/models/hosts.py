@@ -233,6 +233,8 @@ class Aggregate(Record, kw_only=True, frozen=True):
 @model("site_settings", home="site", key=("site",), is_cached=True)
 class SiteSettings(Record, kw_only=True, frozen=True):
     site: str
+    # Above 1, these fit more guests on a host. They are 1 because guests can then starve each
+    # other. Raise one where guests leave much of it unused. No journal entry measures this.
     cpu_ratio: float = 1.0
     ram_ratio: float = 1.0
     disk_ratio: float = 1.0

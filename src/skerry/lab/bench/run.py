@@ -48,7 +48,9 @@ class Plan:
     reads: bool = True
     # Of the short-lived VMs, those that are polled until ACTIVE and until they are gone.
     follow: float = 1.0
-    # Send nothing to a site's leader, as a load balancer in front of a hot site would.
+    # Sends nothing to a site's leader, as a balancer in front of a hot site would. It cut a full
+    # site's launch p99 from 137 ms or more to 42-106 (journal/hot-site.md). It is off because it
+    # adds a hop at a quiet site. Turn it on when the leader's core is the limit.
     spare_leaders: bool = False
     processes: int | None = None
     keep: bool = False
