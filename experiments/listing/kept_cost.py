@@ -23,7 +23,7 @@ def _report(trial: Trial, label: str, for_s: float) -> None:
     before = site_bytes()
     cores, _, _ = trial.measure(for_s)
     kbit_s = (site_bytes() - before) * 8e-3 / for_s / len(sites)
-    nodes = [process.program.listing._assembly._kept for process in trial.endpoints.values()]
+    nodes = [process.program.listing._sources._kept for process in trial.endpoints.values()]
     kept = [project for node in nodes for project in node._projects.values()]
     print(
         f"{label}: {kbit_s:.2f} kbit/s a site; cores at sites {cores['site']:.3f}, at indexes "
