@@ -108,7 +108,7 @@ def test_a_project_gets_all_its_turns_back_once_its_requests_are_light_again(wor
     site = Site(world)
     site.serve(steady(40, 2, "heavy"))
     assert "one" in site.charges.paced
-    site.serve(steady(100, 5, "launch"))
+    site.serve(steady(100, 2, "launch"))
     turns = site.process.run(entered(site.admission, limits.MAX_TURNS_A_PROJECT))
     assert not any(turn.granted for turn in turns)
 

@@ -303,6 +303,20 @@ def test_a_poller_is_refused_once_a_restore_has_undone_what_it_saw(fleet):
     later.poll().expect(200)
 
 
+@pytest.mark.parametrize("gap_s", [0.25, 1, 4])
+def test_a_poller_that_polls_through_a_restore_is_refused_within_the_bound(fleet, gap_s):
+    site = SimpleNamespace(fleet=fleet, name="site-002")
+    backup, poller = back_up(site), Poller(fleet, fleet.tenant.at("site-001"))
+    fleet.tenant.at(site.name).boot(site=site.name)
+    poller.poll().expect(200)
+    restore(site, backup)
+    restored_at, reply = fleet.world.now, poller.poll(after_s=0)
+    while reply.status == 200:
+        assert fleet.world.now - restored_at < BOUND_S
+        reply = poller.poll(after_s=gap_s)
+    assert b"site-002 was restored" in reply.expect(400).body
+
+
 def test_a_poller_is_refused_once_a_site_has_been_retired_with_its_servers(fleet):
     tenant = fleet.tenant.at("site-001")
     poller, of_zone = Poller(fleet, tenant), Poller(fleet, tenant, "availability_zone=site-002")
