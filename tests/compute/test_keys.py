@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.compute import key_life
 from skerry.compute.key_life import KEY_LIFE_S
 from skerry.models.servers import LaunchKey, LaunchRoute
 from tests.compute.sites import listed
@@ -146,7 +147,8 @@ def test_a_client_that_repeats_through_a_long_cut_gets_its_one_server(fleet, sit
     assert [server["id"] for server in listed(fleet.tenant)] == [server_id]
 
 
-def test_a_site_that_never_returns_holds_up_only_the_routes_that_lead_to_it(fleet):
+def test_a_site_that_never_returns_holds_up_only_the_routes_that_lead_to_it(fleet, monkeypatch):
+    monkeypatch.setattr(key_life, "ROWS_A_STEP", 1)
     admin, blockers = fleet.admin, fill(fleet, "site-001")
     away = [admin.launch(16, key=f"away-{n}").expect(202).id for n in range(3)]
     sites = [site_of(admin, server_id) for server_id in away]

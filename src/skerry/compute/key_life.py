@@ -10,13 +10,11 @@ can make forgetting late, but never early.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import islice
 
 from skerry.mapper import Homes, Procedure, Reader, Record, Transaction
-from skerry.mapper.large_tables import resumable
 from skerry.models.servers import KeyReminder, LaunchKey, LaunchRoute, Server
 from skerry.net.rpc import any_node
 from skerry.runtime.errors import SkerryError
@@ -25,9 +23,8 @@ from skerry.runtime.errors import SkerryError
 KEY_LIFE_S = 630.0
 # Sweeps cost a launch less than an index by age would. More of them would free memory sooner.
 SWEEPS_A_LIFE = 3
-ROWS_AT_ONCE = 200
-# A sweep holds no more rows than this in memory.
-ROWS_A_ROUND = 5000
+# A step takes about a millisecond, so a busy leader's sweep has a few percent of its core.
+ROWS_A_STEP, REST_S = 300, 0.03
 
 Row = LaunchKey | LaunchRoute
 Named = tuple[str, str]
@@ -59,54 +56,47 @@ class KeyLife:
 
         A transaction writes one key at most, and a repeat gives it a new revision.
         """
-        homes, idle_since, silent = self._homes, dict[int, float](), set[str]()
+        local, idle_since, silent = self._homes.local, dict[int, float](), set[str]()
+        cursor = None
+        while True:
+            rows, cursor = local.query(kind).page(ROWS_A_STEP, cursor)
+            now, expired = self._clock.monotonic(), defaultdict[str, list[Row]](list)
+            for row in rows:
+                if row.revision in idle_before or not _has_servers(local, row):
+                    since = idle_since[row.revision] = idle_before.get(row.revision, now)
+                    if now - since >= KEY_LIFE_S and row.sent_to not in silent:
+                        expired[row.sent_to].append(row)
+            await asyncio.gather(*(self._forget(*each, silent) for each in expired.items()))
+            if cursor is None:
+                return idle_since
+            await asyncio.sleep(REST_S)
 
-        def if_expired(row: Row) -> Row | None:
-            now, since = self._clock.monotonic(), idle_before.get(row.revision)
-            if since is None and _has_servers(homes.local, row):
-                return None
-            since = idle_since[row.revision] = now if since is None else since
-            return row if now - since >= KEY_LIFE_S else None
-
-        rows: Iterator[Row] = resumable(homes.local.query(kind))
-        while some := await homes.runtime.long_work.collect("keys", islice(rows, ROWS_A_ROUND)):
-            by_home: defaultdict[str, list[Row]] = defaultdict(list)
-            for row in await homes.runtime.long_work.collect("keys", map(if_expired, some)):
-                by_home[row.sent_to].append(row)
-            due = [home for home in by_home if home not in silent]
-            heard = await asyncio.gather(*(self._forget(home, by_home[home]) for home in due))
-            silent.update(home for home, was_heard in zip(due, heard, strict=True) if not was_heard)
-        return idle_since
-
-    async def _forget(self, home: str, rows: list[Row]) -> bool:
-        """Those that `home`, to which they were sent, no longer holds. False if it is silent."""
+    async def _forget(self, home: str, rows: list[Row], silent: set[str]) -> None:
+        """Those that `home`, to which they were sent, no longer holds."""
         homes = self._homes
         site = homes.topology.find(home)
         try:
-            for start in range(0, len(rows), ROWS_AT_ONCE):
-                some = rows[start : start + ROWS_AT_ONCE]
-                if home and not (site and site.retired):
-                    held = await homes.read(home, KEYS_HELD, [(r.project_id, r.key) for r in some])
-                    some = [row for row, is_held in zip(some, held, strict=True) if not is_held]
-                if some:
-                    await homes.write_now(partial(_drop_unchanged, some))
+            if home and not (site and site.retired):
+                held = await homes.read(home, KEYS_HELD, [(r.project_id, r.key) for r in rows])
+                rows = [row for row, is_held in zip(rows, held, strict=True) if not is_held]
+            if rows:
+                await homes.write_now(partial(_drop_unchanged, rows))
         except SkerryError:
-            return False
-        return True
+            silent.add(home)
 
 
 def clear_away(homes: Homes, kind: type[Record]) -> None:
     """Delete the rows that 0.4.0 kept in this group, and that nothing reads any more."""
 
     def drop_some(tx: Transaction) -> None:
-        for row in tx.query(kind).limit(ROWS_AT_ONCE).all():
+        for row in tx.query(kind).limit(ROWS_A_STEP).all():
             tx.delete(row)
 
     async def clear() -> None:
         while homes.local.query(kind).first():
             with suppress(SkerryError):
                 await homes.write_now(drop_some)
-            await asyncio.sleep(0.05)
+            await asyncio.sleep(REST_S)
 
     homes.while_leading(clear)
 
