@@ -13,7 +13,7 @@ from experiments.listing.stand_ins import ADMIN, TOKENS, OneReplicaStore, Wan
 from simulation.fleet.layout import Layout
 from simulation.world import World
 from simulation.world.loop import Loop
-from skerry.api.compute.server_rows import STYLES, style_name
+from skerry.api.compute.server_rows import INDEX_STYLES, STYLES, style_name
 from skerry.lab.geography import round_trip_ms
 from skerry.listing import ListQuery, RegionListing, Showing, SiteListing, collection
 from skerry.listing.routes import index_line
@@ -80,7 +80,7 @@ class Trial:
             listing = SiteListing(Homes(rpc, self.stores[group.number]), TOKENS)
         else:
             kind = DemandListing if self.design == "on-demand" else RegionListing
-            listing = kind(Homes(rpc, None), TOKENS, styles=STYLES)
+            listing = kind(Homes(rpc, None), TOKENS, styles=INDEX_STYLES)
         await rpc.listen(self.topology.member(rpc.name).lan)
         return SimpleNamespace(rpc=rpc, listing=listing)
 

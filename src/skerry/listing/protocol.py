@@ -1,6 +1,9 @@
 """The messages between sites and index nodes."""
 
+from binascii import hexlify
 from collections.abc import Callable
+from hashlib import sha224
+from operator import attrgetter, itemgetter, methodcaller
 
 import msgspec
 import zstandard
@@ -8,7 +11,7 @@ from msgspec.structs import replace
 
 from skerry.listing import rows
 from skerry.listing.arrivals import Outage
-from skerry.listing.query import ListQuery, Rendered, SiteSummary
+from skerry.listing.query import TO_HASH, ListQuery, Rendered, SiteSummary
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.site_copy import Update
 from skerry.models.servers import Server
@@ -184,7 +187,8 @@ PROVIDE: Method[Provide, Provided] = Method("listing.provide", Provide, Provided
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
 
 _decode_updates = msgspec.msgpack.Decoder(list[Update]).decode
-_decode_rendered = msgspec.msgpack.Decoder(list[Rendered]).decode
+_text_of, _digest_of = attrgetter("text"), methodcaller("digest")
+_id_in = itemgetter(slice(len('{"id":"'), len('{"id":"') + 36))
 
 
 class Codec:
@@ -209,10 +213,14 @@ class Codec:
         return rows.split_bodies(self.expand(packed))
 
     def pack_rendered(self, rendered: list[Rendered]) -> bytes:
-        return self.compress(encode(rendered))
+        return self.compress(b"\n".join(map(_text_of, rendered)))
 
     def unpack_rendered(self, packed: bytes) -> list[Rendered]:
-        return _decode_rendered(self.expand(packed))
+        """With no Python for each row, as every page of a quiet site comes through here."""
+        parts = self.expand(packed).split(TO_HASH)
+        parts[1::2] = map(hexlify, map(_digest_of, map(sha224, parts[1::2])))
+        texts = b"".join(parts).split(b"\n") if parts[0] else []
+        return list(map(Rendered, map(bytes.decode, map(_id_in, texts)), texts))
 
     def pack_updates(self, updates: list[Update], is_bare: bool = False) -> bytes:
         """A row's frame is a third of its compressed size, as it has a hash and a second id."""

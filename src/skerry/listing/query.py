@@ -12,6 +12,9 @@ from skerry.mapper.selection import MAX_PAGE_ROWS as MAX_PAGE_ROWS
 from skerry.mapper.selection import Selection
 from skerry.models.servers import Server
 
+# In an index's rendering, the text between two of these stands for its SHA-224. JSON escapes it.
+TO_HASH = b"\x02"
+
 
 class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
     """Conditions see an unavailable site's last known values. `name=` is the name on the wire."""
@@ -60,7 +63,7 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Rendered(msgspec.Struct, array_like=True, gc=False):
-    """A server as the API shows it. Only the API reads `text`."""
+    """A server as the API shows it: one line of JSON that begins with its id."""
 
     id: str
     text: bytes

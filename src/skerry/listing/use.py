@@ -10,7 +10,10 @@ from skerry.listing.shelf import Shelf
 from skerry.models.servers import Server
 from skerry.models.size import Size
 
-_decode = msgspec.msgpack.Decoder(Size).decode
+
+class _Total(msgspec.Struct):
+    id: str
+    size: Size
 
 
 def by_site(shelf: Shelf) -> Generator[None, None, list[Rendered]]:
@@ -22,12 +25,14 @@ def by_site(shelf: Shelf) -> Generator[None, None, list[Rendered]]:
             row, total = totals.get(site, (alike[0], Size()))
             totals[site] = row, total + size * len(alike)
             yield None
-    encode = msgspec.msgpack.encode
-    return [Rendered(rows.unpack(row).id, encode(total)) for row, total in totals.values()]
+    named = [_Total(rows.unpack(row).id, total) for row, total in totals.values()]
+    return [Rendered(total.id, msgspec.json.encode(total)) for total in named]
 
 
 def size_of(listed: Server | Rendered) -> Size:
-    return listed.charge if isinstance(listed, Server) else _decode(listed.text)
+    if isinstance(listed, Server):
+        return listed.charge
+    return msgspec.json.decode(listed.text, type=_Total).size
 
 
 def _site_and_charge(server: Server) -> tuple[str, Size]:

@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.api import compute as compute_api
 from skerry.api import console, fleet, identity, image
 from skerry.api import network as network_api
-from skerry.api.compute.server_rows import STYLES
+from skerry.api.compute.server_rows import INDEX_STYLES
 from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
@@ -84,7 +84,7 @@ async def start_node(
     shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode
     if network.identity.role == "region":
-        index = RegionListing(homes, tokens, disk, STYLES) if member.keeps_index else None
+        index = RegionListing(homes, tokens, disk, INDEX_STYLES) if member.keeps_index else None
         serve_pins(homes, tokens)
         serve_region_room(homes)
         clear_away(homes, LaunchKey)

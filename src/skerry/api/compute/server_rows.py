@@ -10,7 +10,7 @@ from skerry.mapper.ages import AgedPage
 from skerry.models.servers import Server
 
 # Raise it with any change to a row's JSON, so that nodes of two versions do not mix their rows.
-LAYOUT = 3
+LAYOUT = 4
 
 _AFTER_ID = len('{"id":"00000000-0000-0000-0000-000000000000",')
 _STATUS = b'"status":'
@@ -22,18 +22,23 @@ def style_name(is_detailed: bool, version: int, is_admin: bool) -> str:
     return f"{LAYOUT} 2.{version} {'admin' if is_admin else 'user'}" if is_detailed else f"{LAYOUT}"
 
 
-def _renderer(is_detailed: bool, version: int, is_admin: bool) -> Render:
-    view = ServerView(ANY_ENDPOINT, version, is_admin)
+def _styles(is_for_wan: bool) -> Styles:
+    return {
+        style_name(is_detailed, version, is_admin): _renderer(
+            is_detailed, ServerView(ANY_ENDPOINT, version, is_admin, is_for_wan)
+        )
+        for is_detailed in (False, True)
+        for version in range(OLDEST, NEWEST + 1)
+        for is_admin in (False, True)
+    }
+
+
+def _renderer(is_detailed: bool, view: ServerView) -> Render:
     shape = view.detail if is_detailed else view.brief
     return lambda server: _encode(shape(server))
 
 
-STYLES: Styles = {
-    style_name(is_detailed, version, is_admin): _renderer(is_detailed, version, is_admin)
-    for is_detailed in (False, True)
-    for version in range(OLDEST, NEWEST + 1)
-    for is_admin in (False, True)
-}
+STYLES, INDEX_STYLES = _styles(is_for_wan=False), _styles(is_for_wan=True)
 
 
 def rows_of(

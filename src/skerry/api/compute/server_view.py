@@ -15,7 +15,7 @@ from msgspec import UNSET, Raw, Struct, UnsetType, field
 
 from skerry.api.compute.calls import ROOT
 from skerry.api.compute.fields import show_exact_time, show_time
-from skerry.listing.query import Freshness
+from skerry.listing.query import TO_HASH, Freshness
 from skerry.models.servers import Server, ServerFlavor, hostname_of
 
 MAX_SHARED_PARTS = 512
@@ -73,7 +73,7 @@ class Detail(Struct, gc=False):
     metadata: dict[str, str]
     created: datetime
     updated: datetime
-    host_id: str = field(name="hostId")
+    host_id: str | Raw = field(name="hostId")
     access_ipv4: str = field(name="accessIPv4")
     access_ipv6: str = field(name="accessIPv6")
     disk_config: str = field(name="OS-DCF:diskConfig")
@@ -113,10 +113,13 @@ class Detail(Struct, gc=False):
 class ServerView:
     """Renders servers for one caller, microversion and endpoint."""
 
-    __slots__ = ("_base_url", "_is_admin", "_link_head", "_version")
+    __slots__ = ("_base_url", "_host_id", "_is_admin", "_link_head", "_version")
 
-    def __init__(self, base_url: str, version: int, is_admin: bool) -> None:
+    def __init__(
+        self, base_url: str, version: int, is_admin: bool, is_for_wan: bool = False
+    ) -> None:
         self._base_url, self._version, self._is_admin = base_url, version, is_admin
+        self._host_id = _unhashed_host_id if is_for_wan else host_id
         self._link_head = f'[{{"rel":"self","href":"{in_json(base_url)}{_SERVERS}'
 
     def links(self, server_id: str) -> tuple[Link, ...]:
@@ -173,7 +176,7 @@ class ServerView:
             server.metadata,
             _moment(server.created_at // 1000, UTC),
             _moment(server.updated_at // 1000, UTC),
-            host_id(server.project_id, server.host) if server.host else "",
+            self._host_id(server.project_id, server.host) if server.host else "",
             server.access_ipv4,
             server.access_ipv6,
             server.disk_config,
@@ -229,6 +232,12 @@ def age_headers(freshness: Freshness) -> dict[str, str]:
 def host_id(project_id: str, host: str) -> str:
     """Tells a tenant which of its servers share a host, but not which host that is."""
     return hashlib.sha224((project_id + host).encode()).hexdigest()
+
+
+@lru_cache(MAX_HOST_IDS)
+def _unhashed_host_id(project_id: str, host: str) -> Raw:
+    """A hash does not compress, and was a third of a page. The endpoint takes it."""
+    return Raw(b'"%b%b%b"' % (TO_HASH, (project_id + host).encode(), TO_HASH))
 
 
 @lru_cache(MAX_SHARED_PARTS)
