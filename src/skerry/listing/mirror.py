@@ -1,17 +1,21 @@
 """A site's own servers, shelved as an index shelves them, so that one search serves both.
 
-It catches up with the store only when it is read, so a replica that nobody lists from does no
-work, and a server that changed five times meanwhile is packed once.
+It catches up with the store only when it is read, and then shelves only the changes of the project
+that is read. So a replica that nobody lists from does no work, a server that changed five times
+meanwhile is framed once, and one that came and went is not framed at all.
 """
 
 import asyncio
 import math
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from operator import attrgetter
 
 from skerry.listing import deletions, polls, rows
 from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
 from skerry.listing.deletions import Grave
 from skerry.listing.index import Index
+from skerry.listing.query import ListQuery
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.search import Found, Searcher, Sought
 from skerry.listing.shelf import EVERY_PROJECT
@@ -20,6 +24,7 @@ from skerry.mapper import Homes
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from skerry.runtime.errors import Invalid, Unavailable
+from skerry.store.interface import Change
 
 LOAD_ROWS_PER_TURN = 200
 # Long enough for an election on machines that are short of CPU. A replica that has been without a
@@ -27,6 +32,9 @@ LOAD_ROWS_PER_TURN = 200
 SYNC_TIMEOUT_S = 4.0
 # A reader shares no read that is older, however long ago its own request came.
 SHARE_READ_FOR_S = 0.06
+
+_SERVERS = Server.schema.primary.prefix
+_revision_of = attrgetter("revision")
 
 
 class Mirror:
@@ -36,6 +44,10 @@ class Mirror:
         self._homes, self._clock = homes, homes.runtime.clock
         self._searcher = Searcher(homes.runtime, self.index)
         self._is_loaded = False
+        # By project and key, the latest changes that are not on the shelves yet.
+        self._waiting: defaultdict[str, dict[bytes, Change]] = defaultdict(dict)
+        # Up to this revision the copy is whole, in order, and has its graves.
+        self._whole_revision = 0
         self._loading = asyncio.Lock()
         # When this replica applied its changes, for a poll that finds no index.
         self._applied, self._dated_revision = Arrivals(), FROM_THE_START
@@ -57,12 +69,17 @@ class Mirror:
             return None
         return now
 
-    async def refresh(self, since: float = math.inf) -> bool:
-        """Make it hold all that was acknowledged before `since` or now. False without a quorum."""
+    async def refresh(self, since: float = math.inf, query: ListQuery | None = None) -> bool:
+        """Make it hold all that was acknowledged before `since` or now. False without a quorum.
+
+        With a query, only what that may list.
+        """
         began_at = await self.sync(since)
-        if began_at is None or not await self.catch_up():
+        project_id = query.project_id if query and not query.with_deleted else None
+        if began_at is None or not await self.catch_up(project_id):
             return False
-        self.index.hold(self.copy, max(self.copy.as_of, began_at))
+        if project_id is None:
+            self.index.hold(self.copy, max(self.copy.as_of, began_at))
         return True
 
     async def search(self, sought: Sought, floors: Floors | None = None) -> Found:
@@ -90,12 +107,17 @@ class Mirror:
         is_future = since > self._clock.monotonic()
         return polls.NOTHING_NEW if is_future else self._applied.floors(since, self.copy.revision)
 
-    async def catch_up(self) -> bool:
+    async def catch_up(self, project_id: str | None = None) -> bool:
         """Make it hold what this replica has applied, which may be stale. False if it could not."""
-        if self._follow_feed():
-            return True
-        async with self._loading:
-            return self._follow_feed() or await self._load()
+        if not self._follow_feed():
+            async with self._loading:
+                if not (self._follow_feed() or await self._load()):
+                    return False
+        if project_id is None:
+            self._shelve_all()
+        elif waiting := self._waiting.pop(project_id, None):
+            self._shelve(waiting.values(), ())
+        return True
 
     async def _keep_dates(self) -> None:
         while True:
@@ -108,35 +130,46 @@ class Mirror:
             self._dated_revision = revision
 
     def _follow_feed(self) -> bool:
-        copy, local = self.copy, self._homes.local
-        changed = self._changed_since(copy.revision) if self._is_loaded else None
-        if changed is None:
+        copy, waiting, head_of = self.copy, self._waiting, rows.head_of
+        changes = self._homes.replica.changes(_SERVERS, copy.revision) if self._is_loaded else None
+        if changes is None:
             self._is_loaded = False
             return False
-        packed = tuple(filter(None, changed.values()))
-        gone = [server_id for server_id, row in changed.items() if row is None]
-        graves = list(self._graves_after(copy.revision))[::-1] if gone else []
-        if len(graves) < len(gone):
-            copy.lose(EVERY_PROJECT, deletions.forgotten_revision(local))
-        copy.revision = local.revision
-        if changed:
-            digest = copy.digest_after(packed, gone)
-            self.index.change(copy, packed, gone, copy.revision, digest, graves)
+        for change in changes:
+            if change.after:
+                waiting[head_of(change.after).project_id][change.key] = change
+            elif rows.id_bytes((head := head_of(change.before)).id) in copy.rows:
+                waiting[head.project_id][change.key] = change
+            elif waiting[head.project_id].pop(change.key, None) and not waiting[head.project_id]:
+                del waiting[head.project_id]
+        copy.revision = self._homes.local.revision
         return True
 
-    def _changed_since(self, revision: int) -> dict[bytes, rows.Row | None] | None:
-        """Each changed server's row, or None for one that is gone, in order of revision."""
-        changes = self._homes.changes(Server, revision)
-        if changes is None:
-            return None
-        latest = {change.stored.key: change for change in changes}
-        changed: dict[bytes, rows.Row | None] = {}
-        for change in sorted(latest.values(), key=lambda change: change.revision):
-            if server := change.after:
-                changed[rows.id_bytes(server.id)] = rows.pack(server)
-            elif server := change.before:
-                changed[rows.id_bytes(server.id)] = None
-        return changed
+    def _shelve_all(self) -> None:
+        copy, since = self.copy, self._whole_revision
+        if since == copy.revision:
+            return
+        changes = [change for waiting in self._waiting.values() for change in waiting.values()]
+        graves = list(self._graves_after(since))[::-1]
+        if len(graves) >= deletions.MAX_KEPT:
+            copy.lose(EVERY_PROJECT, deletions.forgotten_revision(self._homes.local))
+        was_touched = next(reversed(copy.rows.values()), b"")[rows.REVISION] > since.to_bytes(8)
+        self._shelve(sorted(changes, key=_revision_of), graves)
+        if was_touched:
+            copy.sort_from(since + 1)
+        self._waiting.clear()
+        self._whole_revision = copy.revision
+
+    def _shelve(self, changes: Iterable[Change], graves: Sequence[Grave]) -> None:
+        copy, packed, gone = self.copy, [], []
+        for change in changes:
+            if change.after:
+                packed.append(rows.framed(change.after))
+            else:
+                gone.append(rows.id_bytes(rows.head_of(change.before).id))
+        if packed or gone or graves:
+            digest = copy.digest_after(put := tuple(packed), gone)
+            self.index.change(copy, put, gone, copy.revision, digest, graves)
 
     def _graves_after(self, revision: int) -> Iterator[Grave]:
         return map(deletions.grave_of, deletions.recorded_after(self._homes.local, revision))
@@ -151,19 +184,27 @@ class Mirror:
             graves.append(grave)
             if len(graves) % LOAD_ROWS_PER_TURN == 0:
                 await asyncio.sleep(0)
-        table: dict[bytes, rows.Row | None] = {}
+        table: dict[bytes, rows.Row] = {}
         while True:
             servers, cursor = local.query(Server).page(LOAD_ROWS_PER_TURN, cursor)
-            table.update((rows.id_bytes(server.id), rows.pack(server)) for server in servers)
+            for server in servers:
+                # As it is stored, since the feed's rows are, and replicas must agree.
+                table[Server.schema.key_of(server)] = rows.framed(
+                    local.row(Server, server.id) or b""
+                )
             if cursor is None:
                 break
             await asyncio.sleep(0)
-        if (changed := self._changed_since(revision)) is None:
+        if (changes := homes.replica.changes(_SERVERS, revision)) is None:
             return False
-        packed = sorted(filter(None, (table | changed).values()), key=lambda r: r[rows.REVISION])
+        for change in changes:
+            table[change.key] = rows.framed(change.after) if change.after else b""
+        packed = sorted(filter(None, table.values()), key=lambda row: row[rows.REVISION])
         whole = Update(self.copy.number, local.revision, rows.digest_of(packed), 0, tuple(packed))
         whole.graves = tuple(reversed([*self._graves_after(revision), *graves]))
         whole.is_whole, whole.forgotten = True, deletions.forgotten_revision(local)
         self.index.install(self.copy, whole)
-        self._is_loaded = True
+        self.copy.sort_from(0)
+        self._waiting.clear()
+        self._is_loaded, self._whole_revision = True, local.revision
         return True

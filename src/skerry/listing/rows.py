@@ -6,7 +6,7 @@ The tag is a hash of the body. The label is "\\x01STATUS\\nNAME\\n", so that the
 can rule out a row, or a whole block of them, without decoding it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from hashlib import blake2b
 from typing import Any
 
@@ -34,7 +34,7 @@ _FIELDS = Server.__struct_fields__[: Server.__struct_fields__.index("updated_at"
 _Head: Any = msgspec.defstruct(
     "Head", [(name, _HEAD.get(name, msgspec.Raw)) for name in _FIELDS], array_like=True, gc=False
 )
-_decode_head = msgspec.msgpack.Decoder(_Head).decode
+head_of: Callable[[Any], Server] = msgspec.msgpack.Decoder(_Head).decode
 _decode_heads = msgspec.msgpack.Decoder(list[_Head]).decode
 
 
@@ -43,7 +43,7 @@ def pack(server: Server) -> Row:
 
 
 def framed(body: bytes) -> Row:
-    return _frame(_decode_head(body), body)
+    return _frame(head_of(body), body)
 
 
 def unpack(row: Row) -> Server:

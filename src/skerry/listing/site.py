@@ -218,7 +218,7 @@ class SiteListing:
         query = request.query
         require_reader(await self._tokens.authenticate(request.token), query.project_id)
         sought = Sought(query, self._check(query), request.after, query.limit)
-        if not await self._mirror.refresh():
+        if not await self._mirror.refresh(query=query):
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
         found = await self._mirror.search(sought)
         return SitePage(self._codec.pack_servers(found.rows), found.is_all)

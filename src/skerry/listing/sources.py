@@ -148,7 +148,7 @@ class Sources:
                 return page
             self._homes.runtime.counts["listing_pages_asked_twice"] += 1
             indexed = await self._ask(wanted, self._number)
-        if not await self._mirror.refresh(began_at):
+        if not await self._mirror.refresh(began_at, query):
             return None
         own = await self._from_mirror(wanted, indexed)
         return self.merge(wanted, [own, *indexed.copies], indexed.notes)
