@@ -9,6 +9,7 @@ import math
 import pytest
 
 from simulation.world.network import Weather
+from skerry.listing import feed
 from skerry.listing.protocol import PUSH
 from skerry.listing.rounds import ROUND_S
 from skerry.listing.routes import index_line
@@ -179,3 +180,25 @@ def test_regions_that_keep_no_index_use_the_nearest_and_outlive_it(make_fleet, m
     assert worst_age_s(fleet, indexes[2:], 9) < 4.5
     for site in fleet.sites:
         assert len(fleet.tenant.at(site).list("complete=true").expect(200).json["servers"]) == 8
+
+
+def test_a_busy_leader_leaves_the_pushing_to_a_follower_and_no_age_shows_it(
+    make_fleet, monkeypatch
+):
+    fleet = make_fleet()
+    tenant = fleet.tenant.at("site-003")
+
+    def pushers():
+        return [n for n in fleet.nodes("site-003") if n.program.listing._publisher._leases]
+
+    (first,) = pushers()
+    if (leader := fleet.leader("site-003")) is not first:
+        leader.run(leader.program.homes.replica.hand_over(first.name))
+    server_id = tenant.boot()
+    assert pushers() == [fleet.leader("site-003")]
+    monkeypatch.setattr(feed, "BUSY_CHANGES", 0)
+    for number in range(60):
+        tenant.put(f"/compute/v2.1/servers/{server_id}", {"server": {"name": f"{number}"}})
+        fleet.world.run_for(0.1)
+        assert int(fleet.tenant.at("site-001").list().headers["skerry-age-ms"]) < 1500
+    assert len(pushers()) == 1 and pushers() != [fleet.leader("site-003")]

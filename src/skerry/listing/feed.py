@@ -11,16 +11,19 @@ from skerry.listing import rounds
 from skerry.listing.mirror import Mirror
 from skerry.listing.protocol import SUBSCRIBE, UNSUBSCRIBE, Subscribe, Subscribed
 from skerry.listing.publisher import Publisher, index_nodes
-from skerry.net.rpc import Rpc
+from skerry.mapper import Homes
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Overloaded
 
 # Every launch rewrites a host, so they are not followed.
 READ_HOSTS_EVERY_S = 2.0
+# In a round. Pushing more stops a leader for over a millisecond, while its commits wait.
+BUSY_CHANGES = 200
 
 
 class Feed:
-    def __init__(self, rpc: Rpc, mirror: Mirror, publisher: Publisher) -> None:
+    def __init__(self, homes: Homes, mirror: Mirror, publisher: Publisher) -> None:
+        self._homes, self._changes, rpc = homes, 0, homes.rpc
         self._clock, self._mirror, self._publisher = rpc.runtime.clock, mirror, publisher
         self._beat_at = self._clock.monotonic()
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
@@ -30,16 +33,18 @@ class Feed:
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         if request.push_in_s is not None and math.isfinite(request.push_in_s):
             self._beat_at = self._clock.monotonic() + request.push_in_s
-        return self._publisher.subscribe(peer, request)
+        reply = self._publisher.subscribe(peer, request)
+        reply.is_busy = self._homes.is_leader and self._changes > BUSY_CHANGES
+        return reply
 
     async def _run(self) -> None:
         copy, hosts_read_at, hosts_revision = self._mirror.copy, -math.inf, -1
         while True:
             await self._publisher.has_subscribers.wait()
-            is_fresh = False
+            is_fresh, revision = False, copy.revision
             with suppress(Overloaded):
                 is_fresh = await self._mirror.refresh(since=-math.inf)
-            now = self._clock.monotonic()
+            now, self._changes = self._clock.monotonic(), copy.revision - revision
             if copy.revision != hosts_revision and now > hosts_read_at + READ_HOSTS_EVERY_S:
                 copy.hosts, hosts_read_at, hosts_revision = (
                     self._mirror.read_hosts(),

@@ -1,7 +1,8 @@
 """An index node's following of one site, through whichever of the site's replicas pushes first.
 
 A replica that is slow to answer is joined by the next and not abandoned, so a frozen one costs a
-round, and a site whose replicas are all slow is still reached.
+round, and a site whose replicas are all slow is still reached. A busy leader is joined too, and
+left once the other pushes.
 """
 
 import math
@@ -28,7 +29,11 @@ class FollowedSite:
         if upstream := self.upstreams.get(sender):
             upstream.receive(push)
             if (pushed_at := upstream.pushed_at.get(self.site.number, -math.inf)) > self.pushed_at:
-                self.pushed_at, self.upstreams = pushed_at, {sender: upstream}
+                self.pushed_at = pushed_at
+                if not upstream.is_busy:
+                    self.upstreams = {sender: upstream}
+                elif spare := self.spare_replica():
+                    self.follow(spare)
         else:
             self._intake.rpc.send(sender, UNSUBSCRIBE, None)
 

@@ -168,7 +168,9 @@ class Mirror:
             else:
                 gone.append(rows.id_bytes(rows.head_of(change.before).id))
         if packed or gone or graves:
-            digest = copy.digest_after(put := tuple(packed), gone)
+            # A worker publishes nothing, so it needs no digest.
+            put = tuple(packed)
+            digest = 0 if self._homes.is_worker else copy.digest_after(put, gone)
             self.index.change(copy, put, gone, copy.revision, digest, graves)
 
     def _graves_after(self, revision: int) -> Iterator[Grave]:
@@ -203,6 +205,7 @@ class Mirror:
         whole = Update(self.copy.number, local.revision, rows.digest_of(packed), 0, tuple(packed))
         whole.graves = tuple(reversed([*self._graves_after(revision), *graves]))
         whole.is_whole, whole.forgotten = True, deletions.forgotten_revision(local)
+        self.copy.digest = rows.digest_of(self.copy.rows.values())
         self.index.install(self.copy, whole)
         self.copy.sort_from(0)
         self._waiting.clear()

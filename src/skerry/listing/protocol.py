@@ -49,6 +49,8 @@ class Subscribed(msgspec.Struct, array_like=True):
     # A watermark for each lacking site that the publisher holds.
     offers: list[Update]
     omissions: Omissions | None = None
+    # From a site's busy leader: another replica should push instead.
+    is_busy: bool = False
 
 
 class Push(msgspec.Struct, array_like=True):

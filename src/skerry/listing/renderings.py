@@ -6,6 +6,8 @@ rows changed. A rendering is looked up by the row's own bytes, so it cannot be s
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from itertools import filterfalse, repeat
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -23,6 +25,8 @@ MAX_LEFT_SHARE = 0.5
 Render = Callable[[Server], bytes]
 # By name. A style whose output changes takes a new name, as nodes are upgraded one by one.
 Styles = Mapping[str, Render]
+
+_id_of, _text_of = attrgetter("id"), attrgetter("text")
 
 
 @dataclass(slots=True)
@@ -46,16 +50,16 @@ class Renderings:
         self.size_bytes -= kept.size_bytes
         kept.size_bytes = kept.size_bytes or kept.query_bytes
         by_row = kept.by_row
-        if new := [row for row in page if row not in by_row]:
+        if new := list(filterfalse(by_row.__contains__, page)):
             servers = rows.split_bodies(rows.join_bodies(new))
             texts = list(map(self.styles[style], servers))
-            by_row.update(zip(new, map(Rendered, [s.id for s in servers], texts), strict=True))
+            by_row.update(zip(new, map(Rendered, map(_id_of, servers), texts), strict=True))
             kept.size_bytes += sum(map(len, texts)) + _overhead(new)
             self.rendered_rows += len(new)
         rendered = list(map(by_row.__getitem__, page))
         if len(by_row) > len(page) * (1 + MAX_LEFT_SHARE):
             kept.by_row = dict(zip(page, rendered, strict=True))
-            kept.size_bytes = kept.query_bytes + sum([len(row.text) for row in rendered])
+            kept.size_bytes = kept.query_bytes + sum(map(len, map(_text_of, rendered)))
             kept.size_bytes += _overhead(page)
         if page and query.marker is None:
             self._keep((style, query), kept)
@@ -69,4 +73,4 @@ class Renderings:
 
 
 def _overhead(held: list[rows.Row]) -> int:
-    return sum([max(ROW_OVERHEAD_BYTES, len(row)) for row in held])
+    return sum(map(max, map(len, held), repeat(ROW_OVERHEAD_BYTES)))

@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Generator, Iterator
 from typing import Any, TypeVar
 
-from skerry.listing.rows import Row, project_of, unpack
+from skerry.listing.rows import LABEL_MARK, PROJECT_AT, Row, unpack
 from skerry.models.servers import Server
 
 MAX_BLOCK_ROWS = 256
@@ -142,8 +142,10 @@ class Shelves(dict[bytes, Shelf]):
 
     def change(self, server_id: bytes, old: Row | None, new: Row | None) -> None:
         """The inner loop of the whole listing system: every index runs it for every change."""
-        project = project_of(new or old or b"")
-        if old and new and project_of(old) != project:
+        row = new or old or b""
+        end = row.index(LABEL_MARK, PROJECT_AT)
+        project = row[PROJECT_AT:end]
+        if old and new and not old.startswith(row[PROJECT_AT : end + 1], PROJECT_AT):
             self.change(server_id, old, None)
             old = None
         if not new:

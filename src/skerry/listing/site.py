@@ -58,7 +58,7 @@ class SiteListing:
         self._markers = Markers(homes, tokens, self._mirror, self._sources.look_up)
         homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
         if not homes.is_worker:
-            Feed(homes.rpc, self._mirror, self._publisher)
+            Feed(homes, self._mirror, self._publisher)
 
     def fleet(
         self, caller: Caller, complete: bool = False, showing: Showing = AS_STORED

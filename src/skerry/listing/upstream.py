@@ -72,7 +72,7 @@ class Upstream:
         self._now = self._runtime.clock.monotonic
         # When it was last asked for a subscription, first answered, and last pushed anything.
         self.asked_at = self.introduced_at = self.heard_at = -math.inf
-        self._shortest_trip_s = math.inf
+        self._shortest_trip_s, self.is_busy = math.inf, False
         self._clock: PeerClock | None = None
         self._renew_at, self._told_at = -math.inf, self._now()
         self._requests, self._is_subscribing = 0, False
@@ -132,6 +132,7 @@ class Upstream:
             else:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
                 self.introduced_at = self._now()
+            self.is_busy = reply.is_busy
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
             if reply.omissions and self._only_site is None:

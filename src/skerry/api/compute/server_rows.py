@@ -1,5 +1,8 @@
 """A listing's rows as JSON text, which an index node can render for any endpoint to join."""
 
+from itertools import compress, count, repeat
+from operator import not_
+
 import msgspec
 
 from skerry.api.compute.calls import NEWEST, OLDEST
@@ -47,8 +50,10 @@ def rows_of(
     wants_ages: bool,
     host_statuses: list[str] | None = None,
 ) -> list[bytes]:
-    render = STYLES[style]
-    rows = [row.text if isinstance(row, Rendered) else render(row) for row in page.rows]
+    # Most come rendered, and cost no Python here.
+    rows: list[bytes] = list(map(getattr, page.rows, repeat("text"), repeat(b"")))
+    for at in compress(count(), map(not_, rows)):
+        rows[at] = STYLES[style](page.rows[at])  # type: ignore[arg-type]
     for at, status in enumerate(host_statuses or ()):
         rows[at] = b'%b,"host_status":"%b"}' % (rows[at][:-1], status.encode())
     if wants_ages or page.freshness.unavailable_sites:
