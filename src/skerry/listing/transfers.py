@@ -14,6 +14,7 @@ from skerry.listing.protocol import Codec, Part, Pull
 from skerry.listing.rounds import LEASE_S
 from skerry.listing.rows import Row, project_of
 from skerry.listing.site_copy import SiteCopy, Update
+from skerry.net.channel import encode
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Unavailable
@@ -47,11 +48,21 @@ class Transfers:
         self._now = rpc.runtime.clock.monotonic
         self._open: dict[tuple[str, int, bytes], _Transfer] = {}
         self._last_number = 0
+        # Every peer lacks what one push left out, so this round's first answer serves the others.
+        self._short: dict[tuple[bytes, float], Part] = {}
 
     async def serve(self, peer: Identity, pull: Pull) -> Part:
         key = peer.name, pull.site, pull.project
         if not pull.transfer:
-            transfer, part = self._begin(pull)
+            copy = self._index.copies.get(pull.site)
+            if copy is None:
+                raise Unavailable(f"{self._rpc.name} has no rows of site number {pull.site}.")
+            same = encode(pull), copy.late.get(pull.project, copy).as_of
+            if same in self._short:
+                return self._short[same]
+            transfer, part = self._begin(copy, pull)
+            if part.is_last and not transfer.update.is_whole:
+                self._short[same] = part
         elif (
             (held := self._open.get(key))
             and held.number == pull.transfer
@@ -70,13 +81,11 @@ class Transfers:
         return part
 
     def expire(self) -> None:
+        self._short.clear()
         for key in [k for k, t in self._open.items() if self._now() - t.asked_at > LEASE_S]:
             del self._open[key]
 
-    def _begin(self, pull: Pull) -> tuple[_Transfer, Part]:
-        copy = self._index.copies.get(pull.site)
-        if copy is None:
-            raise Unavailable(f"{self._rpc.name} has no rows of site number {pull.site}.")
+    def _begin(self, copy: SiteCopy, pull: Pull) -> tuple[_Transfer, Part]:
         if pull.since is None or not 0 <= pull.since <= copy.late.get(pull.project, copy).revision:
             update = copy.whole(pull.project)
         elif pull.project:

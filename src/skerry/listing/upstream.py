@@ -269,7 +269,9 @@ class Upstream:
             async with self._part_ended:
                 self._part_ended.notify_all()
         self.pulled_at = self._now()
-        if self.pulled_at - asked_at > ROUND_S and len(part.update) > SLOW_PART_BYTES:
+        is_slow = self.pulled_at - asked_at > ROUND_S and len(part.update) > SLOW_PART_BYTES
+        # Handshakes would only slow a process that is short of time.
+        if is_slow and not self._runtime.strain.was_late_lately:
             peers = max(len(self._intake.lateness.compared_at), 1)
             rpc.widen(publisher, min(MAX_LINKS, max(MAX_LINKS_OF_ALL_PEERS // peers, 3)))
         updates = self._admit(part.run, self._intake.codec.unpack_updates(part.update))
