@@ -97,6 +97,16 @@ def test_explain_shows_the_index_and_the_hops(fleet):
     )
 
 
+def test_explain_shows_what_is_looked_up_and_that_a_poll_of_a_zone_asks_the_index(fleet):
+    query = servers_of(fleet).where(site="site-002", group_id="g", updated_at__gte=5)
+    assert query.with_deleted().explain() == (
+        "at the nearest index node, 1 hop: scan server.project_id "
+        f"[project_id = '{fleet.tenant.project_id}'] backwards; "
+        "look up group_id = 'g' and updated_at >= 5 or arrived since there; "
+        "test site = 'site-002' there; the same among the deleted"
+    )
+
+
 def test_a_query_that_no_index_answers_fails(fleet):
     with pytest.raises(UnindexedQuery):
         servers_of(fleet).where(launch_index__gt=3)

@@ -21,10 +21,10 @@ from skerry.listing.search import Found, Searcher, Sought
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.site_copy import SiteCopy, Update
 from skerry.mapper import Homes
+from skerry.mapper.homes import StoredChange
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from skerry.runtime.errors import Invalid, Unavailable
-from skerry.store.interface import Change
 
 LOAD_ROWS_PER_TURN = 200
 # Long enough for an election on machines that are short of CPU. A replica that has been without a
@@ -33,7 +33,6 @@ SYNC_TIMEOUT_S = 4.0
 # A reader shares no read that is older, however long ago its own request came.
 SHARE_READ_FOR_S = 0.06
 
-_SERVERS = Server.schema.primary.prefix
 _revision_of = attrgetter("revision")
 
 
@@ -45,7 +44,7 @@ class Mirror:
         self._searcher = Searcher(homes.runtime, self.index)
         self._is_loaded = False
         # By project and key, the latest changes that are not on the shelves yet.
-        self._waiting: defaultdict[str, dict[bytes, Change]] = defaultdict(dict)
+        self._waiting: defaultdict[str, dict[bytes, StoredChange]] = defaultdict(dict)
         # Up to this revision the copy is whole, in order, and has its graves.
         self._whole_revision = 0
         self._loading = asyncio.Lock()
@@ -131,7 +130,7 @@ class Mirror:
 
     def _follow_feed(self) -> bool:
         copy, waiting, head_of = self.copy, self._waiting, rows.head_of
-        changes = self._homes.replica.changes(_SERVERS, copy.revision) if self._is_loaded else None
+        changes = self._homes.stored_changes(Server, copy.revision) if self._is_loaded else None
         if changes is None:
             self._is_loaded = False
             return False
@@ -160,7 +159,7 @@ class Mirror:
         self._waiting.clear()
         self._whole_revision = copy.revision
 
-    def _shelve(self, changes: Iterable[Change], graves: Sequence[Grave]) -> None:
+    def _shelve(self, changes: Iterable[StoredChange], graves: Sequence[Grave]) -> None:
         copy, packed, gone = self.copy, [], []
         for change in changes:
             if change.after:
@@ -197,7 +196,7 @@ class Mirror:
             if cursor is None:
                 break
             await asyncio.sleep(0)
-        if (changes := homes.replica.changes(_SERVERS, revision)) is None:
+        if (changes := homes.stored_changes(Server, revision)) is None:
             return False
         for change in changes:
             table[change.key] = rows.framed(change.after) if change.after else b""

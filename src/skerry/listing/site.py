@@ -18,6 +18,7 @@ from skerry.listing.forwarded import LAST_REVISION, Forwarded
 from skerry.listing.markers import Markers
 from skerry.listing.merge import MixedPage, site_in
 from skerry.listing.mirror import Mirror
+from skerry.listing.plans import Route, plan_of, route_of
 from skerry.listing.protocol import SITE_PAGE, SUMMARIES, Codec, PageRequest, SitePage
 from skerry.listing.publisher import Publisher
 from skerry.listing.query import AS_STORED, MAX_PAGE_ROWS, Listed, ListQuery, Showing, SiteSummary
@@ -26,6 +27,7 @@ from skerry.listing.sources import Sources, Wanted
 from skerry.mapper import Homes
 from skerry.mapper.ages import AgedPage, Freshness, at_most_ms, some_of
 from skerry.mapper.fleet import FleetReader, Source
+from skerry.mapper.plan import Plan
 from skerry.models.servers import Server, site_number_of
 from skerry.models.size import Size
 from skerry.net.rpc import any_node
@@ -48,7 +50,8 @@ class SiteListing:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._rpc, self._topology, self._tokens = homes.rpc, homes.topology, tokens
         self._clock, self._counts = homes.runtime.clock, homes.runtime.counts
-        self._number = homes.topology.group(homes.site).number
+        self._own = homes.topology.group(homes.site)
+        self._number = self._own.number
         self._codec = Codec()
         self._mirror = Mirror(homes, self._number)
         self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
@@ -67,7 +70,7 @@ class SiteListing:
         everything = ListQuery(project_id=None, complete=complete)
         read = partial(self.page, caller, showing=showing)
         return FleetReader(
-            self._rpc.runtime, Source(everything, read, self._route), caller.project_id
+            self._rpc.runtime, Source(everything, read, self._plan), caller.project_id
         )
 
     async def page(
@@ -148,24 +151,19 @@ class SiteListing:
     async def _page(
         self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
     ) -> MixedPage:
-        sources, since = self._sources, None
-        sites, zone = sources.every_site, query.site and self._topology.find(query.site)
-        if query.site is not None:
-            if not zone or zone.kind != "site" or zone.retired:
-                return AgedPage([], Freshness(), None)
-            sites = 1 << zone.number
+        sources, since, (sites, home) = self._sources, None, self._route(query)
+        if not sites:
+            return AgedPage([], Freshness(), None)
         if query.updated_at__gte is not None:
             since = self._clock.monotonic() - self._clock.wall() + query.updated_at__gte / 1000
         if query.project_id is None or query.name__matches or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         sought = Sought(query, filters, await self._markers.position(caller, query), query.limit)
         wanted, page = Wanted(caller, sought, showing, sites, since), None
-        if sites >> self._number & 1:
+        if home and home.number == self._number:
             page = await sources.with_own_rows(wanted)
-        elif zone and not self._topology.may_have_served(zone):
-            return AgedPage([], Freshness(), None)
-        elif zone and not query.is_by_change:
-            page = await sources.from_site(wanted, zone)
+        elif home:
+            page = await sources.from_site(wanted, home)
         # Where the site that should have answered for itself cannot, the index stands in for it.
         page = page or await sources.from_index_alone(wanted)
         if page is None:
@@ -179,13 +177,11 @@ class SiteListing:
         """Every row that is searched for this site is of it, so none need be read to see that."""
         return check_query(replace(query, site=None) if query.site == self._rpc.site else query)
 
-    def _route(self, query: ListQuery) -> str:
-        """What `_page` does while all is well."""
-        if query.site and not query.is_by_change:
-            return f"at {query.site}, {'0 hops' if query.site == self._rpc.site else '1 hop'}"
-        if query.site not in (None, self._rpc.site):
-            return "at the nearest index node, 1 hop"
-        return f"at the nearest index node, 1 hop, merged with {self._rpc.site}'s own rows"
+    def _route(self, query: ListQuery) -> Route:
+        return route_of(query, self._topology, self._own, self._sources.every_site)
+
+    def _plan(self, query: ListQuery) -> Plan:
+        return plan_of(query, self._route(query), self._own)
 
     async def _why_refused(
         self, caller: Caller, page: MixedPage, query: ListQuery, filters: Filters

@@ -12,7 +12,7 @@ from typing import Any, Generic, NamedTuple, Self, TypeVar
 from msgspec.structs import replace
 
 from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms
-from skerry.mapper.conditions import Condition
+from skerry.mapper.plan import Plan
 from skerry.mapper.query import UnindexedQuery
 from skerry.mapper.schema import Record
 from skerry.mapper.selection import MAX_PAGE_ROWS, Selection
@@ -32,8 +32,7 @@ class Source(NamedTuple):
 
     everything: Selection
     read: Callable[[Any], Awaitable[AgedPage[Any]]]
-    # In words, who would be asked and over how many hops.
-    route: Callable[[Any], str]
+    plan: Callable[[Any], Plan]
 
 
 class FleetReader:
@@ -166,18 +165,7 @@ class FleetQuery(Generic[R]):
         return rows
 
     def explain(self) -> str:
-        steps = []
-        for part in self._parts:
-            key = getattr(part, part.indexed_by)
-            prefix = [] if key is None else [Condition(part.indexed_by, "eq", key)]
-            index = [part.kind.schema.name, *(term.field for term in prefix)]
-            index += [] if part.is_by_id else part.sort.split(",")
-            terms, way = "".join(map(str, prefix)), " backwards" * part.descending
-            steps.append(
-                f"{self._reader.source.route(part)}: scan {'.'.join(index)} [{terms}]{way}"
-            )
-            if tested := part.conditions():
-                steps.append(f"test {' and '.join(map(str, tested))} there")
+        steps = [str(self._reader.source.plan(part)) for part in self._parts]
         steps += [f"merge {len(self._parts)} pages"] * (len(self._parts) > 1)
         return "; ".join(steps + ["test each row here"] * bool(self._tests)) or "read nothing"
 

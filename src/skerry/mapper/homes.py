@@ -20,6 +20,7 @@ from skerry.store.interface import Change, LocalReplica, Store, View, Writes
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 R = TypeVar("R", bound=Record)
+StoredChange = Change
 
 
 class Procedure(Method[Argument, Result]):
@@ -163,7 +164,11 @@ class Homes:
 
     def changes(self, kind: type[R], after_revision: int) -> list[RecordChange[R]] | None:
         """The feed of a model, up to `local.revision`. None: too far behind, so read it whole."""
-        return _typed(kind, self.replica.changes(kind.schema.primary.prefix, after_revision))
+        return _typed(kind, self.stored_changes(kind, after_revision))
+
+    def stored_changes(self, kind: type[Record], after_revision: int) -> list[StoredChange] | None:
+        """The same with its rows as they are stored, for a reader that decodes few of them."""
+        return self.replica.changes(kind.schema.primary.prefix, after_revision)
 
 
 def _typed(kind: type[R], changes: list[Change] | None) -> list[RecordChange[R]] | None:

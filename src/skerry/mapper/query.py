@@ -13,6 +13,7 @@ from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from skerry.mapper.conditions import Condition
 from skerry.mapper.keys import KeyPart, pack, range_end
+from skerry.mapper.plan import Plan
 from skerry.mapper.schema import Index, Record
 from skerry.runtime.errors import Invalid
 from skerry.store.interface import View
@@ -131,15 +132,10 @@ class Query(Generic[R]):
     def explain(self) -> str:
         index = self._plan()[0]
         equal = [Condition(f, "eq", self._equal[f]) for f in index.fields[: len(self._equal)]]
-        terms = map(str, [*equal, *self._bounds])
-        steps = [f"scan {index.name} [{', '.join(terms)}]{' backwards' * self._reverse}"]
-        if index is not self._schema.primary:
-            steps.append(f"get {self._schema.name} for each entry")
-        if self._tests:
-            steps.append("test each row")
-        if self._limit is not None:
-            steps.append(f"stop after {self._limit}")
-        return "; ".join(steps)
+        then = [f"get {self._schema.name} for each entry"] * (index is not self._schema.primary)
+        then += ["test each row"] * bool(self._tests)
+        then += [f"stop after {self._limit}"] * (self._limit is not None)
+        return str(Plan(index.name, [*equal, *self._bounds], self._reverse, then))
 
     def _plan(self) -> tuple[Index, bytes, bytes]:
         for index in (self._schema.primary, *self._schema.indexes):
