@@ -69,7 +69,7 @@ def situation(name: str) -> Callable[[Prepare], Prepare]:
 
 def tenant_with_servers(stage: Stage, *sites: str, **limits: int) -> Client:
     """It has two one-core servers at each of those sites, and enters at the stage's entry."""
-    tenant = stage.fleet.new_tenant("web", **limits)
+    tenant = stage.fleet.new_tenant(f"web-{stage.world.now}", **limits)
     for site in sites * 2:
         tenant.at(site).boot(1, site, networks="auto")
     stage.settle()
@@ -137,13 +137,17 @@ def _(stage: Stage) -> Trial:
 
 @situation("a launch that lacks rights, which the project's other site has")
 def _(stage: Stage) -> Trial:
-    tenant = tenant_with_servers(stage, stage.entry, stage.other, cores=12)
-    remove(tenant, [tenant.boot(8, stage.entry)])
-    remove(tenant, [tenant.boot(8, stage.other)])
-    stage.settle()
-    short, rich = sorted((stage.entry, stage.other), key=lambda site: idle_cores(tenant, site))
-    assert idle_cores(tenant, short) < 8 <= idle_cores(tenant, short) + idle_cores(tenant, rich)
-    return asking(stage, tenant.at(short), 202, launching(cores=8, site=short), home=rich)
+    """Some projects' spare rights are placed at a third site instead, so it may take a few."""
+    for _ in range(5):
+        tenant = tenant_with_servers(stage, stage.entry, stage.other, cores=12)
+        remove(tenant, [tenant.boot(8, stage.entry)])
+        remove(tenant, [tenant.boot(8, stage.other)])
+        stage.settle()
+        idle = sorted((idle_cores(tenant, site), site) for site in (stage.entry, stage.other))
+        (least, short), (most, rich) = idle
+        if least < 8 <= least + most:
+            return asking(stage, tenant.at(short), 202, launching(cores=8, site=short), home=rich)
+    raise AssertionError("No project kept its spare rights at its own two sites.")
 
 
 @situation("a project's first launch")
