@@ -22,6 +22,6 @@ def test_the_bench_runs_beside_a_cut_site_and_an_unbuilt_one(make_real_fleet):
         assert {machine.site for machine in register.machines(unenrolled=True)} == {UNBUILT}
         assert not register.groups(unpublished=True)
     assert figures.size(calls.KEYED) and figures.size(calls.UNKEYED)
-    assert figures.size(calls.WHOLE_POLL) + figures.size(calls.REFUSED_POLL)
+    assert figures.size(calls.WHOLE_POLL) and not figures.size(calls.REFUSED_POLL)
     # The command that made the lab still restarts it.
     launch.up(lab.folder.path, owner=os.getpid(), sites=3)
