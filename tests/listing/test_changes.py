@@ -194,6 +194,20 @@ def test_a_cut_site_answers_a_poll_of_its_own_zone_and_nobody_else_does(fleet, s
         assert poller.seen[gone] == "DELETED"
 
 
+def test_an_index_at_a_site_that_was_just_cut_names_no_site_in_a_poll(make_fleet):
+    fleet = make_fleet(sites=4)
+    tenant = fleet.tenant.at("site-001")
+    fleet.world.run_for(5)
+    fleet.cut("site-001")
+    polls = []
+    for _ in range(80):
+        polls.append(tenant.begin("GET", "/compute/v2.1/servers?changes-since=2000-01-01"))
+        fleet.world.run_for(0.1)
+    answers = [poll.result().expect(200, 503) for poll in polls]
+    assert {reply.status for reply in answers} == {200, 503}
+    assert {r.headers["skerry-unavailable-sites"] for r in answers if r.status == 200} == {"0"}
+
+
 def test_polls_from_long_ago_decode_no_more_than_their_page(fleet, monkeypatch):
     tenant = fleet.tenant.at("site-002")
     for _ in range(20):

@@ -50,8 +50,8 @@ class Lateness:
         return [n for n in self.served_sites if held.get(n, -math.inf) < oldest]
 
     def is_in_minority(self) -> bool:
-        """Whether most sites are past the bound, so that it is this node that is cut off."""
-        return 2 * len(self.lacking()) > len(self.served_sites)
+        """Whether most sites are about to be doubted, so that it is this node that is cut off."""
+        return 2 * len(self.lacking(DOUBTED_S - 2 * ROUND_S)) > len(self.served_sites)
 
     def hear_another_site(self, is_listing: bool) -> None:
         if is_listing:
