@@ -1,8 +1,24 @@
 # Journal
 
-Each file records one key decision: the problem, the options with their numbers, what failed, and why we chose as we did. It describes the
-product as it was then, and the entries that a later decision replaced are marked. [The manual](../README.md) describes the present,
-and the options that lost are in [experiments/](../experiments).
+Each entry opens with one key decision and its result. Then come the problem, the options with their numbers, and what
+failed. An entry describes the product as it was then, and says at its top if a later decision replaced it.
+[The manual](../README.md) describes the present. The options that lost are in [experiments/](../experiments), and
+`benchmarks/tiny` checks that each still runs.
+
+## Ten to read first
+
+| Entry | What it explains |
+|---|---|
+| [What site homing buys](premise.md) | Why there is no central database, measured against having one |
+| [Our own replicated store](own-store.md) | Why a launch is one function at one leader |
+| [One deadline for each request](deadlines.md) | Why a call that got 504 cannot undo a later one |
+| [Paying directly](quota-direct-payments.md) | How a site gets quota in one round trip |
+| [Eras](quota-eras.md) | Why the limit is still exact |
+| [A full index](listing-index.md) | How one request lists 300 sites |
+| [One way across the WAN](one-way-across.md) | How a call outruns a lost packet |
+| [A fleet that ran short of CPU stayed down](collapse.md) | Why every fallback is rationed |
+| [A native module](native-module.md) | Which parts are not Python, and what each gains |
+| [Checking the promises from outside](chaos.md) | What the claims rest on |
 
 ## The whole
 
@@ -19,6 +35,7 @@ and the options that lost are in [experiments/](../experiments).
 - [One deadline for each request](deadlines.md)
 - [Batches are bounded by bytes](batches-by-bytes.md)
 - [The store's own files, against SQLite and LMDB](store-files.md)
+- [A native module for the store's inner loops](native-module.md)
 - [A mapper that refuses, against ROME's that pretends](mapper.md)
 - [One query engine](one-query-engine.md)
 
@@ -26,6 +43,9 @@ and the options that lost are in [experiments/](../experiments).
 
 - [Paying directly: why the ledger left the launch's path](quota-direct-payments.md)
 - [Eras: keeping a limit exact while sites pay each other](quota-eras.md)
+- [Quota across restores and deletions](quota-across-restores.md)
+- [A lost payment heals between its two parties](lost-payments.md)
+- [A site that has never served](unbuilt-sites.md)
 - [Where spare rights rest, and whom a short site asks](quota-placement.md)
 - [Reserves, and quota as seen during a cut](reserves-and-use-in-a-cut.md)
 - [The shape of the escrow](quota-escrow.md). *Superseded by [direct payments](quota-direct-payments.md).*
@@ -36,9 +56,11 @@ and the options that lost are in [experiments/](../experiments).
 
 - [Choosing a host](placement.md)
 - [Launches that name no site](launches-without-a-site.md). *Its last section is superseded by [absence at a cut site](absence-at-a-cut-site.md).*
+- [Keys belong to a site](keys-belong-to-a-site.md)
 - [Letting an affinity group move, and never split](server-groups.md)
 - [How agents follow their site](agent-sessions.md)
 - [Real guests](real-guests.md)
+- [Moving images and disks](moving-disks.md)
 
 ## Listings
 
@@ -59,8 +81,10 @@ and the options that lost are in [experiments/](../experiments).
 ## Identity and the API
 
 - [How the directory reaches every site](directory.md)
+- [Forgetting the directory's deletions](forgetting-deletions.md)
 - [Tokens that a stolen site cannot turn into an admin's](tokens.md)
 - [Speaking OpenStack without pretending](compatibility.md)
+- [Nova's fields that a server's row lacks](fields-that-rows-lack.md)
 
 ## Speed
 
