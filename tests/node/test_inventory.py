@@ -143,7 +143,7 @@ def test_an_import_adds_only_what_is_new_and_all_of_it_or_none(read, tmp_path):
         )
 
 
-def test_the_most_central_site_of_a_new_region_gets_its_pool():
+def test_the_most_central_site_of_a_new_region_is_its_hub():
     sites = [Site(name, "north", (x, 0.0)) for name, x in (("west", 0), ("east", 20), ("mid", 9))]
     nodes = [
         Machine(f"{group}/node-{n}", role, site.name, f"{group}:{n}")
@@ -154,7 +154,10 @@ def test_the_most_central_site_of_a_new_region_gets_its_pool():
         ]
     ]
     groups, _ = plan_additions([], [], Inventory(sites, nodes))
-    assert [sites[0] for sites in Atlas(Topology(groups), str).regions.values()] == ["mid"]
+    topology = Topology(groups)
+    for site in sites:
+        topology.note_opening(site.name, has_opened=True)
+    assert [sites[0] for sites in Atlas(topology, str).regions.values()] == ["mid"]
 
 
 def regions_at(positions, first=0, naming=()):
