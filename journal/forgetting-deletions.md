@@ -1,7 +1,19 @@
 # Forgetting the directory's deletions
 
-A region drops a deletion from its logs after 15 to 30 minutes, and waits for nobody. A group that may have missed one is
-sent the sequences of the older entries that survive, and drops every other record of that age. SOAK
+**Decision.** A region drops a deletion from its logs after 15 to 30 minutes, and waits for nobody. A group that may have missed one is
+sent the sequences of the older entries that survive, and drops every other record of that age.
+
+**Result.** In a soak that makes and deletes a project every five seconds, the region's tables level off, and so do the sites', which hold the
+[idempotency keys](keys-belong-to-a-site.md). These are kB over all replicas, from `python -m simulation.leaks --minutes 96 --users 2 --passing-projects --small-caches`.
+
+| Minute | 12 | 24 | 36 | 48 | 60 | 72 | 84 | 96 |
+|---|---|---|---|---|---|---|---|---|
+| The region, 0.4.0 | 1,607 | 2,263 | 3,330 | 3,974 | 4,601 | 5,229 | 6,780 | 7,445 |
+| The region, now | 881 | 1,700 | 1,561 | 1,409 | 1,247 | 1,846 | 1,695 | 1,550 |
+| The sites, 0.4.0 | 1,680 | 2,093 | 2,152 | 2,234 | 1,939 | 2,093 | 2,206 | 2,543 |
+| The sites, now | 1,414 | 1,482 | 1,407 | 1,453 | 1,351 | 1,423 | 1,325 | 1,413 |
+
+The soak's whole memory still rose from 57 to 62 MB in its second half, as feeds and kept pages went on filling toward their own limits.
 
 ## The problem
 

@@ -1,7 +1,9 @@
 # Keys belong to a site
 
-An idempotency key belongs to a project and a site, and the launch transaction alone decides it. It lasts while one of
-its servers exists, and ten minutes more. On 24 simulated sites in four regions, a keyed launch at its own site fell from
+**Decision.** An idempotency key belongs to a project and a site, and the launch transaction alone decides it. It lasts while one of
+its servers exists, and ten minutes more.
+
+**Result.** On 24 simulated sites in four regions, a keyed launch at its own site fell from
 a median of 128 ms to 1.7, the same as one without a key. Eight procedures became one.
 
 ## The problem
@@ -34,7 +36,8 @@ make a second server, but the ten minutes after the deletion answer that.
 | Sweep the keys | Chosen. Nothing on the launch's path, and one decoding of each key every 210 s. |
 
 The leader remembers, by revision, when it first saw a key with no server. A repeat writes the key again, which changes the revision.
-So a key goes 10.5 to 14 minutes after its last server, and later if the leader changes.
+So a key goes 10.5 to 14 minutes after its last server, and later if the leader changes. A sweep takes 300 rows every 30 ms, as a site with 1,000 keyed
+launches a second holds about 750,000.
 
 ## Routes
 
