@@ -75,7 +75,8 @@ class Admission:
 
     def lets_pass(self, project_id: str) -> bool:
         """Whether a read that costs less than its turn would may go without one."""
-        self._seen[project_id] = None
+        if project_id not in self._seen:
+            self._charges.see(project_id)
         is_held = project_id in self._waiting or project_id in self._paced
         return not (is_held or self._strain.shed_share)
 
@@ -84,7 +85,8 @@ class Admission:
         strain, project_id = self._strain, ticket.project_id
         if strain.shed_share and not (is_spared or ticket.is_delete) and strain.should_shed():
             raise self._shed_one(ticket)
-        self._seen[project_id] = None
+        if project_id not in self._seen:
+            self._charges.see(project_id)
         queue = self._waiting.get(project_id)
         if queue is None:
             running = self._running_of.get(project_id, 0)

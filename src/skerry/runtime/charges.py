@@ -24,7 +24,7 @@ ROOM_SHARED, ROOM_ALONE = 0.7, 0.95
 # A project is never held below this share of the core, nor below this share of all projects' use.
 LEAST_SHARE, FAIR_SHARE = 0.1, 0.4
 # A project is alone once no other has been seen for this long.
-COMPANY_S = 2.0
+COMPANY_S, MAX_SEEN = 2.0, 256
 # A paced project may catch up by this much, since timers ring late.
 SLACK_S = 0.002
 # Its pacing ends once none of its requests has had to wait for this long.
@@ -71,6 +71,11 @@ class Charges:
         payer = running.project_id if running and now - running.since < TICKET_LIFE_S else None
         self._spent_s[payer] = self._spent_s.get(payer, 0.0) + cpu_s
         self._review(now)
+
+    def see(self, project_id: str) -> None:
+        if len(self.seen) >= MAX_SEEN:
+            self.seen.clear()
+        self.seen[project_id] = None
 
     def wait_s(self, project_id: str, now: float) -> float:
         """How long until a request of this project may begin. With 0, one is taken to begin."""

@@ -25,6 +25,8 @@ from skerry.store.waiting import TIMER_STEP_S, Alarm
 
 # Cutting a piece holds up the replica for about a millisecond.
 PIECE_BYTES = 256 << 10
+# Entries are only copied. A piece must hold those of a round trip, or a borrower never gets level.
+ENTRIES_FACTOR = 4
 READ_PACE_S = 0.002
 _PAST_EVERY_KEY = b"\xff"
 # A table with no rows, which is watched only to hear that the whole state was replaced.
@@ -101,7 +103,7 @@ class Lender:
         return Piece(after, False, [], effects, place.index == machine.applied)
 
     def _effects(self, place: Place) -> list[bytes]:
-        entries, _ = self.replica.raft.log.batch_after(place.index, PIECE_BYTES)
+        entries, _ = self.replica.raft.log.batch_after(place.index, ENTRIES_FACTOR * PIECE_BYTES)
         del entries[self.replica.machine.applied - place.index :]
         place.index += len(entries)
         return [entry.data for entry in entries]

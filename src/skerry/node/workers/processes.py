@@ -22,6 +22,8 @@ from skerry.node.care.https import HttpsKeys
 # A replica that leads is itself full by the time that this many are.
 MOST_WORKERS = 6
 VERSION = metadata.version("skerry")
+# A busy node writes to a worker once a turn, and this must take all the entries of that turn.
+LINE_BUFFER_BYTES = 2 << 20
 NO_NEWS = b"="
 _CGROUPS = Path("/sys/fs/cgroup")
 
@@ -103,6 +105,7 @@ class ProcessSpawner:
     async def start(self) -> WorkerProcess:
         line, their_line = socket.socketpair()
         with their_line, line:
+            line.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LINE_BUFFER_BYTES)
             clients, their_clients = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with their_clients:
                 theirs = their_line.fileno(), their_clients.fileno()
