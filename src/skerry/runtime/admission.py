@@ -77,8 +77,7 @@ class Admission:
         """Whether a read that costs less than its turn would may go without one."""
         if project_id not in self._seen:
             self._charges.see(project_id)
-        is_held = project_id in self._waiting or project_id in self._paced
-        return not (is_held or self._strain.shed_share)
+        return not (project_id in self._paced or self._strain.shed_share)
 
     def enter(self, ticket: Ticket, is_spared: bool = False) -> None:
         """A node that is short of CPU refuses a share of requests at once, but no spared one."""
