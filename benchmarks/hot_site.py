@@ -359,9 +359,10 @@ class Trial:
         print(f"{'':15} served/s: launch  status   page   p99 ms: launch status   page  cores")
         held = 0
         for rate in given.rates:
-            if not self.step("steady", rate, given.seconds)["is_held"]:
+            if self.step("steady", rate, given.seconds)["is_held"]:
+                held = rate
+            elif not given.go_on:
                 break
-            held = rate
         if given.kills:
             self.step("kill leader", held or given.rates[0], KILL_S, self.kill_leader)
             self.lab("start", self.killed)
@@ -389,10 +390,11 @@ class Trial:
             print("No node has a worker to kill.")
 
     def step(self, name, rate, seconds, fault=None):
-        start, readings = now() + WARMUP_S, []
+        start, readings, workers = now() + WARMUP_S, [], []
         plan = [(start, lambda: readings.append(self.cpu()))]
         plan += [(start + KILL_AFTER_S, fault)] * bool(fault)
         plan += [(start + seconds, lambda: readings.append(self.cpu()))]
+        plan += [(start + seconds, lambda: workers.extend(self.count_workers()))]
 
         def on_tick(_):
             while plan and plan[0][0] <= now():
@@ -403,8 +405,6 @@ class Trial:
             figures.merge(part)
             acks += [at for at in acked if start < at < start + seconds]
         (began, before), (ended, after) = readings
-        pids = [node["pid"] for node in self.site()["nodes"]]
-        workers = [len(psutil.Process(pid).children()) if pid else 0 for pid in pids]
         tails = {kind: figures.percentile_ms(kind, 99) for kind in (*KINDS, "age")}
         if any(kind.endswith("429") for kind in figures.counts):
             tails["429"] = figures.percentile_ms("429", 99)
@@ -429,6 +429,10 @@ class Trial:
         self.wrong += figures.wrong_examples
         show(result, seconds)
         return result
+
+    def count_workers(self):
+        pids = [node["pid"] for node in self.site()["nodes"]]
+        return [len(psutil.Process(pid).children()) if pid else 0 for pid in pids]
 
     def cpu(self):
         """A node's figure includes its workers', and `replica` is the node's own process."""
@@ -492,6 +496,7 @@ if __name__ == "__main__":
     parser.add_argument("--senders", type=int, default=6, help="processes that send the load")
     parser.add_argument("--agents", type=int, default=3, help="processes; 0 is one agent for all")
     parser.add_argument("--accept", choices=["gzip", "identity"], default="gzip")
+    parser.add_argument("--go-on", action="store_true", help="past a rate that it does not hold")
     parser.add_argument("--kills", action="store_true", help="of the leader, then of a worker")
     parser.add_argument("--overload", action="store_true")
     parser.add_argument("--seed", type=int, default=1, help="of the geography")
