@@ -98,7 +98,7 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, inst
             desk.run("restart", *groups)
             read_limits()
 
-    desk.under_load(upgrade)
+    desk.under_load(upgrade, shares_keys=False)
     print("launches:", launches_by_status(desk), "GET /limits:", read)
     assert is_upgraded()
     with ThreadPoolExecutor() as pool:
