@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from contextvars import Context
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -130,7 +131,7 @@ class Server:
             channel.serving += 1
             handler, payer = self._calls.get(envelope.method), envelope.payer
             if handler and handler.is_prompt and not (payer and payer[0] in self._paced):
-                self._serve_promptly(channel, envelope, deadline)
+                Context().run(self._serve_promptly, channel, envelope, deadline)
             else:
                 self._workers.run(self._serve(channel, envelope, deadline))
         else:
@@ -164,7 +165,10 @@ class Server:
             channel.serving -= 1
 
     def _serve_promptly(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
-        previous = errand.set(Errand(deadline)), ticket.set(self._ticket_for(envelope))
+        """In a context of its own, which costs less than putting the caller's back."""
+        errand.set(Errand(deadline))
+        if envelope.payer:
+            ticket.set(self._ticket_for(envelope))
         try:
             self._admit(channel, deadline)
             handler = self._handler(channel.peer, envelope.method)
@@ -172,8 +176,6 @@ class Server:
         except Exception as error:
             reply = asyncio.get_running_loop().create_future()
             reply.set_exception(self._for_caller(error, envelope.method))
-        errand.reset(previous[0])
-        ticket.reset(previous[1])
         reply.add_done_callback(partial(self._send_reply, channel, envelope))
 
     def _ticket_for(self, envelope: Envelope) -> Ticket | None:
