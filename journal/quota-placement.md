@@ -6,6 +6,8 @@ holders, and for more than it needs.
 **Result.** At 300 simulated sites, the mean p99 of the wait on eight kinds of load is 104 to 112 ms, against 450. On
 the stated load it is 59, against the earlier policy's 33.
 
+*[Removing the detours](quota-detours.md) replaced this entry's auction, its hints and its figures, and removed `star.py`.*
+
 ## The problem
 
 With [direct payments](quota-direct-payments.md), a miss costs one round trip to whoever holds the rights: 20 to 40 ms inside a region, and up to

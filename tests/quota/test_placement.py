@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.lab.bench.family import draw_geography
+from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.net.topology import Group, Topology
@@ -94,6 +95,22 @@ def test_a_hub_is_told_of_the_holders_before_any_site_in_its_region_has_launched
     picture.hear(report(hub, servers=0), 0.0)
     list(placement.deal(picture, SMALL * 2, 0.0))
     assert "site-70" in dict(fresh_hints(picture, picture.entry(hub), launches=10))
+
+
+def test_a_site_whose_new_leader_has_no_hints_is_told_them_again(site):
+    centre = Centre(site, "forgetful")
+
+    def hints_after(*reports, now):
+        sent = []
+        for each in reports:
+            centre.hear(each.site, each, now, None)
+        for step in range(150):
+            centre.wake(now + step / 100, NOTHING, lambda to, note, _: sent.append((to, note)))
+        return [n for to, n in sent if to == "site-70" and isinstance(n, Hints) and n.holders]
+
+    assert hints_after(report("site-0", SMALL * 2, 20), report("site-70", servers=20), now=0.0)
+    assert not hints_after(report("site-70", SMALL, 20), now=2.0)
+    assert hints_after(replace(report("site-70", SMALL, 20), has_hints=False), now=4.0)
 
 
 def test_a_short_site_asks_beyond_the_holder_that_should_just_have_enough(site):

@@ -82,11 +82,11 @@ class Centre:
                 was_known, spare = before.is_known, before.spare
                 entry = picture.hear(note, now)
                 was_called = self._called.pop(note.site, None) is not None
-                if was_called or not was_known or spare != entry.spare or note.draws:
-                    self._is_changed = True
-                    self._to_hint.pop(note.site, None)
-                    if entry.demand:
-                        self._to_hint[note.site] = None
+                if has_lost_hints := bool(entry.hints and not note.has_hints):
+                    entry.hints = []
+                is_news = not was_known or spare != entry.spare or note.draws
+                if is_news or was_called or has_lost_hints:
+                    self._is_changed, self._to_hint[note.site] = True, None
                 if not was_known:
                     entry.hints, self._deal_at = [], -math.inf
             case Standing() if sender == picture.ledger:

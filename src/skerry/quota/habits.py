@@ -17,7 +17,7 @@ from skerry.quota.policy import Policy
 from skerry.quota.step import Site
 
 MAX_DRAWS_A_REPORT, MAX_CHANGES_KEPT = 16, 96
-MOST_TIMES_ASKED, MOST_HOLDERS_ASKED = 4, 10
+MOST_TIMES_ASKED, MOST_HOLDERS_ASKED = 4, 16
 _ANY_USE = Size(UNLIMITED, UNLIMITED, UNLIMITED)
 # By then, a holder that was drained has been topped up.
 REFILL_S = 0.5

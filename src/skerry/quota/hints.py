@@ -5,7 +5,7 @@ from itertools import islice
 from skerry.models.size import Size
 from skerry.quota.picture import Entry, Hint, Picture
 
-MAX_HINTS, MOST_A_REGION = 12, 4
+MAX_HINTS, MOST_A_REGION = 20, 8
 # What a launch waits if its ask must go round by the centre, and what a hub adds to a wait.
 ASTRAY_MS, BY_HUB_MS = 180.0, 20.0
 

@@ -61,6 +61,8 @@ class Report(_Note):
     draws: list[Size]
     orders: list[int]
     """The booked payments, to it or from it, that are new in these figures."""
+    has_hints: bool = True
+    """A new leader has none, whatever its site was told."""
 
 
 class Hints(_Note):

@@ -12,15 +12,15 @@ class Policy:
     demand_half_life_s: float = 300.0
     draw_memory_s: float = 0.8
     # Draws larger than any so far count as this many of the sample.
-    unseen_draws: float = 3.0
+    unseen_draws: float = 2.5
     # Servers count as demand too. A site that was used but once suggests a next that is new.
-    resident: float = 1.5
+    resident: float = 1.7
     strays: float = 0.9
 
     # A site reports when its spare rights leave this band around what the centre believes.
     band: float = 0.68
-    alarm: float = 0.4
-    alarm_patience_s: float = 0.1
+    alarm: float = 0.55
+    alarm_patience_s: float = 0.05
     low_patience_s: float = 4.0
     high_patience_s: float = 0.5
 
@@ -30,24 +30,24 @@ class Policy:
     # It asks for this many times its draw besides. It counts on a part of that surplus, and asks
     # no more until its launches outgrow it.
     surplus: float = 1.0
-    hope: float = 0.6
+    hope: float = 0.35
     # A holder that is rich pays more than it is asked: this part of its spare, up to a multiple.
     generosity: float = 0.3
     # A site with no hints also asks the hubs of other regions that are this near.
-    hubs_within_ms: float = 70.0
+    hubs_within_ms: float = 65.0
     # Hints are sent when they should save this much waiting before the next deal.
-    hint_price_ms: float = 0.06
+    hint_price_ms: float = 0.08
 
     # A holder is topped up when it would otherwise miss this share of the project's launches.
-    tolerance: float = 0.02
+    tolerance: float = 0.014
     deal_every_s: float = 10.0
     deal_on_shift: float = 1.3
     # Besides for a launch in their own region, rights are bid for by regions within these round
     # trips, at these worths.
     near_ms: float = 65.0
-    near_worth: float = 0.8
+    near_worth: float = 1.2
     far_ms: float = 95.0
-    far_worth: float = 1.8
+    far_worth: float = 1.6
     # What a hub's bid is worth for the sites that the project has not used.
     stray_pull: float = 1.5
     incumbency: float = 0.3

@@ -211,6 +211,7 @@ class Turn:
             demand = habits.demand_at(self._step.tx.now_ms, self._site.policy)
         name, spare, draws = self._site.name, self._spare(), list(habits.draws)
         report = Report(name, rights.incarnation, spare, rights.used, demand, draws, habits.orders)
+        report.has_hints = habits.hints is not None
         if self._centre_name != self._ledger:
             habits.draws.clear()
         habits.is_believed_used = bool(report.used)

@@ -1,0 +1,84 @@
+# Taking the detours out of the wait for rights
+
+**Decision.** A short site asks with a margin, hubs know the holders, and spare rights are bid for by every region within reach. Advice is learned off the launch's path.
+
+**Result.** RESULT
+
+All figures are simulated waits for rights, in milliseconds, from the event model in `experiments/quota`. Real processes add their own time.
+
+## The problem
+
+For each launch that waited, I compared its wait with one round trip to the nearest rights that would have been enough. On the tuning sample the family's mean p99 was 123, and
+that best case had a p99 of 96. So finding the rights was worth up to 27, and the rest lay in where they rested. Of the 2.4% of launches that waited over 90, half had rights nearer
+than that, and 62% of those were at a site with no hints. Its hub had often been told nothing, since hints were rationed and the sites in use came first.
+
+The tuning sample is every eighth tenant of seeds 1 to 4, without the five largest, for 150 s. Small tenants wait most, so its figures are about 8% above a whole load's.
+
+| step, each on top of the last | mean p99 | % over 90 | of those, detours | notes a launch |
+|---|---|---|---|---|
+| 0.4.0 | 123 | 2.42 | 1.22 | 3.7 |
+| 0.4.0 with no ration on hints and twelve holders asked, for comparison | 114 | 2.04 | 0.84 | 5.1 |
+| A margin, hubs that pass on, and hints by what they save | 115 | 2.07 | 0.88 | 4.2 |
+| Regions bid for their neighbours | 113 | 1.87 | 0.79 | 4.4 |
+| More weight on unused sites, smaller lots, near hubs asked too, and cheaper hints | 101 | 1.50 | 0.46 | 5.0 |
+| The rules that showed no gain removed, a smaller surplus, and a short site's asks shared | 103 | 1.56 | 0.49 | 4.5 |
+
+## Each rule's own gain
+
+One run of the sample moves the p99 by about 2 by chance, so rules were taken out together. Each tenant ran twice, once with a random half of some fifteen rules and once with the other half, and
+a rule's gain is the mean difference. It is in points of launches beyond a threshold near each kind's p99, and 0.1 is worth about 4 ms. The standard error is 0.05, or 0.1 where marked *.
+
+| rule | gain | its cost in notes a launch | verdict |
+|---|---|---|---|
+| Sites that were used but once give weight to unused ones | 1.68* | 1.43 | kept |
+| Unused sites have some weight from the start | 1.29* | 0.41 | kept |
+| A short site asks for its draw besides its need | 0.26 | 0.43 | kept |
+| A site that has lost much of its spare reports at once | 0.17 | 0.08 | kept |
+| At least two holders are asked | 0.14 | 0.18 | kept |
+| Regions within about 90 ms bid for each other | 0.12* | 0.02 | kept; from weak to strong, an earlier run gave 0.09 |
+| Regions within about 60 ms do | 0.03 | 0.06 | kept; an earlier run gave 0.13 |
+| A site with no hints asks the near hubs too | 0.10* | 0.31 | kept; two earlier runs gave 0.12 and 0.11 |
+| A rich holder pays more than it is asked | 0.10* | 0.13 | kept |
+| A hub asks for half as much again | 0.09* | -0.03 | kept |
+| A margin beyond two holders | none | -0.27 | kept for its notes |
+| A site counts on part of its surplus | none | -0.12 | kept for its notes |
+| A holder keeps its place against a slightly better bid | none | -0.28 | kept for its notes |
+| A holder is topped up only when that would save enough | -0.11* | -0.81 | kept for its notes |
+| Draws may be larger than any seen | -0.08 | -0.28 | kept: a cut site fits four more launches 2.4 points more often |
+| Servers count as demand | -0.38* | -0.46 | kept, for 2.4 points likewise. It also outlasts a change of leader, which demand no longer does |
+| A region's own sites count double | none | -0.17 | kept, for 1.1 points likewise |
+| The hub bids for its region's unused sites | none | 0.30 | kept: 0.39 on the stated load, where a hub's detour passes the target |
+| A site reports a gain within half a second | none* | -0.10 | kept: 0.41 on the stated load |
+| A large change in the spare brings a new deal | none* | 0.15 | kept: 0.26 on the stated load, with an error of 0.19 |
+| The centre moves to the middle | none | 0.15 | kept: without it the p99 of a 403 rose from 748 to 914, and from 464 to 556 |
+| An ample project has a share everywhere | none | -0.05 | kept, as it is for a cut |
+| A burst counts for less in demand | none | 0.04 | **removed** |
+| A site gives up some of its weight to unused ones | none | -0.05 | **removed** |
+| A fixed share of draws is unseen | none* | -0.07 | **removed** |
+| The hub bids for its region's used sites | none | 0.09 | **removed** |
+| Hints are earned by launches, or ride on orders | | | **replaced** by one price |
+
+## What failed
+
+| option | result |
+|---|---|
+| Five fixed depots, favoured by the auction and asked by every site with no hints | 100.4 against 100.6 for asking the near hubs. |
+| A site asks ahead when a burst is about to empty it | 0.05 and 0.02 in two runs, with an error of 0.03, and it put work back on the launch's path. |
+| Any short holder passes the ask on, as a hub does | 0.11 at first, and nothing once two holders were always asked. |
+| Regions bid within 120 and 150 ms as well | Nothing, and 0.10 worse. |
+| The centre asks whether a site is still short before a census | 3 to 4% fewer notes, and slightly longer waits. |
+| A site with no hints asks for a surplus; every holder is asked for the whole surplus | Nothing, for more notes. |
+| Lots as large as the usual draw, in place of the least | 0.14 to 0.20 worse. |
+| A hub in each of a thin fleet's 50 regions | A mean p99 of 120 on five kinds, against 115 with neighbours merged into 20, and nearly twice the centre's CPU. |
+
+I expected bidding by distance to be the large gain, as I had once before, and it was worth 3. The large gain was to take seriously that the next launch may be at a new site. Much of the earlier tuning had
+been done while such a site could not find rights anyway, which hid it.
+
+## Off the launch's path
+
+A launch used to update the draw and the demand, store the demand, and work out whether the centre was owed a report. It now appends to a short list and compares the site's use with one bound. A server's life cost the leader
+11,209 bytecodes before and 9,845 after (`python -m benchmarks.roofline --only life --plain`).
+
+## The result
+
+TABLE
