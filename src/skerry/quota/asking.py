@@ -26,14 +26,20 @@ class Steps(NamedTuple):
     silence: Stage
     word_from_centre: Stage
     verdict: Stage = Stage.CENSUS
+    tries_others: bool = False
+    """Besides the centre, which may be the slow one, it asks the holders that were not silent."""
 
 
 # Half a second is longer than an ask takes by way of a holder, the centre and another holder.
 STEPS = {
     Stage.NEARBY: Steps(0.5, silence=Stage.DOUBT, word_from_centre=Stage.NEARBY),
     Stage.CENSUS: Steps(0.5, silence=Stage.DOUBT, word_from_centre=Stage.CENSUS),
-    Stage.DOUBT: Steps(1.0, silence=Stage.DESERTED, word_from_centre=Stage.CENSUS),
-    Stage.DESERTED: Steps(2.0, silence=Stage.DESERTED, word_from_centre=Stage.CENSUS),
+    Stage.DOUBT: Steps(
+        1.0, silence=Stage.DESERTED, word_from_centre=Stage.CENSUS, tries_others=True
+    ),
+    Stage.DESERTED: Steps(
+        2.0, silence=Stage.DESERTED, word_from_centre=Stage.CENSUS, tries_others=True
+    ),
 }
 
 

@@ -30,6 +30,8 @@ MOVE_EVERY_S = GREET_AGAIN_S = 5.0
 IN_TOUCH_S = 1.0
 # A project's first launches may come at many sites at once, and need what a new centre would move.
 SETTLE_S = 0.4
+# A site that comes into use with this much of the demand gets its share at once.
+NOTABLE = 0.02
 # With this many times a need to spare, nobody has to be careful with it.
 AMPLE = 8
 # A step does about a millisecond of dealing, or sends this many greetings or hints, and pauses.
@@ -79,7 +81,7 @@ class Centre:
         match note:
             case Report() if self._atlas.is_site(note.site):
                 before = picture.entry(note.site)
-                was_known, spare = before.is_known, before.spare
+                was_known, spare, was_used = before.is_known, before.spare, before.used
                 entry = picture.hear(note, now)
                 was_called = self._called.pop(note.site, None) is not None
                 if has_lost_hints := bool(entry.hints and not note.has_hints):
@@ -89,6 +91,8 @@ class Centre:
                     self._is_changed, self._to_hint[note.site] = True, None
                 if not was_known:
                     entry.hints, self._deal_at = [], -math.inf
+                elif entry.used and not was_used and entry.demand > NOTABLE * picture.weight:
+                    self._deal_at = -math.inf
             case Standing() if sender == picture.ledger:
                 picture.hear_ledger(note, now)
                 self._census.hear(sender, note)

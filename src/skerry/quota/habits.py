@@ -5,7 +5,7 @@ All of it is advice. Nothing here knows a flavor or the size of a burst beforeha
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from skerry.mapper import replace
@@ -18,7 +18,7 @@ from skerry.quota.step import Site
 
 MAX_DRAWS_A_REPORT, MAX_CHANGES_KEPT = 16, 96
 MOST_TIMES_ASKED, MOST_HOLDERS_ASKED = 4, 16
-_ANY_USE = Size(UNLIMITED, UNLIMITED, UNLIMITED)
+_ENDLESS = Size(UNLIMITED, UNLIMITED, UNLIMITED)
 # By then, a holder that was drained has been topped up.
 REFILL_S = 0.5
 
@@ -51,7 +51,7 @@ class Habits:
     orders: list[int] = field(default_factory=list)
     has_missed: bool = False
     report_at: float = math.inf
-    least_used: Size = _ANY_USE
+    least_used: Size = _ENDLESS
     most_used: Size = NOTHING
     """While its use stays between these, no report falls due any sooner."""
 
@@ -101,6 +101,10 @@ class Habits:
             return policy.high_patience_s
         # A site with no server must not be left with most of the spare.
         return policy.low_patience_s if self.is_believed_used and not used else math.inf
+
+    def pass_over(self, silent: Iterable[str], now: float) -> None:
+        """The next ask goes to others."""
+        self.asked, self.asked_at = dict.fromkeys(silent, _ENDLESS), now
 
     def choose_holders(self, ask: Ask, site: Site, now: float) -> Iterator[tuple[str, Ask, Size]]:
         """The nearest that should have spare rights, the ask for each, and its likely surplus."""

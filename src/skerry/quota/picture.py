@@ -68,6 +68,8 @@ class Picture:
         self.draws: list[Size] = []
         self.ladder: list[tuple[float, float]] = []
         """Some draws, as multiples of the least, and the share of launches that each stands for."""
+        self.weight = 0.0
+        """Of all the sites, in launches, at the last deal."""
         self.launches = 0
         """That it has heard of since the last deal."""
         self.holders: dict[str, list[Entry]] = defaultdict(list)

@@ -59,7 +59,8 @@ def deal(picture: Picture, spare: Size, now: float) -> Iterator[int]:
         shares[only.name] = min(share, 1 - everywhere * len(shares))
     strays = {r: policy.strays * rarities * len(regions[r]) / len(fleet) for r in regions}
     known = {region: sum(sites[region].values()) for region in regions}
-    total, pools = sum(known.values()) + sum(strays.values()), _pools(picture, known, strays)
+    picture.weight = total = sum(known.values()) + sum(strays.values())
+    pools = _pools(picture, known, strays)
     parts = yield from auction(1 - sum(shares.values()), MOST_LOTS, pools, had, cover, policy)
     for region, part in parts.items():
         hub, near = picture.hub_of(region), sites[region]

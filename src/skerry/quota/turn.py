@@ -8,7 +8,7 @@ from itertools import islice
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING, Era, Keeps, Rights
 from skerry.models.size import Size
-from skerry.quota.asking import Asking, Stage
+from skerry.quota.asking import STEPS, Asking, Stage
 from skerry.quota.centre import Centre
 from skerry.quota.habits import Habits, generous
 from skerry.quota.notes import (
@@ -312,6 +312,7 @@ class Turn:
         if len(line.sort_out(idle)[0]) < len(line.waiters):
             return True
         if is_due:
+            memory.habits.pass_over(line.asking.hoped, now)
             line.asking.note_silence()
             self._replace_silent_centre(line.asking)
         need = line.size.beyond(idle + line.asking.coming)
@@ -340,6 +341,9 @@ class Turn:
         # On a fleet that is short of CPU, asking again soon would make it shorter.
         asking.note_ask(need, self._step.now + 4 * self._site.lag_s())
         if asking.stage is not Stage.NEARBY or self._centre_name == name:
+            if ask.is_stuck and STEPS[asking.stage].tries_others and not self._site.lag_s():
+                with only_advice(self._site.runtime):
+                    self._ask_nearby(replace(ask, is_stuck=False, is_hedged=True), asking)
             asking.note_far_ask(self._step.now)
             return self._pass_to_centre(ask)
         with only_advice(self._site.runtime):
