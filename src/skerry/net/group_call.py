@@ -14,9 +14,10 @@ from collections.abc import Callable, Collection
 from typing import Any, Generic, TypeVar
 
 from skerry.net.channel import DOUBT_S, PATIENCE_S, Call
-from skerry.net.retries import KEPT_FOR_FAULTS, Retries
+from skerry.net.retries import KEPT_FOR_FAULTS, PERMITS_A_CALL
 from skerry.net.routes import PASS_ON
 from skerry.runtime import Runtime
+from skerry.runtime.budget import Budget
 from skerry.runtime.errors import (
     Elsewhere,
     OutcomeUnknown,
@@ -37,7 +38,7 @@ class GroupCall(Generic[Reply]):
     def __init__(
         self,
         runtime: Runtime,
-        retries: Retries,
+        retries: Budget,
         members: list[str],
         attempt: Callable[[str, float, Collection[str]], Call[Reply]],
         hedge_after_s: float | None,
@@ -55,7 +56,7 @@ class GroupCall(Generic[Reply]):
         self._failure: SkerryError | None = None
         self._may_land = self._is_worth_another_round = self._has_answer = False
         self._is_hedge_next = self._has_permit = False
-        retries.earn()
+        retries.give(PERMITS_A_CALL)
 
     async def run(self, group: str, timeout_s: float, has_effects: bool) -> tuple[str, Reply]:
         """Try the members in order, following hints. Returns who answered, and the answer."""

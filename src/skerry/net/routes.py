@@ -14,9 +14,9 @@ import msgspec
 from skerry.net.channel import Method
 from skerry.net.dialer import Dialer, Health
 from skerry.net.mesh import Mesh
-from skerry.net.retries import Retries
 from skerry.net.topology import Group, Identity, Topology, group_of
 from skerry.runtime import Runtime
+from skerry.runtime.budget import Budget
 
 # A member that is wanted this often gets a link of its own, which saves its carrier's work.
 BUSY_CALLS = 8
@@ -51,7 +51,7 @@ def unread(name: str) -> Method[msgspec.Raw, msgspec.Raw]:
 
 class Routes:
     def __init__(
-        self, runtime: Runtime, me: Identity, topology: Topology, dialer: Dialer, retries: Retries
+        self, runtime: Runtime, me: Identity, topology: Topology, dialer: Dialer, retries: Budget
     ) -> None:
         self._clock, self._strain = runtime.clock, runtime.strain
         self._me, self._topology, self._dialer, self._retries = me, topology, dialer, retries

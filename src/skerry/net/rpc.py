@@ -23,7 +23,7 @@ from skerry.net.failure_log import FailureLog
 from skerry.net.group_call import GroupCall
 from skerry.net.link import Network
 from skerry.net.posts import POST, Letter, Posts
-from skerry.net.retries import Retries
+from skerry.net.retries import retry_budget
 from skerry.net.routes import DELIVER, PASS_ON, RELAY, Delivered, Relayed, Routes, unread
 from skerry.net.server import Allow, Server
 from skerry.net.topology import Identity, Topology, group_of
@@ -65,7 +65,7 @@ class Rpc(Server):
         self._dialer = Dialer(runtime, network, topology, self._dispatch)
         self._last_answered: dict[tuple[str, str], str] = {}
         self._last_call_id = 0
-        self._retries, self._failure_log = Retries(runtime.clock), FailureLog(runtime.clock)
+        self._retries, self._failure_log = retry_budget(runtime.clock), FailureLog(runtime.clock)
         self._routes = Routes(runtime, self.identity, topology, self._dialer, self._retries)
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())

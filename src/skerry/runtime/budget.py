@@ -6,14 +6,18 @@ from skerry.runtime.process import Clock
 
 
 class Budget:
-    def __init__(self, clock: Clock, per_s: float, burst: int) -> None:
+    def __init__(self, clock: Clock, per_s: float, burst: float) -> None:
         self._clock, self._each_s, self._burst_s = clock, 1 / per_s, burst / per_s
         self._spent_until = -math.inf
 
-    def take(self) -> bool:
+    def give(self, permits: float) -> None:
+        self._spent_until -= permits * self._each_s
+
+    def take(self, leaving: float = 0.0) -> bool:
+        """One permit, if that many others would be left."""
         now = self._clock.monotonic()
         spent_until = max(self._spent_until, now) + self._each_s
-        if spent_until > now + self._burst_s:
+        if spent_until + leaving * self._each_s > now + self._burst_s:
             return False
         self._spent_until = spent_until
         return True
