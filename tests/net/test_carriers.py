@@ -4,9 +4,9 @@ import pytest
 
 from skerry.net import dialer, failure_log, retries, routes
 from skerry.net.mesh import Mesh
+from skerry.net.rpc import HEDGE_AFTER_S
 from skerry.net.topology import Identity
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
-from skerry.store.routing import HEDGE_AFTER_S
 from tests.net.sweep import sweep
 from tests.net.test_routes import WHO, start_nodes
 from tests.store.test_replication import starve
@@ -131,7 +131,8 @@ def test_a_failed_call_logs_the_way_and_the_ending_of_each_attempt(nodes, caplog
     assert (line.group, line.method, line.attempt_count) == ("b", "who", 2)
     first, second = line.attempts
     assert (first["target"], first["next_hop"], first["began_ms"]) == ("b/1", "a/2", 0)
-    assert (second["target"], second["next_hop"], second["began_ms"]) == ("b/1", "r/1", 1000)
+    assert (second["target"], second["next_hop"]) == ("b/1", "r/1")
+    assert second["began_ms"] == pytest.approx(1000 * HEDGE_AFTER_S + 75, abs=5)
     assert first["ending"] == "OutcomeUnknown: b/1 did not answer in time."
     assert second["ending"].startswith("Unavailable: b/1 is unreachable")
 

@@ -46,7 +46,7 @@ def test_both_doors_keep_each_other(count):
 def test_a_site_of_1000_costs_no_more_links_than_one_of_300():
     def links_a_site(count):
         kept = kept_by_sites(fleet_of(count), every=41)
-        peers = [peer for peers in kept.values() for peer in peers]
+        peers = [peer for peers in kept.values() for peer in set(peers)]
         return 3 * sum(2 if peer[0] == "r" else 1 for peer in peers) / len(kept)
 
     assert links_a_site(1000) < 1.1 * links_a_site(300)

@@ -5,13 +5,12 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from skerry.net import dialer, retries
-from skerry.net.channel import IDLE_CLOSE_S, Channel, encode
+from skerry.net.channel import IDLE_CLOSE_S, PATIENCE_S, Channel, encode
 from skerry.net.mesh import Mesh
 from skerry.net.routes import BUSY_CALLS, DELIVER, PASS_ON, Delivered, Relayed
-from skerry.net.rpc import Method, Rpc, any_node
+from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Forbidden, Unavailable
-from skerry.store.routing import HEDGE_AFTER_S
 from tests.store.test_replication import starve
 
 WHO = Method("who", None, str)
@@ -196,7 +195,7 @@ def test_a_hedge_does_not_follow_the_first_attempt_into_a_frozen_region(world, n
     caller = nodes["a/1"]
     nodes["r/1"].pause()
     caller.begin(caller.program.call("b/1", WHO, None, 8))
-    world.run_for(HEDGE_AFTER_S - 0.01)
+    world.run_for(PATIENCE_S - 0.01)
     assert caller.run(caller.program.call("c/1", WHO, None, 1)) == "a/1"
 
 
@@ -228,3 +227,15 @@ def test_a_call_tries_another_hub_when_the_one_that_it_dials_is_frozen(world, mo
     began = world.now
     assert ask(nodes, "b/1") == "a/1"
     assert world.now - began < 2.5
+
+
+def test_a_site_that_is_not_joined_is_first_called_over_two_links_to_its_relay(world, monkeypatch):
+    monkeypatch.setattr(Mesh, "_joined_regions", set())
+    nodes = start_nodes(world, [CALLER, HUB, Identity("site", "b", "b/1")])
+    for node in nodes.values():
+        topology = node.program.topology
+        node.call(topology.put, replace(topology.group("a"), region="elsewhere", version=1))
+    for wait_s in (15, 3 * IDLE_CLOSE_S):
+        world.run_for(wait_s)
+        links = nodes["a/1"].program._dialer.open["r/1"]
+        assert [(link.is_own, link.is_kept) for link in links] == [(True, True)] * 2

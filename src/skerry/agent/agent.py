@@ -30,7 +30,7 @@ from skerry.compute.protocol import (
     Welcome,
 )
 from skerry.models.hosts import Guest
-from skerry.net.rpc import Method, Rpc
+from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Conflict, SkerryError
 
@@ -40,8 +40,6 @@ Reply = TypeVar("Reply")
 log = logging.getLogger(__name__)
 
 CALL_TIMEOUT_S = 3.0
-# A stalled leader must not keep the agent from the one that replaced it.
-HEDGE_AFTER_S = 0.3
 ANSWER_MARGIN_S = 1.5
 REPORT_GAP_S = 0.008
 FIRST_BACKOFF_S = 0.05

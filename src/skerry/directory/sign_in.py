@@ -226,7 +226,7 @@ class SignIn:
         ]:
             try:
                 return await homes.rpc.call_group(
-                    region.name, _COUNTERSIGN, request, REGION_TIMEOUT_S, hedge_after_s=1.0
+                    region.name, _COUNTERSIGN, request, REGION_TIMEOUT_S, rpc.HEDGE_AFTER_S
                 )
             except (Unavailable, OutcomeUnknown):
                 continue

@@ -12,10 +12,10 @@ from zstandard import frame_content_size
 from skerry.listing.merge import Copy
 from skerry.listing.protocol import LOOK_UP, Answer, Codec, PageRequest
 from skerry.listing.query import BOUND_MS, Rendered
-from skerry.listing.rounds import RESEND_S, SILENT_S
+from skerry.listing.rounds import SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
 from skerry.models.servers import Server
-from skerry.net.rpc import Method, Rpc
+from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
 from skerry.net.topology import Group
 from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unauthenticated, Unavailable
 
@@ -30,11 +30,11 @@ class Patience(NamedTuple):
     """For the site's own region; the others together are given twice as long."""
 
     timeout_s: float
-    # How long a sound index may take.
+    # How long a sound index may take, beyond its round trip.
     hedge_after_s: float | None
 
 
-FOR_A_PAGE = Patience(SILENT_S, RESEND_S)
+FOR_A_PAGE = Patience(SILENT_S, HEDGE_AFTER_S)
 FOR_A_SEARCH = Patience(3.0, 1.0)
 
 

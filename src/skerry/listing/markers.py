@@ -13,12 +13,11 @@ from skerry.listing.mirror import Mirror
 from skerry.listing.query import Listed, ListQuery
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
-from skerry.net.rpc import Method, any_node
+from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 SITE_TIMEOUT_S = 3.0
-HEDGE_AFTER_S = 1.0
 
 # It takes a token and an id, and also finds a server that was lately deleted.
 FIND = Method[tuple[str, str], Server | None](

@@ -26,11 +26,11 @@ from skerry.listing.search import NO_SITE, Sought
 from skerry.listing.views import position_of_row
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
+from skerry.net.rpc import HEDGE_AFTER_S
 from skerry.net.topology import Group
 from skerry.runtime.errors import Invalid, Unavailable
 
 SITE_TIMEOUT_S = 3.0
-HEDGE_AFTER_S = 1.0
 # A page is fetched again if waiting this long for its own site has put others past the bound.
 AGED_AFTER_S = 1.0
 # For rows of this site that turn out to have been deleted since the index heard from it.

@@ -17,6 +17,7 @@ import msgspec
 
 from skerry.net.link import MAX_FRAME_BYTES, Link
 from skerry.net.link_clock import LinkClock, Seconds, Term
+from skerry.net.packing import Packer, unpack
 from skerry.net.topology import Identity
 from skerry.runtime import Clock
 from skerry.runtime.charges import ticket
@@ -34,7 +35,7 @@ Reply = TypeVar("Reply")
 
 Payer = tuple[Annotated[str, msgspec.Meta(max_length=255)], bool]
 
-CALL, REPLY, ERROR, MESSAGE, PROBE, ALIVE, CLOCK = range(7)
+CALL, REPLY, ERROR, MESSAGE, PROBE, ALIVE, CLOCK, PACK = range(8)
 MAX_BACKLOG_BYTES = 32 << 20
 # Larger frames are sent once. TCP mends a loss sooner when more packets follow it.
 MAX_TWIN_BYTES = 8192
@@ -91,6 +92,8 @@ _decode_envelope = msgspec.msgpack.Decoder(Envelope).decode
 _decode_error = msgspec.msgpack.Decoder(PackedError).decode
 _decode_seconds = msgspec.msgpack.Decoder(Seconds).decode
 PING, PONG = encode((PROBE, 0, "", None)), encode((ALIVE, 0, "", None))
+# The first probe between two sites, which also says that its sender reads packs. 0.4.0 does not.
+GREETING = encode((PROBE, 0, "", True))
 MALFORMED = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
@@ -107,6 +110,9 @@ class Call(Generic[Reply]):
         self.timeout_s = timeout_s
         # For a call with effects: none of them may begin later, however late it arrives.
         self.deadline = math.inf
+        self.sent_at = -math.inf
+        # Whether it may wait a moment to share a packet.
+        self.may_wait = True
         self.is_sent = self.is_urgent = False
         self.origin: Identity | None = None
         self.ticket = ticket.get()
@@ -179,9 +185,22 @@ class Channel:
         self._heard_at = self._quiet_since = clock.monotonic()
         self._link_clock = LinkClock(link.began_at, self._heard_at)
         self._doubt_at = self._probe_at = self._dead_at = math.inf
+        # What the last probe took, or any quicker answer since. At first, what the handshake took.
+        self.round_trip_s = self._heard_at - link.began_at
+        self._probed_at: float | None = None
+        self._packer: Packer | None = None
 
-    def start(self) -> None:
+    def start(self, is_far: bool = False) -> None:
         self.link.start(self._receive, self.close)
+        if is_far:
+            self._probed_at = self._heard_at
+            self.link.send(GREETING)
+
+    def send(self, frame: bytes, may_wait: bool = True) -> None:
+        if self._packer:
+            self._packer.send(frame, self.round_trip_s, may_wait)
+        else:
+            self.link.send(frame)
 
     def call(self, call: Call[Any], twin: int = 0) -> None:
         now = self._clock.monotonic()
@@ -192,13 +211,13 @@ class Channel:
             return call.fail(TooLarge(f"A request of {len(frame)} bytes is too large to send."))
         if self.link.backlog_bytes > MAX_BACKLOG_BYTES:
             return call.fail(Overloaded(f"The link to {call.target} is full. Try again later."))
-        call.channels, call.is_sent = (*call.channels, self), True
+        call.channels, call.is_sent, call.sent_at = (*call.channels, self), True, now
         self.calls[call.id], self.check_at = call, now
         if call.timeout_s <= LONG_WAIT_S and self._doubt_at == math.inf:
             self._doubt_at, self._probe_at = now + DOUBT_S, min(self._probe_at, now + PATIENCE_S)
         elif self._probe_at == math.inf:
             self._probe_at = now + LONG_WAIT_S / 2
-        self.link.send(frame)
+        self.send(frame, call.may_wait)
 
     def message(self, name: str, body: Any) -> None:
         if self.link.backlog_bytes <= MAX_BACKLOG_BYTES:
@@ -214,7 +233,7 @@ class Channel:
             frame = encode((ERROR, call_id, "", PackedError.of(error)))
         if self.link.backlog_bytes > 2 * MAX_BACKLOG_BYTES:
             self.close()
-        self.link.send(frame)
+        self.send(frame)
         return frame
 
     def check(self, now: float, excused_s: float) -> None:
@@ -259,11 +278,16 @@ class Channel:
 
     @property
     def has_just_spoken(self) -> bool:
-        return self._clock.monotonic() - self._heard_at < DOUBT_S / 2
+        return self.has_spoken_within(DOUBT_S / 2)
+
+    def has_spoken_within(self, seconds: float) -> bool:
+        return self._clock.monotonic() - self._heard_at < seconds
 
     def close(self) -> None:
         if not self.closed:
             self.closed = True
+            if self._packer:
+                self._packer.flush()
             self.link.close()
             self._end_calls("lost its connection before it answered")
 
@@ -273,6 +297,7 @@ class Channel:
                 now + PROBE_TIMEOUT_S,
                 min(self._doubt_at, now + DOUBT_S),
             )
+            self._probed_at = now
             self.link.send(PING)
 
     def _end_calls(self, reason: str) -> None:
@@ -290,7 +315,16 @@ class Channel:
         del self.calls[call.id]
         call.give_up_if_unheld("answered only one copy of the request")
 
-    def _receive(self, frame: bytes) -> None:
+    def _receive_pack(self, body: msgspec.Raw) -> None:
+        try:
+            frames = unpack(body)
+        except MALFORMED:
+            return self.close()
+        for frame in frames:
+            if not self.closed:
+                self._receive(frame, is_packed=True)
+
+    def _receive(self, frame: bytes, is_packed: bool = False) -> None:
         self._heard_at = now = self._clock.monotonic()
         self._doubt_at = self._probe_at = self._dead_at = math.inf
         if self.is_set_aside:
@@ -311,8 +345,16 @@ class Channel:
             with suppress(*MALFORMED):
                 link_clock.hear(_decode_seconds(envelope.body), now)
         elif kind == PROBE:
+            if frame == GREETING and not self._packer:
+                self._packer = Packer(self.link, self._clock, PACK)
             self.link.send(PONG)
+        elif kind == ALIVE and self._probed_at is not None:
+            self.round_trip_s, self._probed_at = now - self._probed_at, None
+        elif kind == PACK and not is_packed:
+            self._receive_pack(envelope.body)
         elif kind in (REPLY, ERROR) and (call := self.calls.get(envelope.call_id)):
+            if now - call.sent_at < self.round_trip_s:
+                self.round_trip_s = now - call.sent_at
             try:
                 if kind == REPLY:
                     call.succeed(call.method.decode_reply(envelope.body))

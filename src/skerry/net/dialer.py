@@ -30,7 +30,7 @@ from skerry.net.channel import (
     encode,
 )
 from skerry.net.link import Link, Network
-from skerry.net.topology import Group, Topology
+from skerry.net.topology import Group, Identity, Topology
 from skerry.runtime import Runtime
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Overloaded, cause_of
@@ -157,13 +157,18 @@ class Dialer:
         channel = Channel(link, self._runtime.clock, self._on_request, self._note_change)
         channel.is_own, self._channels[channel] = is_own, None
         self._runtime.counts["connections_opened"] += 1
-        channel.start()
+        channel.start(self._is_far(link.peer))
         if link.peer.role in ("site", "region"):
             self._use(channel)
 
     def close(self) -> None:
         for channel in list(self._channels):
             channel.close()
+
+    def _is_far(self, peer: Identity) -> bool:
+        """Between a site's node and a node elsewhere. Regions' links to each other are busy."""
+        me = self._network.identity
+        return peer.site != me.site and {peer.role, me.role} in ({"site"}, {"site", "region"})
 
     def _send_twice(self, call: Call[Any], channels: list[Channel]) -> bool:
         is_near = channels[0].peer.site == self._network.identity.site
@@ -332,7 +337,8 @@ class Dialer:
     def _keep_own_link(self, name: str) -> bool:
         """Inside a site, where hardly a packet is lost, either end's will do."""
         for channel in self.open.get(name, ()):
-            if channel.is_own or channel.peer.site == self._network.identity.site:
+            is_near = channel.peer.site == self._network.identity.site
+            if (channel.is_own or is_near) and not channel.is_kept:
                 channel.is_kept = True
                 return True
         return False

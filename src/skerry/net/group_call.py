@@ -3,9 +3,10 @@
 The request may reach several members, so it must be safe to repeat. Once any attempt has gone
 unanswered it may still land, so giving up is then OutcomeUnknown, and never Unavailable.
 
-There is one hedge. An attempt that is late is joined by one at the next member, by a way that
-avoids any carrier that has fallen silent. It is free once the attempt is `PATIENCE_S` old. Anything
-sooner, or a second way to the same member, takes a permit, and a late process gets none.
+There is one hedge. An attempt that is later than its way's round trip explains is joined by one at
+the next member, by a way that avoids any carrier that has fallen silent. It is free once the
+attempt is `PATIENCE_S` old. Anything sooner, or a second way to the same member, takes a permit,
+and a late process gets none.
 """
 
 import asyncio
@@ -41,12 +42,13 @@ class GroupCall(Generic[Reply]):
         retries: Budget,
         members: list[str],
         attempt: Callable[[str, float, Collection[str]], Call[Reply]],
+        round_trip_s: Callable[[str], float],
         hedge_after_s: float | None,
     ) -> None:
         """`attempt` is given a member, the time left, and the carriers to shun."""
         self._runtime, self._retries, self._attempt = runtime, retries, attempt
         self._members, self._untried = members, list(members)
-        self._hedge_after_s = hedge_after_s
+        self._round_trip_s, self._hedge_after_s = round_trip_s, hedge_after_s
         self._now = runtime.clock.monotonic
         self._began_at = self._next_at = self._now()
         self.attempts: dict[Call[Reply], float] = {}
@@ -89,20 +91,19 @@ class GroupCall(Generic[Reply]):
 
     def _go_on(self, now: float, left_s: float) -> float:
         """Start the next attempt if that is allowed. Returns when to think again."""
-        running, wait_s = self._running, PATIENCE_S
-        if self._hedge_after_s is not None:
-            wait_s = self._hedge_after_s + HEDGE_STRETCH * self._runtime.strain.late_s
-        elif any(call.is_sent for call in running):
+        running, longest_s = self._running, math.inf
+        if self._hedge_after_s is None and any(call.is_sent for call in running):
             return math.inf
         if running and self._is_hedge_next:
-            is_stuck = self._shun_silent_carriers(now)
             free_at = self.attempts[running[-1]] + PATIENCE_S
-            is_first = len(self.attempts) == 1
-            if now < free_at and not self._permit(KEPT_FOR_FAULTS if is_first else 0):
+            if now < free_at:
+                self._permit(KEPT_FOR_FAULTS if len(self.attempts) == 1 else 0)
+            is_stuck = self._shun_silent_carriers(now)
+            if now < free_at and not self._has_permit:
                 return free_at
             # A call can meet a frozen door, relay and member in turn, so from now on it hurries.
             if is_stuck:
-                wait_s = min(wait_s, PATIENCE_S / 2)
+                longest_s = PATIENCE_S / 2
         # An attempt whose answer cannot come in time would only turn a refusal into a doubt.
         if left_s < self._needed_s < math.inf:
             self._untried = []
@@ -110,7 +111,14 @@ class GroupCall(Generic[Reply]):
             running.append(self._attempt(self._untried.pop(0), left_s, self._shunned))
             self.attempts[running[-1]] = now
         self._is_hedge_next = True
-        return now + wait_s
+        return now + min(self._wait_s(), longest_s)
+
+    def _wait_s(self) -> float:
+        if (wait_s := self._hedge_after_s) is None:
+            return PATIENCE_S
+        if self._running and wait_s < PATIENCE_S:
+            wait_s = min(wait_s + self._round_trip_s(self._running[-1].target), PATIENCE_S)
+        return wait_s + HEDGE_STRETCH * self._runtime.strain.late_s
 
     def _permit(self, leaving: float = 0.0) -> bool:
         if not (self._has_permit or self._runtime.strain.was_late_lately):
@@ -119,11 +127,13 @@ class GroupCall(Generic[Reply]):
 
     def _shun_silent_carriers(self, now: float) -> bool:
         for call in self._running:
+            waited_s = now - self.attempts[call]
+            silence_s = min(waited_s, DOUBT_S) / 2
             if (
                 call.is_carried
                 and call.next_hop not in self._shunned
-                and now - self.attempts[call] >= DOUBT_S / 2
-                and not any(channel.has_just_spoken for channel in call.channels)
+                and (self._has_permit or waited_s >= DOUBT_S / 2)
+                and not any(channel.has_spoken_within(silence_s) for channel in call.channels)
                 and not self._runtime.strain.was_late_lately
             ):
                 self._shun(call, may_try_again=self._permit())

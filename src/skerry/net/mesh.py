@@ -48,7 +48,7 @@ class Mesh:
 
     @cached_property
     def peers(self) -> list[str]:
-        """Those that this node dials, the most useful first."""
+        """A name for each link that this node dials, the most useful first."""
         if self._topology.member(self._name) is None:
             return []
         topology, home = self._topology, self._home
@@ -59,6 +59,7 @@ class Mesh:
         sites.sort(key=lambda site: topology.distance_ms(home.name, site.name))
         doors = [(site.region == home.region, *self.doors_to(site)) for site in sites]
         regions = [region.name for region in topology.regions() if region.name != home.region]
+        unjoined = [region for region in regions if region not in self._joined_regions]
         return [
             *(name for name in topology.names_in(home.name) if name != self._name),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and is_near),
@@ -66,6 +67,8 @@ class Mesh:
             *(name for name in self._nearest_index if group_of(name) != home.region),
             *(name for region in regions for name in self.relays_in(region)[:1]),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and not is_near),
+            # A relay dials nobody outside its region, so its link has no twin but this.
+            *(name for region in unjoined for name in self.relays_in(region)[:1]),
         ]
 
     @cached_property

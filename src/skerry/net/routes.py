@@ -4,6 +4,7 @@ That carrier is this site's door to the member's site, which costs a hop inside 
 member of the target's region. A call waits for a handshake only if neither is answering.
 """
 
+import math
 from collections import Counter
 from collections.abc import Container
 from functools import lru_cache
@@ -21,6 +22,8 @@ from skerry.runtime.budget import Budget
 # A member that is wanted this often gets a link of its own, which saves its carrier's work.
 BUSY_CALLS = 8
 BUSY_WITHIN_S = 5.0
+# How much further than its region's relay a site may be.
+WITHIN_REGION_S = 0.04
 
 
 class Relayed(msgspec.Struct, array_like=True, gc=False):
@@ -90,6 +93,19 @@ class Routes:
             dialer.dial(relay)
         # With no link to a relay, this call is no quicker through one.
         return member if dialer.is_dialling(member) or self._retries.take() else relay
+
+    def round_trip_s(self, member: str) -> float:
+        """As a link has measured it: the member's own, or one to its region. Else infinite."""
+        links = self._dialer.open
+        if member in links:
+            return links[member][0].round_trip_s
+        if member == self._me.name:
+            return 0.0
+        site = self.far_site_of(member)
+        for relay in self._mesh.relays_in(site.region) if site else ():
+            if relay in links:
+                return links[relay][0].round_trip_s + WITHIN_REGION_S
+        return math.inf
 
     def note_detour(self, member: str) -> None:
         if (now := self._clock.monotonic()) > self._counting_until:

@@ -36,10 +36,15 @@ from skerry.runtime.errors import (
     Unavailable,
 )
 
-__all__ = ["Allow", "Method", "Rpc", "any_node", "operators", "regions"]
+__all__ = ["HEDGE_AFTER_S", "Allow", "Method", "Rpc", "any_node", "operators", "regions"]
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
+
+# Beyond the round trip. A sound member commits in less, and TCP replaces a packet of a near call.
+HEDGE_AFTER_S = 0.25
+# An urgent post is sent twice, and its receipt waits for no commit.
+HEDGE_URGENT_POST_AFTER_S = 0.1
 
 
 def any_node(peer: Identity) -> bool:
@@ -162,7 +167,8 @@ class Rpc(Server):
         """Send a request that is safe to repeat to a group, or to just those `members` of it.
 
         Those are tried in the given order, except that any that can be reached sooner go first.
-        With `hedge_after_s`, a member that is that slow is joined by the next. With
+        With `hedge_after_s`, a member that takes that much longer than its round trip is joined by
+        the next. That is `HEDGE_AFTER_S`, unless the request itself is long work. With
         `has_effects`, one member's refusal does not speak for another's unanswered attempt;
         the call takes the errand's deadline with it; and OutcomeUnknown comes only after that.
         """
@@ -176,7 +182,9 @@ class Rpc(Server):
 
         last = self._last_answered.get((group, method.name), "") if members is None else ""
         order = self._order(group, last, members)
-        call = GroupCall(self.runtime, self._retries, order, attempt, hedge_after_s)
+        call = GroupCall(
+            self.runtime, self._retries, order, attempt, self._routes.round_trip_s, hedge_after_s
+        )
         try:
             self._last_answered[group, method.name], reply = await call.run(
                 group, timeout_s, has_effects
@@ -193,7 +201,10 @@ class Rpc(Server):
             return self._start(member, POST, letter, left_s, math.inf, shunned, is_urgent)
 
         order = self._order(group, first)
-        call = GroupCall(self.runtime, self._retries, order, attempt, PATIENCE_S / 2)
+        after_s = HEDGE_URGENT_POST_AFTER_S if is_urgent else HEDGE_AFTER_S
+        call = GroupCall(
+            self.runtime, self._retries, order, attempt, self._routes.round_trip_s, after_s
+        )
         await call.run(group, 1.8 * PATIENCE_S, has_effects=False)
 
     def _order(self, group: str, preferred: str, members: list[str] | None = None) -> list[str]:
@@ -227,6 +238,9 @@ class Rpc(Server):
         self._last_call_id += 1
         call = Call(self._last_call_id, member, method, request, timeout_s)
         call.deadline, call.is_urgent, call.origin = deadline, is_urgent, origin
+        # Every launch of a burst may be waiting for one post, and for the post that answers it.
+        carried = request.method if isinstance(request, Delivered) else method.name
+        call.may_wait = carried != POST.name
         if member == self.name:
             self._workers.run(self._serve_self(call))
             return call

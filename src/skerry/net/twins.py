@@ -8,9 +8,11 @@ only when it has come on both links. So forgetting a call here costs work, never
 
 from typing import Any
 
-from skerry.net.channel import MAX_TWIN_BYTES, PONG, Channel, Envelope
+from skerry.net.channel import PONG, Channel, Envelope
 
 MAX_UNPAIRED = 1024
+# Three packets. Pages of a listing are larger, and sending them twice would double a site's bytes.
+MAX_TWIN_ANSWER_BYTES = 4300
 
 
 class Twins:
@@ -27,7 +29,7 @@ class Twins:
             return False
         if isinstance(answer := unpaired[key], bytes):
             del unpaired[key]
-            channel.link.send(answer)
+            channel.send(answer)
         else:
             unpaired[key] = channel
         return True
@@ -36,10 +38,10 @@ class Twins:
         frame = channel.answer(envelope.call_id, kind, body)
         if not envelope.twin or (key := (channel.peer.name, envelope.twin)) not in self._unpaired:
             return
-        if len(frame) > MAX_TWIN_BYTES:
+        if len(frame) > MAX_TWIN_ANSWER_BYTES:
             frame = PONG  # The other link is owed a sign of life.
         if isinstance(second := self._unpaired[key], Channel):
             del self._unpaired[key]
-            second.link.send(frame)
+            second.send(frame)
         else:
             self._unpaired[key] = frame

@@ -15,7 +15,7 @@ import msgspec
 
 from skerry.net.channel import Call
 from skerry.net.link_clock import HOP_MARGIN
-from skerry.net.rpc import Method, Rpc
+from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
 from skerry.runtime.errands import deadline_within, errand, outlast, time_left
@@ -37,8 +37,6 @@ from skerry.store.transactions import Transactions
 REQUEST_ID_BYTES = 16
 MAX_TIMEOUT_S = 120.0
 MAX_STAMPS = 3
-# A member that is this slow may be paused, so another is asked as well.
-HEDGE_AFTER_S = 1.0
 LEADER_RETRY_S = 0.05
 
 Timeout = Annotated[float, msgspec.Meta(le=MAX_TIMEOUT_S)]
