@@ -129,7 +129,7 @@ class Calls:
         elif outcome != OVER_QUOTA:
             beyond_ms = took_ms - self._fleet.round_trip_ms(entry, site)
             self._time(FAR_LAUNCH, due, beyond_ms)
-            beyond_ms -= _wait_for_rights_ms(answer)
+            beyond_ms -= wait_for_rights_ms(answer)
             self._time(FAR_LAUNCH_LESS_WAIT, due, beyond_ms)
             company = ALONE if burst == LONE else IN_BURST
             self._time(f"{FAR_LAUNCH_LESS_WAIT}, {company.strip()}", due, beyond_ms)
@@ -319,6 +319,6 @@ class Calls:
             self.figures.wrong(fault)
 
 
-def _wait_for_rights_ms(launched: Answer) -> float:
+def wait_for_rights_ms(launched: Answer) -> float:
     timing = launched.headers.get(b"server-timing", b"")
     return float(timing.partition(b"rights;dur=")[2].partition(b",")[0] or 0)
