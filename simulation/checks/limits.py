@@ -24,6 +24,7 @@ class Setting:
     sent_at: float
     answered_at: float = math.inf
     void_at: float = math.inf
+    is_acknowledged: bool = False
 
 
 class Limits:
@@ -48,6 +49,7 @@ class Limits:
 
     def acknowledged(self, project_id: str, setting: Setting) -> None:
         now = setting.answered_at = self._world.now
+        setting.is_acknowledged = True
         for earlier in () if self._is_restoring else self._settings[project_id]:
             if earlier.answered_at < setting.sent_at:
                 earlier.void_at = min(earlier.void_at, now)
@@ -69,6 +71,13 @@ class Limits:
         self._is_restoring = False
         while self._restored:
             self.timed_out(self._restored.pop())
+
+    def outlive_the_first(self, project_id: str) -> None:
+        """Another region knows a later limit. If any was acknowledged, the first cannot return."""
+        settings = self._settings[project_id]
+        if any(s.is_acknowledged for s in settings) and settings[0].sent_at == -math.inf:
+            for setting in (s for s in settings if s.limits is settings[0].limits):
+                setting.void_at = min(setting.void_at, self._world.now)
 
     def possible(self, project_id: str, since: float) -> list[dict[str, int]]:
         """Those that may have been in force at some moment from then until now."""

@@ -5,15 +5,15 @@ from simulation.checks.limits import UNITS
 from simulation.checks.records import Records
 from simulation.fleet import Client, Reply
 from simulation.fleet.fleet import PASSWORD, RAM_MB_PER_CORE
-from simulation.scenarios.admins import Admins
+from simulation.scenarios.admins import MOST_INSTANCES, Admins
 from simulation.scenarios.load import Load
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
 
 PROJECTS = "/identity/v3/projects"
 USER = "owner"
-# The load keeps to the latest few, so that they reach their limits.
-MOST_BUSY = 3
+# The load keeps to the first and the latest few, so that they reach their limits.
+MOST_NEW = 2
 
 
 class Projects:
@@ -31,18 +31,17 @@ class Projects:
             self._empty_a_site: (0.3, 1),
             self.admins.set_limits: (0.3, 1.5),
             self.admins.reserve: (0, 0.3, 1),
+            self.burst: (0, 0.5),
             self._create: (0.05, 0.3),
         }
 
-    def may_go_back(self) -> None:
-        """Around a region's backup or its restore, which may undo what is done here."""
+    def come_and_go(self) -> None:
+        """Just after a region's backup. Only a lone region is sure to undo a deletion."""
         self.admins.doubtful_projects.update(self.clients)
-        if self._load.is_running:
-            self._chance.choice((self._create, self._delete, *[self._limit_the_newest] * 2))()
-
-    def _limit_the_newest(self) -> None:
-        """Until then, a restore may have left it any limit, even the default."""
-        self.admins.send_limits(self._busy[-1])
+        self._create()
+        is_alone = len(self._load.fleet.regions) == 1
+        if (is_alone or len(self._busy) > 1) and self._chance.random() < 0.7:
+            self._delete(self._busy[0 if is_alone else -1])
 
     def _create(self) -> None:
         """A project whose making fails at any step is left as it is."""
@@ -68,15 +67,15 @@ class Projects:
             if reply.status == 201:
                 client = admin.logged_in(reply)
                 self.clients[client.project_id] = client
-                self._busy[:] = [*self._busy, client.project_id][-MOST_BUSY:]
+                self._busy[1:] = [*self._busy[1:], client.project_id][-MOST_NEW:]
                 load.tally["projects made"] += 1
 
         pending = admin.begin("POST", PROJECTS, {"project": {"name": name}})
         load.follow(f"create {name}", admin, pending, (201,), grant)
 
-    def _delete(self) -> None:
+    def _delete(self, project_id: str) -> None:
         """Its tenant goes on launching, in case the project comes back."""
-        admin, project_id = self._load.somewhere(self._admin), self._chance.choice(self._busy)
+        admin = self._load.somewhere(self._admin)
         self._empty_a_site()
         self._empty_a_site()
 
@@ -87,18 +86,29 @@ class Projects:
         self._load.follow(f"delete {project_id}", admin, pending, (204, 404), count)
 
     def _launch(self) -> None:
-        load, chance = self._load, self._chance
-        site, launch = chance.choice(load.fleet.sites), load.unique("launch-")
-        client: Client = load.somewhere(self.clients[chance.choice(self._busy)], site)
-        cores = chance.choice((1, 1, 2))
+        chance = self._chance
+        self._launch_at(chance.choice(self._load.fleet.sites), chance.choice(self._busy))
+
+    def burst(self) -> None:
+        """More than any limit, so that rights which should not exist are spent at once."""
+        site = self._chance.choice(self._load.fleet.sites)
+        for project_id in self._busy if self._load.is_running else ():
+            self._launch_at(site, project_id, MOST_INSTANCES + 1)
+
+    def _launch_at(self, site: str, project_id: str, most: int = 1) -> None:
+        load, launch = self._load, self._load.unique("launch-")
+        client: Client = load.somewhere(self.clients[project_id], site)
+        cores = self._chance.choice((1, 1, 2))
 
         def judge(began: float, reply: Reply) -> None:
-            self._effects.launch_answered(launch, reply, 1, 1)
+            self._effects.launch_answered(launch, reply, 1, most)
             if reply.status == 403:
                 wanted = Size(1, cores, cores * RAM_MB_PER_CORE)
                 self._reads.over_quota(client.project_id, wanted, began, reply)
 
-        pending = client.begin_launch(cores, site, metadata={"launch": launch})
+        pending = client.begin_launch(
+            cores, site, min_count=1, max_count=most, metadata={"launch": launch}
+        )
         what = f"{launch}: c{cores} of {client.project_id} at {site}"
         load.follow(what, client, pending, (202, 401, 403, 409), judge)
 

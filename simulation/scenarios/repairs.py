@@ -56,6 +56,8 @@ class Repairs:
         self._signers = {claims.parse(client.token).claims.signer for client in clients}
         self._serial, self._pin_groups = 0, pin_groups
         self.under_way: str | None = None
+        # Called as a region begins the time that a restore or an accepted loss will take back.
+        self.on_doomed_time: Callable[[], None] = lambda: None
 
     def strike(self, storm: Storm) -> None:
         if self.under_way is None:
@@ -117,6 +119,8 @@ class Repairs:
         behind, (emptied, *absent) = nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]
         for node in behind:
             _take_out_of_service(node)
+        if group in self._fleet.regions:
+            self.on_doomed_time()
         yield self._chance.uniform(0, 4)
         for node in (emptied, *absent):
             _take_out_of_service(node)
@@ -134,6 +138,8 @@ class Repairs:
         backup = yield from self._insist(
             lambda _: download_backup(crew.rpc.runtime, crew.rpc, group)
         )
+        if group in self._fleet.regions:
+            self.on_doomed_time()
         # A region must not forget where these went, and pin them elsewhere afterwards.
         yield from self._scatter_groups(group)
         yield self._chance.uniform(0, 5)
