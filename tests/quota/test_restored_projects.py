@@ -9,7 +9,7 @@ from skerry.directory import log, project_region
 from skerry.models.directory import Project
 from skerry.models.quota import Rights
 from skerry.store.operations import VOUCH, Vouch
-from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove, settle_at
+from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove, settle_at, usage
 from tests.quota.test_repair import back_up, restore
 
 REGION = "region-01"
@@ -176,3 +176,33 @@ def test_a_launch_that_outruns_its_projects_record_fetches_it(fleet, monkeypatch
     tenant = fleet.new_tenant("eager")
     assert not holds_row(fleet, FAR, Project, tenant.project_id)
     tenant.launch(1, FAR).expect(202)
+
+
+def test_a_limit_that_was_lowered_since_the_backup_binds_while_the_recount_waits(fleet):
+    tenant = tenant_homed_in(fleet, REGION, "lowered", cores=8)
+    servers = fill(tenant, NEAR)
+    go_back = by_restore(fleet, REGION)
+    fleet.admin.set_limits(tenant.project_id, cores=4).expect(200)
+    fleet.world.run_for(SETTLE_S)
+    fleet.cut(FAR)
+    go_back()
+    assert usage(tenant).limits.is_pending
+    remove(tenant, servers[:2])
+    tenant.at(NEAR).launch(1, NEAR).expect(403)
+    fleet.heal()
+    remove(tenant, servers[2:6])
+    assert len(fill(tenant, NEAR)) == 2
+
+
+def test_a_pending_limit_that_a_restore_loses_gets_no_200(lone_region):
+    fleet = lone_region
+    tenant = fleet.new_tenant("lost", cores=8)
+    settle_at(tenant, TWO)
+    backup = back_up(fleet, REGION)
+    fleet.cut(TWO)
+    lowering = fleet.admin.begin_set_limits(tenant.project_id, cores=3)
+    fleet.world.run_for(0.5)
+    assert not lowering.done
+    fleet.world.after(0.1, fleet.heal)
+    restore(fleet, REGION, backup)
+    assert "was restored" in lowering.result().expect(504).body.decode()

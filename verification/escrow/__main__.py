@@ -33,6 +33,9 @@ SEARCHES = {
     "ledger restored and lowered": Bounds(restores=(LEDGER,), limits=(0,), delays=0),
     "site and ledger restored": Bounds(restores=("a", LEDGER), delays=0),
     "a project is newer than the backup": Bounds(restores=(LEDGER,), is_young=True, mints=2),
+    "a lowered limit is taken back": Bounds(
+        restores=(LEDGER,), limits=(0,), takes_back=True, delays=0
+    ),
     "a deletion is undone": Bounds(restores=(LEDGER,), is_revived=True),
     "undone, and a site is restored": Bounds(
         restores=(LEDGER, "a"), is_revived=True, launches=0, delays=0

@@ -39,6 +39,8 @@ class Bounds(NamedTuple):
     # The project is deleted and the ledger's restore undoes that, or is newer than its backup.
     is_revived: bool = False
     is_young: bool = False
+    # Another region gives the restored ledger its latest limit back, so that still binds.
+    takes_back: bool = False
 
     def model(self):
         return Model(self)
@@ -78,7 +80,7 @@ class Model:
             rest = self._spend(left, "restores")
             for after in self._restored(nodes, left, backup):
                 limit = promised
-                if left.restores[0] == LEDGER:
+                if left.restores[0] == LEDGER and not left.takes_back:
                     # It has forgotten the limit and any drain, and says so until it has recounted.
                     out = self._view(nodes[-1]).out.cores
                     limit = max(promised, out, self._bounds.limit, *self._bounds.limits)
@@ -185,6 +187,9 @@ class Model:
         for are_the_same in (True, False):
             node = self._step(backup, "restore", self._next_life(left), guests, are_the_same)[0]
             node = backup if place == self._ledger else node
+            if left.takes_back and place == self._ledger:
+                record = replace(self._states[node].project, limit=self._view(nodes[-1]).limit)
+                node = self._step(node, "learn", record)[0]
             # A restore leaves a group with the operator's map.
             node = self._step(node, "retire", self._states[nodes[-1]].retired)[0]
             yield (*nodes[:place], node, *nodes[place + 1 :])

@@ -363,6 +363,8 @@ class Walk:
             store.project, store.is_restoring, self._kept = directory, True, {}
             # Another region may have a later record, also of a project that the backup lacks.
             record = self.random.choice((directory, former.project))
+            if former.is_restoring or not record or record is not former.project:
+                self._promised = self._highest = self._highest.at_least(self._most_out)
             self.later(
                 MOST_RESTORING_S * self.random.random(), partial(self._reopen, store, record)
             )
@@ -375,8 +377,6 @@ class Walk:
             if size in node.hidden:
                 node.hidden.remove(size)
         node.knows_its_use = False
-        if node.name == LEDGER:
-            self._promised = self._highest = self._highest.at_least(self._most_out)
         node.elect()
         self.observe(node)
 

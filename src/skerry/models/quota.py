@@ -68,6 +68,12 @@ class Rights(Record, kw_only=True, frozen=True):
     spared: Size = NOTHING
     spared_in: int = 0
     """What it need not burn in that era: any amount of the units that are within their limits."""
+    kept_before: Keeps = Keeps.ALL
+    """As the project's region was restored. It binds until the ledger has counted again."""
+
+    @property
+    def keeps(self) -> Keeps:
+        return min(self.era.keeps, self.kept_before)
 
     @property
     def idle(self) -> Size:
@@ -87,7 +93,7 @@ class Rights(Record, kw_only=True, frozen=True):
     def idle_reserve(self) -> Size:
         """What the reserve needs beyond the site's use."""
         needed = self.reserve.beyond(self.used)
-        return needed if self.era.keeps else needed.at_most(self.spared_now)
+        return needed if self.keeps else needed.at_most(self.spared_now)
 
     @property
     def spared_now(self) -> Size:

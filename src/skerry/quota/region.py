@@ -134,7 +134,7 @@ class RegionQuota:
 
         ledger = self._change(tx, change.project_id, edit)
         self._publish([change.project_id], tx)
-        return Limits.of(ledger)
+        return Limits.of(tx, ledger)
 
     def _set_reserve(self, tx: Transaction, change: ReserveChange) -> None:
         require(self._tokens, tx, change.token, "admin")

@@ -95,6 +95,9 @@ class Purse:
         if centre.stamp > rights.centre.stamp:
             rights = self.rights = replace(rights, centre=centre)
         if era.number > rights.era.number:
+            if rights.keeps is not Keeps.ALL and self._is_outdated():
+                # The restored ledger has forgotten that the project is over its limit.
+                rights = replace(rights, kept_before=rights.keeps)
             self.rights = replace(rights, era=era, traded_before=rights.traded, declared=None)
             self._drain()
 
@@ -151,6 +154,8 @@ class Purse:
                 note(ReserveHolder(project_id=rights.project_id))
             rights = replace(rights, heard=notice.stamp, reserve=notice.reserve)
             self._drop_pairs(before_era=notice.counted_era)
+        if rights.kept_before is not Keeps.ALL and notice.counted_era == era.number:
+            rights = replace(rights, kept_before=Keeps.ALL)
         if notice.spared:
             rights = replace(rights, spared=notice.spared, spared_in=era.number)
         if amount:
@@ -210,7 +215,7 @@ class Purse:
 
     def _drain(self) -> None:
         """In this very transaction, or the next launch could spend past a lowered limit."""
-        if (rights := self.rights).era.keeps is not Keeps.ALL:
+        if (rights := self.rights).keeps is not Keeps.ALL:
             self.burn(rights.idle.beyond(rights.spared_now))
 
     def _pair(self, peer: str, incarnation: int) -> Pair | None:

@@ -82,12 +82,12 @@ class SiteQuota:
         Its rights may have gone to another site since the backup.
         """
         rights = read_rights(reader, project_id)
-        if reader.restored_at and (rights.inherited or rights.era.keeps is Keeps.RESERVE):
+        if reader.restored_at and (rights.inherited or rights.keeps is Keeps.RESERVE):
             raise Unavailable(
                 f"{self._homes.group} was restored, and the quota of project {project_id} has yet "
                 "to be counted again. Nothing was done. Try again when every site can be reached."
             )
-        if reader.restored_at and rights.era.keeps is not Keeps.ALL:
+        if reader.restored_at and rights.keeps is not Keeps.ALL:
             raise Conflict(
                 f"Project {project_id} is over its quota, and this server may have come back with "
                 "a backup. Nothing was done. Delete a server, or ask an admin to raise the limit."
@@ -120,11 +120,17 @@ class SiteQuota:
         change = LimitChange(caller.token, project_id, instances, cores, ram_mb)
         change.applied_to(DEFAULT_LIMIT)
         region = self._atlas.ledger_of(project_id)
-        limits = await self._homes.write(region, SET_LIMITS, change)
+        limits = recorded = await self._homes.write(region, SET_LIMITS, change)
         if limits.is_pending:
             read = partial(self.limits, caller, project_id)
             clock = self._homes.runtime.clock
             limits = await watch(clock, read, lambda found: not found.is_pending) or limits
+        if limits.restored_at != recorded.restored_at and limits.requested != recorded.requested:
+            raise OutcomeUnknown(
+                f"{region} was restored while the new limits of project {project_id} were pending, "
+                "and has other ones now. Set them again.",
+                sites=[region],
+            )
         if limits.is_pending:
             sites = limits.blocked_by or (region,)
             raise OutcomeUnknown(

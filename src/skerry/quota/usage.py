@@ -37,14 +37,19 @@ class Limits(msgspec.Struct, frozen=True):
     """What no site can spend past."""
     blocked_by: tuple[str, ...] = ()
     """The sites that keep a lowered limit pending."""
+    restored_at: int = 0
+    """Of the ledger's region."""
 
     @property
     def is_pending(self) -> bool:
         return self.requested != self.enforced
 
     @classmethod
-    def of(cls, ledger: Ledger, blocked_by: tuple[str, ...] = ()) -> "Limits":
-        return cls(shown(ledger.limit), shown(ledger.enforced), blocked_by)
+    def of(cls, reader: Reader, ledger: Ledger) -> "Limits":
+        blocked_by = uncounted_sites(reader, ledger) if ledger.enforced != ledger.limit else ()
+        return cls(
+            shown(ledger.limit), shown(ledger.enforced), tuple(blocked_by), reader.restored_at
+        )
 
 
 class Holding(msgspec.Struct, frozen=True):
@@ -88,8 +93,7 @@ READ_SITE: Procedure[Inquiry, SiteView] = Procedure("quota.read_site", Inquiry, 
 def ledger_view(reader: Reader, project_id: str) -> LedgerView:
     require_converted(reader)
     ledger = read_ledger(reader, project_id)
-    is_pending = ledger.enforced != ledger.limit
-    limits = Limits.of(ledger, tuple(uncounted_sites(reader, ledger)) if is_pending else ())
+    limits = Limits.of(reader, ledger)
     units = zip(astuple(ledger.limit.beyond(ledger.out)), astuple(ledger.limit), strict=True)
     unassigned = Size(*(-1 if limit >= UNLIMITED else left for left, limit in units))
     sites = [account.site for account in reader.query(Account).where(project_id=project_id)]
