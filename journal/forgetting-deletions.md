@@ -34,6 +34,8 @@ it kept an entry for every project, user, grant and revoked token that had ever 
 - **Survivors come only with a last batch.** A record that changed after the floor is missing from them too, and before the
   copy has that change it would look deleted.
 - **An absent record's version is the floor, and not 0.** A claim on a name is fenced by its owner's version, which must never fall.
+- **A last batch moves the copy to the log's end,** even if no entry is left there. We missed this, and a restored region asked for the rest
+  for ever. The simulator found it, and `test_a_copy_reaches_the_end_of_a_log_whose_last_entry_was_trimmed` holds it.
 - **Purges stay.** There is one for each restore, and other regions keep the entries that it cancels.
 - **A reader from 0.4.0 is refused** once it is behind the floor, as it would ignore the survivors and keep a deleted user.
 

@@ -75,6 +75,18 @@ def test_a_group_that_missed_trimmed_deletions_drops_those_records_and_no_other(
     assert local(wide, "region-02").query(Grant).where(user_id=user["id"]).all() == []
 
 
+def test_a_copy_reaches_the_end_of_a_log_whose_last_entry_was_trimmed(wide):
+    wide.cut("site-004")
+    project_id = create_project(wide.admin, name_homed_in(wide, "region-01"))
+    wide.admin.delete(f"{V3}/projects/{project_id}").expect(204)
+    wide.world.run_for(2 * ROUND_S + 2)
+    assert deletions(wide, "region-01") == 0
+    wide.heal()
+    wide.world.run_for(20)
+    origin = wide.groups["region-01"].number
+    assert len({log.Cursor.at(local(wide, group), origin) for group in wide.groups}) == 1
+
+
 def test_a_copy_that_skipped_deletions_is_not_settled_by_a_source_that_names_no_survivors(fleet):
     site, origin = fleet.leader("site-001"), fleet.operator.program.topology.regions()[0].number
     at = log.position(local(fleet, "site-001"), origin).sequence

@@ -192,7 +192,8 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
             _store(tx, kind, entry_key(entry), entry.body)
         if keep_log:
             tx.put(entry)
-    sequence = fresh[-1].sequence if fresh else held.sequence
+    # The log may end in a deletion that was trimmed.
+    sequence = max(fresh[-1].sequence if fresh else held.sequence, batch.settled or 0)
     if batch.floor > held.settled:
         note_trim(tx, batch.origin, batch.floor)
     settled, floor = max(held.settled, batch.settled or 0), trimmed_to(tx, batch.origin)
