@@ -1,0 +1,57 @@
+"""A request may be shed at any of its steps, and one that is refused has changed nothing."""
+
+import math
+from itertools import count
+
+import pytest
+
+from skerry.models.directory import LogEntry
+from skerry.models.hosts import Host
+from skerry.models.quota import Ledger
+from skerry.models.servers import Server
+from skerry.runtime.admission import Admission
+from tests.api.route_table import CASES
+from tests.api.things import Things
+
+CHANGES = [case for case in CASES if case.method not in ("GET", "HEAD") and case.status < 300]
+
+
+def state(fleet):
+    return [
+        [local.query(kind).all() for kind in (Server, Host, LogEntry)]
+        + [(ledger.limit, ledger.reserves) for ledger in local.query(Ledger)]
+        for local in (fleet.leader(group).program.homes.local for group in fleet.groups)
+    ]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("case", CHANGES, ids=str)
+def test_a_change_that_is_shed_part_way_is_refused_only_if_nothing_was_done(
+    make_fleet, case, monkeypatch
+):
+    fleet = make_fleet(sites=4, regions=2, replicas=1, workers=1)
+    enter, turns_left = Admission.enter, math.inf
+
+    def enter_or_shed(admission, ticket, *more, **named):
+        nonlocal turns_left
+        if (turns_left := turns_left - 1) < 0:
+            raise admission._shed_one(ticket)
+        enter(admission, ticket, *more, **named)
+
+    monkeypatch.setattr(Admission, "enter", enter_or_shed)
+    for turns in count():
+        is_of_the_user = "{user}" in case.path or "auth/tokens" in case.path
+        owner = fleet.tenant if is_of_the_user else fleet.new_tenant(f"web-{turns}")
+        things = Things(fleet, owner, f"after-{turns}")
+        request = case.method, *things.fill([case.path, case.body, case.headers])
+        caller = {"anyone": fleet.anonymous, "admin": fleet.admin}.get(case.role, owner)
+        fleet.world.run_for(3)
+        before, turns_left = state(fleet), turns
+        pending = caller.using(case.microversion).at("site-004").begin(*request)
+        fleet.world.run_for(11)
+        was_shed, turns_left, reply = turns_left < 0, math.inf, pending.result()
+        if not was_shed:
+            assert turns and reply.status == case.status
+            return
+        if reply.expect(case.status, 429, 503, 504).status in (429, 503):
+            assert state(fleet) == before
