@@ -33,6 +33,8 @@ it kept an entry for every project, user, grant and revoked token that had ever 
   last from one that has not. So the floor is stored and travels in its cursor, and it is not settled past the floor until some region has named the survivors.
 - **Survivors come only with a last batch.** A record that changed after the floor is missing from them too, and before the
   copy has that change it would look deleted.
+- **Survivors are named by a hash of their keys.** Their sequences were tried first. But a copy that takes its first batch from one region
+  and its last from another that lags can hold an older version than either, and so dropped a project that lived.
 - **An absent record's version is the floor, and not 0.** A claim on a name is fenced by its owner's version, which must never fall.
 - **A last batch moves the copy to the log's end,** even if no entry is left there. We missed this, and a restored region asked for the rest
   for ever. The simulator found it, and `test_a_copy_reaches_the_end_of_a_log_whose_last_entry_was_trimmed` holds it.

@@ -6,7 +6,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.directory import log, trimming
-from skerry.directory.procedures import READ_LOG
+from skerry.directory.procedures import APPLY, READ_LOG
 from skerry.models.directory import Flavor, Grant, LogEntry, Project, User
 from skerry.runtime.errors import Unavailable
 from tests.directory.test_copies import V3, create_project, name_homed_in
@@ -122,3 +122,36 @@ def test_a_reader_of_the_last_release_is_refused_rather_than_left_with_deleted_r
     fleet.world.run_for(2 * ROUND_S + 2)
     with pytest.raises(Unavailable, match="missed deletions"):
         fleet.operator.run(ask())
+
+
+def test_a_record_that_changed_twice_survives_a_catch_up_from_two_sources(wide):
+    """The first source skips its middle version, which is the last that the second one has."""
+    admin, site = wide.admin, "site-004"
+    names = [name_homed_in(wide, "region-01", stem) for stem in "abcdefghij"]
+    kept, gone = (create_project(admin, names.pop()) for _ in range(2))
+    origin = wide.groups["region-01"].number
+    wide.world.run_for(5)
+
+    def describe(text):
+        body = {"project": {"description": text}}
+        admin.request("PATCH", f"{V3}/projects/{kept}", body).expect(200)
+
+    wide.cut(site)
+    describe("second")
+    admin.delete(f"{V3}/projects/{gone}").expect(204)
+    for name in names[:4]:
+        create_project(admin, name)
+    wide.world.run_for(2 * ROUND_S + 2)
+    wide.cut(*wide.sites[4:])
+    describe("third")
+
+    def take_one_batch(source):
+        batches = log.read(local(wide, source), [log.Cursor.at(local(wide, site), origin)])
+        leader = wide.leader(site)
+        leader.run(leader.program.homes.write(site, APPLY, batches))
+        return batches[-1]
+
+    assert take_one_batch("region-01").settled is None
+    assert take_one_batch("region-02").survivors
+    assert local(wide, site).get(Project, gone) is None
+    assert local(wide, site).get(Project, kept)

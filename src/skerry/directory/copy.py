@@ -8,6 +8,8 @@ import asyncio
 from collections.abc import Set
 from typing import TypeVar
 
+import msgspec
+
 from skerry.directory import log
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
@@ -130,16 +132,19 @@ class Copy:
             if isinstance(record, User):
                 self._drop_grants(tx, record.id)
         old = tx.query(LogEntry).where(origin=origin, sequence__lte=floor)
-        for entry in old.keep(lambda entry: entry.sequence not in survivors).all():
+        for entry in old.keep(
+            lambda entry: log.tag_of(entry.kind, entry.key) not in survivors
+        ).all():
             tx.delete(entry)
 
     def _purge(
         self, tx: Transaction, origin: int, floor: int, survivors: Set[int] = frozenset()
     ) -> list[DirectoryRecord]:
         def is_gone(old: DirectoryRecord) -> bool:
-            if old.sequence > floor or old.sequence in survivors:
+            key = log.key_of(old)
+            if old.sequence > floor or home_of(self._homes.topology, key[0]).number != origin:
                 return False
-            return home_of(self._homes.topology, log.key_of(old)[0]).number == origin
+            return log.tag_of(old.schema.name, msgspec.msgpack.encode(key)) not in survivors
 
         gone = [record for kind in log.KINDS.values() for record in tx.query(kind).keep(is_gone)]
         for record in gone:

@@ -5,10 +5,11 @@ change to each record, deletions included. So a group that holds a log through s
 take the rest from any region, in any number of overlapping batches, and never needs a snapshot.
 
 Old deletions are trimmed. A copy that may have missed some is not settled past them until it has
-been told which older entries survive, and has dropped every other record that is as old.
+been told which records survive, and has dropped every other that is as old.
 """
 
 from collections.abc import Mapping
+from hashlib import blake2b
 
 import msgspec
 
@@ -20,7 +21,7 @@ from skerry.runtime.errors import Unavailable
 MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
 """About a second and a half of the worst link between regions."""
-SEQUENCE_BYTES = 9
+TAG_BYTES = 8
 PURGE = "purge"
 """The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
 
@@ -81,11 +82,18 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     floor: int = 0
     """If not 0, the reader may lack deletions up to this sequence."""
     survivors: list[int] | None = None
-    """The sequence of every entry up to `floor`, in a last batch from a source that is sure."""
+    """The `tag_of` each record that lives, in a last batch from a source that is sure.
+
+    Not their sequences: a reader that has changed sources may hold an older version than this one.
+    """
 
 
 def key_of(record: DirectoryRecord) -> Key:
     return record.schema.primary.values(record)
+
+
+def tag_of(kind: str, packed_key: bytes) -> int:
+    return int.from_bytes(blake2b(kind.encode() + packed_key, digest_size=TAG_BYTES).digest())
 
 
 def position(reader: Reader, origin: int) -> LogPosition:
@@ -163,8 +171,9 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
             room_bytes -= len(entry.key) + len(entry.body or b"")
         survivors = None
         if 0 < floor <= held.settled:
-            survivors = [entry.sequence for entry in whole.where(sequence__lte=floor)]
-            room_bytes -= SEQUENCE_BYTES * len(survivors)
+            older = whole.where(sequence__lte=max(floor, cursor.sequence))
+            survivors = [tag_of(e.kind, e.key) for e in older if e.body or e.kind not in KINDS]
+            room_bytes -= (1 + TAG_BYTES) * len(survivors)
         batches.append(
             LogBatch(held.origin, cursor.sequence, entries, held.settled, floor, survivors)
         )
