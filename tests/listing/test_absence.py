@@ -6,6 +6,7 @@ from skerry.listing import kept, provisions
 from skerry.net.topology import Group, Member
 from tests.listing.test_faults import reboot_every_index_node
 from tests.quota.test_reserves import reserve
+from tests.quota.test_unbuilt_sites import NEW, add_site, start_site
 
 CUT = "site-003"
 NODES = [f"{CUT}/node-{number}" for number in (1, 2, 3)]
@@ -241,3 +242,19 @@ def test_one_cut_site_holds_up_no_search_and_no_create_at_the_others(fleet):
     assert found(search) == {}
     assert search.headers["skerry-unavailable-sites"] == "1"
     elsewhere.launch(name="scales").expect(202)
+
+
+@pytest.mark.parametrize("query", ["", "&changes-since=2000-01-01"], ids=["listing", "poll"])
+def test_a_cut_site_does_not_call_a_zone_empty_that_may_have_opened_since(make_fleet, query):
+    fleet = make_fleet(sites=10, regions=1, replicas=1, hosts=2)
+    away, asked = fleet.tenant.at("site-009"), f"availability_zone={NEW}{query}"
+    add_site(fleet)
+    assert found(away.list(asked)) == {}
+    fleet.cut("site-009")
+    start_site(fleet)
+    fleet.tenant.at(NEW).boot(site=NEW, name="shop")
+    fleet.world.run_for(6)
+    away.list(asked).expect(503)
+    fleet.heal()
+    fleet.world.run_for(10)
+    assert len(found(away.list(asked))) == 1

@@ -9,6 +9,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from skerry.directory import Caller, Tokens
+from skerry.directory.placement import home_of
 from skerry.listing import use
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import Indexes
@@ -152,6 +153,10 @@ class SiteListing:
         self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
     ) -> MixedPage:
         sources, since, (sites, home) = self._sources, None, self._route(query)
+        if not sites and query.site:
+            # It may have opened since this site last heard from the directory.
+            await self._tokens.copy.catch_up(home_of(self._topology, query.site))
+            sites, home = self._route(query)
         if not sites:
             return AgedPage([], Freshness(), None)
         if query.updated_at__gte is not None:
