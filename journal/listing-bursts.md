@@ -1,5 +1,7 @@
 # One tenant's burst
 
+*Its sizes of pushes and parts are superseded by [several links](listing-links.md).*
+
 **Decision.** A project whose changes are bulky is set apart, with its own watermark, and pulled by itself.
 
 **Result.** During a real burst of 15,000 servers, another tenant's rows at that site were at most 1.1 s old, against 7.4 to 8.3. A burst of rows that do not compress still took its own tenant past the bound.

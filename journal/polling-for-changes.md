@@ -1,5 +1,7 @@
 # Polling for changes
 
+*Superseded by [polls from the index](polls-from-the-index.md).*
+
 **Decision.** A `changes-since` poll asks every site, and each site keeps its latest 10,000 deletions.
 
 **Result.** A poller misses nothing or is refused. It pays about 508 ms for the median page at 300 sites, by an earlier
