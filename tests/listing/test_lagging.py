@@ -8,6 +8,7 @@ import asyncio
 import pytest
 
 from skerry.listing import publisher
+from skerry.listing.lateness import State
 from skerry.listing.protocol import PULL, PUSH
 
 FAR_NODES = ("region-02/node-1", "region-02/node-2")
@@ -147,7 +148,8 @@ def test_collector_that_moves_to_another_replica_fetches_only_what_changed(make_
 def test_server_whose_home_is_silent_is_shown_by_an_index_that_has_it(fleet, are_all_behind):
     for node in ("region-01/node-1", COLLECTOR):
         withhold_rows(fleet, node, FAR_NODES)
-        fleet[node].program.listing.collection.lateness.is_behind = lambda _: are_all_behind
+        state = State.BEHIND if are_all_behind else State.LEVEL
+        fleet[node].program.listing.collection.lateness.state = lambda *_, state=state: state
     server_id = fleet.tenant.at("site-003").boot(name="new")
     fleet.world.run_for(1)
     fleet.cut("site-003")

@@ -8,6 +8,7 @@ until most of them have answered and none has offered a newer one.
 
 import math
 from dataclasses import dataclass
+from enum import IntEnum, auto
 
 from skerry.listing.index import Index, Key
 from skerry.listing.rounds import BOUND_S, DOUBTED_S, LEASE_S, ROUND_S, SILENT_S
@@ -19,6 +20,20 @@ from skerry.runtime import Clock
 LAGGING_S = 2.0
 # For peers that are silent, and for rows that are known to be missing.
 PATIENCE_S = 2 * BOUND_S
+
+
+class State(IntEnum):
+    """Each has the effects of those before it."""
+
+    LEVEL = auto()
+    # It has an old copy, and too few peers have answered. Endpoints prefer another node.
+    UNCOMPARED = auto()
+    # A peer has offered newer rows of an old copy. It answers no poll.
+    BEHIND = auto()
+    # It was cut off, and has not caught up. It gives every site as past the bound.
+    AWAY = auto()
+    # It has long known of far newer rows. It lists nothing.
+    OUTDATED = auto()
 
 
 @dataclass(slots=True)
@@ -77,30 +92,25 @@ class Lateness:
         lagged = [held[n] + LAGGING_S if n in held else -math.inf for n in self.lacking(age_s)]
         return max(*lagged, self._started_at, self._back_at[BOUND_S]) if lagged else -math.inf
 
-    def knows_of_newer(self, project: bytes | None) -> bool:
-        """Whether a peer has offered rows for want of which this node may name a site."""
-        return any(self._age_s(key) > DOUBTED_S for key in self.owed(project))
+    def state(self, project: bytes | None, asking_site: str) -> State:
+        """Of the rows of one project, or with None of those of any."""
+        now, owed = self._now(), self.owed(project)
+        if any(
+            min(self._owed_s(key), now - self._offers[key].first_at) > PATIENCE_S for key in owed
+        ):
+            return State.OUTDATED
+        if self._is_away(asking_site):
+            return State.AWAY
+        if any(self._age_s(key) > DOUBTED_S for key in owed):
+            return State.BEHIND
+        if (since := self.must_compare_since(DOUBTED_S)) > -math.inf:
+            peers = self.compared_at.values()
+            answered = sum(at >= max(since, now - LEASE_S) for at in peers)
+            if answered < min(len(peers), max(len(peers) // 2, 1)):
+                return State.UNCOMPARED
+        return State.LEVEL
 
-    def is_behind(self, project: bytes | None) -> bool:
-        """In the rows of one project, or with None in those of any."""
-        now = self._now()
-        if self.knows_of_newer(project):
-            return True
-        if (since := self.must_compare_since(DOUBTED_S)) == -math.inf:
-            return False
-        peers = self.compared_at.values()
-        answered = sum(at >= max(since, now - LEASE_S) for at in peers)
-        return answered < min(len(peers), max(len(peers) // 2, 1))
-
-    def is_outdated(self, project: bytes | None) -> bool:
-        """It has long known of far newer rows, so it must not list."""
-        lasted = (
-            min(self._owed_s(key), self._now() - self._offers[key].first_at)
-            for key in self.owed(project)
-        )
-        return max(lasted, default=0) > PATIENCE_S
-
-    def is_away(self, asking_site: str) -> bool:
+    def _is_away(self, asking_site: str) -> bool:
         """From when it hears no other site, until it has caught up with its peers.
 
         Just after a cut it has some sites afresh and lacks what was launched at the others, and

@@ -8,7 +8,7 @@ meanwhile is framed once, and one that came and went is not framed at all.
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 from skerry.listing import deletions, polls, rows
@@ -112,11 +112,14 @@ class Mirror:
             async with self._loading:
                 if not (self._follow_feed() or await self._load()):
                     return False
-        if project_id is None:
-            self._shelve_all()
-        elif waiting := self._waiting.pop(project_id, None):
-            self._shelve(waiting.values(), ())
-        return True
+        if project_id is not None:
+            self._shelve(self._waiting.pop(project_id, {}).values(), ())
+            return True
+        async with self._loading:
+            graves = await self._read_graves(self._whole_revision)
+            if is_following := self._follow_feed():
+                self._shelve_all(graves)
+            return is_following
 
     async def _keep_dates(self) -> None:
         while True:
@@ -144,12 +147,11 @@ class Mirror:
         copy.revision = self._homes.local.revision
         return True
 
-    def _shelve_all(self) -> None:
+    def _shelve_all(self, graves: list[Grave]) -> None:
         copy, since = self.copy, self._whole_revision
         if since == copy.revision:
             return
         changes = [change for waiting in self._waiting.values() for change in waiting.values()]
-        graves = list(self._graves_after(since))[::-1]
         if len(graves) >= deletions.MAX_KEPT:
             copy.lose(EVERY_PROJECT, deletions.forgotten_revision(self._homes.local))
         was_touched = next(reversed(copy.rows.values()), b"")[rows.REVISION] > since.to_bytes(8)
@@ -172,19 +174,23 @@ class Mirror:
             digest = 0 if self._homes.is_worker else copy.digest_after(put, gone)
             self.index.change(copy, put, gone, copy.revision, digest, graves)
 
-    def _graves_after(self, revision: int) -> Iterator[Grave]:
-        return map(deletions.grave_of, deletions.recorded_after(self._homes.local, revision))
+    async def _read_graves(self, revision: int) -> list[Grave]:
+        """Oldest first, up to the moment at which it returns."""
+        local, graves = self._homes.local, list[Grave]()
+        while revision != local.revision:
+            after, revision, newer = revision, local.revision, list[Grave]()
+            for deletion in deletions.recorded_after(local, after):
+                newer.append(deletions.grave_of(deletion))
+                if len(newer) % LOAD_ROWS_PER_TURN == 0:
+                    await asyncio.sleep(0)
+            graves += reversed(newer)
+        return graves
 
     async def _load(self) -> bool:
         """Read the tables in turns, and then the changes that were made meanwhile."""
         homes, local = self._homes, self._homes.local
         homes.runtime.counts["listing_mirror_loads"] += 1
         revision, cursor = local.revision, None
-        graves: list[Grave] = []
-        for grave in self._graves_after(FROM_THE_START):
-            graves.append(grave)
-            if len(graves) % LOAD_ROWS_PER_TURN == 0:
-                await asyncio.sleep(0)
         table: dict[bytes, rows.Row] = {}
         while True:
             servers, cursor = local.query(Server).page(LOAD_ROWS_PER_TURN, cursor)
@@ -196,13 +202,14 @@ class Mirror:
             if cursor is None:
                 break
             await asyncio.sleep(0)
+        graves = await self._read_graves(FROM_THE_START)
         if (changes := homes.stored_changes(Server, revision)) is None:
             return False
         for change in changes:
             table[change.key] = rows.framed(change.after) if change.after else b""
         packed = sorted(filter(None, table.values()), key=lambda row: row[rows.REVISION])
         whole = Update(self.copy.number, local.revision, rows.digest_of(packed), 0, tuple(packed))
-        whole.graves = tuple(reversed([*self._graves_after(revision), *graves]))
+        whole.graves = tuple(graves)
         whole.is_whole, whole.forgotten = True, deletions.forgotten_revision(local)
         self.copy.digest = rows.digest_of(self.copy.rows.values())
         self.index.install(self.copy, whole)

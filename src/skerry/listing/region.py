@@ -9,7 +9,7 @@ from skerry.listing import rows, use
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.collection import Collection
 from skerry.listing.index import Index
-from skerry.listing.lateness import LAGGING_S, PATIENCE_S
+from skerry.listing.lateness import LAGGING_S, PATIENCE_S, State
 from skerry.listing.merge import site_in
 from skerry.listing.polls import News
 from skerry.listing.protocol import (
@@ -50,8 +50,11 @@ class _Standing(NamedTuple):
     held: bytes
     watermarks: dict[int, float]
     revisions: dict[int, int]
-    # Another node may know better.
-    is_behind: bool
+    state: State
+
+    @property
+    def is_behind(self) -> bool:
+        return self.state > State.LEVEL
 
 
 class RegionListing:
@@ -90,11 +93,12 @@ class RegionListing:
         if request.since_s is None or query.updated_at__gte is None:
             return (await self._page(peer, request, arrived_at))[0]
         since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
-        self._require_in_touch(peer, query.project)
         asker = self._rpc.topology.group(peer.site).number
         news = self._polls.news(query.updated_at__gte, since, asker)
-        answer, watermarks = await self._page(peer, request, arrived_at, news)
-        self._require_in_touch(peer, query.project)
+        answer, (_, watermarks, _, state) = await self._page(peer, request, arrived_at, news)
+        # What this node leaves out of a poll, every other has to list again for all of them.
+        if state >= State.BEHIND or lateness.is_in_minority():
+            raise self._behind()
         answer.floors = self._polls.floors(request.without_site, since, asker)
         sites = lateness.live_sites
         if query.site is not None:
@@ -115,27 +119,25 @@ class RegionListing:
         self._require_ready()
         require_reader(await self._tokens.authenticate(request.token), request.query.project_id)
 
-    def _require_in_touch(self, asker: Identity, project: bytes) -> None:
-        """What this node leaves out of a poll, every other has to list again for all of them."""
-        lateness = self._lateness
-        is_behind = lateness.knows_of_newer(project or None) or lateness.is_away(asker.site)
-        if is_behind or lateness.is_in_minority():
-            raise Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
+    def _behind(self) -> Unavailable:
+        return Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
 
     async def _page(
         self, peer: Identity, request: PageRequest, arrived_at: float, news: News | None = None
-    ) -> tuple[Answer, dict[int, float]]:
+    ) -> tuple[Answer, _Standing]:
         query, standings = request.query, list[_Standing]()
-        if self._lateness.is_outdated(project := query.project or None):
-            self._runtime.counts["listing_pages_withheld"] += 1
-            nothing = self._codec.pack_servers([])
-            return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True), {}
         found = await self._searcher.find(
             Sought(query, check_query(query), request.after, request.count, request.without_site),
             news,
-            lambda: standings.append(self._standing(peer, project, request.about_sites)),
+            lambda: standings.append(
+                self._standing(peer, query.project or None, request.about_sites)
+            ),
         )
         (standing,) = standings
+        if standing.state is State.OUTDATED:
+            self._runtime.counts["listing_pages_withheld"] += 1
+            nothing = self._codec.pack_servers([])
+            return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True), standing
         standing.watermarks.pop(request.without_site, None)
         self._runtime.counts["listing_pages_served"] += 1
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
@@ -154,7 +156,7 @@ class RegionListing:
                 if answer.is_rendered
                 else self._codec.pack_servers(found.rows)
             )
-        return answer, standing.watermarks
+        return answer, standing
 
     async def _serve_look_up(self, peer: Identity, request: LookUp) -> Answer:
         arrived_at = self._clock.monotonic()
@@ -175,9 +177,9 @@ class RegionListing:
         arrived_at, (token, project_id) = self._clock.monotonic(), request
         self._require_ready()
         require_reader(await self._tokens.authenticate(token), project_id)
-        if self._lateness.is_outdated(project := project_id.encode()):
-            raise Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
-        standing = self._standing(peer, project, [])
+        standing = self._standing(peer, project := project_id.encode(), [])
+        if standing.state is State.OUTDATED:
+            raise self._behind()
         shelf = self.index.shelves.get(project)
         totals = await self._searcher.in_slices(project_id, use.by_site(shelf)) if shelf else []
         ages = _date({site_in(total.id) for total in totals}, arrived_at, standing)
@@ -188,10 +190,9 @@ class RegionListing:
         arrived_at, site = self._clock.monotonic(), self._rpc.topology.group(peer.site).number
 
         def check() -> None:
-            lateness = self._lateness
             self._require_ready()
-            if lateness.is_behind(EVERY_PROJECT) or lateness.is_away(peer.site):
-                raise Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
+            if self._lateness.state(EVERY_PROJECT, peer.site) > State.LEVEL:
+                raise self._behind()
 
         news = await self._provisions.provide(site, request, check)
         news.ages = _date(set(), arrived_at, self._standing(peer, EVERY_PROJECT, []))
@@ -225,14 +226,11 @@ class RegionListing:
             watermarks[number] = late.as_of
             if number in revisions:
                 revisions[number] = late.revision
-        if is_away := self._lateness.is_away(asker.site):
+        if (state := self._lateness.state(project, asker.site)) >= State.AWAY:
             # An age may be overstated. The asker then names every site, or asks another node.
             past_bound = self._clock.monotonic() - PATIENCE_S
             watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
-        is_behind = is_away or self._lateness.is_behind(project)
-        return _Standing(
-            held.to_bytes(held.bit_length() // 8 + 1), watermarks, revisions, is_behind
-        )
+        return _Standing(held.to_bytes(held.bit_length() // 8 + 1), watermarks, revisions, state)
 
     def _age_of_available_ms(self) -> float:
         now = self._clock.monotonic()

@@ -23,7 +23,7 @@ from skerry.runtime.errors import Overloaded
 MAX_FOUND_ROWS = 2 * MAX_PAGE_ROWS
 MAX_PAGE_BYTES = 4 << 20
 MAX_SEARCH_S = 4.0
-MAX_LONG_SEARCHES = 64
+# They take turns, but each is told of every change in its project.
 MAX_LONG_SEARCHES_PER_PROJECT = 16
 # No id has room for this number.
 NO_SITE = 0x4000
@@ -76,7 +76,7 @@ class Searcher:
         def until_done() -> Iterator[None]:
             result.append((yield from steps))
 
-        if running[owner] >= MAX_LONG_SEARCHES_PER_PROJECT or running.total() >= MAX_LONG_SEARCHES:
+        if running[owner] >= MAX_LONG_SEARCHES_PER_PROJECT:
             raise Overloaded("Too many long searches for servers are running. Try again shortly.")
         running[owner] += 1
         try:
