@@ -60,6 +60,9 @@ class OneReplicaStore:
         )
         self._rows[Deletion.schema.key_of(deletion)] = encode_record(deletion)
 
+    def get(self, key: bytes) -> bytes | None:
+        return self._rows.get(key)
+
     def scan(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[tuple]:
         keys = self._rows.irange(start, end, (True, False), reverse)
         return ((key, self._rows[key]) for key in keys)
