@@ -13,10 +13,10 @@ from skerry.models.size import Size
 from skerry.net.topology import Group, Topology
 from skerry.quota import placement
 from skerry.quota.atlas import Atlas
-from skerry.quota.centre import NOTES_A_STEP, Centre
+from skerry.quota.centre import MAX_ROUTED_HOPS, NOTES_A_STEP, Centre
 from skerry.quota.habits import Habits
 from skerry.quota.hints import fresh_hints
-from skerry.quota.notes import Ask, Count, Hints, Report
+from skerry.quota.notes import Ask, Count, Hints, Report, Verdict
 from skerry.quota.picture import Picture
 from skerry.quota.policy import Policy
 from skerry.quota.step import Site
@@ -126,6 +126,15 @@ def test_census_recalls_nothing_from_the_only_site_that_it_gathers_for(site):
     centre.hear("site-1", Ask("site-1", 0, SMALL, SMALL, ticket=1, is_stuck=True), 0.0, None)
     centre.wake(0.0, NOTHING, lambda to, note, _is_urgent: sent.update({(to, type(note)): note}))
     assert [sent[name, Count].recall for name in ("site-1", "site-2")] == [NOTHING, SMALL]
+
+
+def test_an_ask_that_keeps_bouncing_is_put_to_its_site_before_any_census(site):
+    centre, sent = Centre(site, "bouncy"), []
+    centre.hear("site-2", report("site-2", SMALL * 3), 0.0, None)
+    ask = Ask("site-1", 0, SMALL, SMALL, ticket=1, hops=MAX_ROUTED_HOPS + 1)
+    centre.hear("site-2", ask, 0.0, lambda to, note, _: sent.append((to, note)))
+    centre.wake(0.0, NOTHING, lambda to, note, _: sent.append((to, note)))
+    assert sent == [("site-1", Verdict(1, None, NOTHING, [], []))]
 
 
 def test_ask_is_not_routed_to_rights_that_are_still_on_their_way(site):

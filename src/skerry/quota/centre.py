@@ -15,7 +15,7 @@ from skerry.quota import placement
 from skerry.quota.census import Census, Send
 from skerry.quota.habits import generous
 from skerry.quota.hints import fresh_hints
-from skerry.quota.notes import Appoint, Ask, Counted, Hints, Recount, Report, Standing
+from skerry.quota.notes import Appoint, Ask, Counted, Hints, Recount, Report, Standing, Verdict
 from skerry.quota.picture import Picture
 from skerry.quota.step import Site, only_advice
 
@@ -107,7 +107,10 @@ class Centre:
                 is_routed = False
                 with only_advice(picture.runtime):
                     is_routed = self._route(note, now, send)
-                if not is_routed:
+                if not is_routed and self._may_be_paid(note):
+                    # A verdict that decides nothing makes the site ask again, if it still must.
+                    send(note.site, Verdict(note.ticket, None, NOTHING, [], []), True)
+                elif not is_routed:
                     earlier = self._largest_need if self._census.is_under_way else NOTHING
                     self._largest_need = earlier.at_least(note.need)
                     self._census.enrol(note)
@@ -134,6 +137,10 @@ class Centre:
             report = Report(e.name, e.incarnation, e.spare, e.used, demand, draws, [])
             send(successor, report, False)
             draws = []
+
+    def _may_be_paid(self, ask: Ask) -> bool:
+        """One that comes back from an order has mostly been paid by others, and needs no census."""
+        return ask.hops > 2 and self._picture.spare.covers(ask.need)
 
     def _route(self, ask: Ask, now: float, send: Send) -> bool:
         """Order the holders on the shortest way back to pay, if they seem to have enough."""
