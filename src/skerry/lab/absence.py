@@ -21,6 +21,7 @@ from skerry.node.operator import operate
 from skerry.runtime.errors import Conflict, Invalid
 
 UNBUILT = "site-unbuilt"
+MAX_CONFLICTS = 100
 
 
 @contextlib.contextmanager
@@ -75,7 +76,12 @@ def _import_unbuilt_site(lab: Lab, plan: Plan) -> None:
 
 async def _publish(lab: Lab) -> None:
     # The parts of a load from several machines each import the same site into their own copy.
+    # Each write that beats this one is another part's only one.
     async with operate(lab.folder.fleet, even_if_old=True) as operator:
+        for _ in range(MAX_CONFLICTS):
+            with contextlib.suppress(Conflict):
+                await operator.publish()
+                return
         await operator.publish()
 
 
