@@ -32,6 +32,8 @@ UNCOUNTED_BYTES = 8 << 10
 PIECE_BYTES = 64 << 10
 # The kernel would otherwise keep megabytes for each client that does not read.
 KERNEL_UNSENT_BYTES = 128 << 10
+# Linux's number. A Python that was built against old headers, as conda's is, lacks the name.
+TCP_NOTSENT_LOWAT = 25
 MAX_CONNECTIONS = 4096
 HANDSHAKES_A_TURN = 2
 REQUEST_TIMEOUT_S = 10.0
@@ -104,7 +106,7 @@ class HttpServer:
     async def _welcome(self, plain: socket.socket) -> None:
         with suppress(OSError), plain:
             if not self.give_away(plain) and (not self.tls or await self._handshakes.wait(plain)):
-                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+                plain.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
                 await self._connections.loop.connect_accepted_socket(
                     lambda: _Connection(self.handle, self._base_url, self._connections),
                     socket.socket(fileno=plain.detach()),
