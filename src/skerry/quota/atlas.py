@@ -86,9 +86,11 @@ class Atlas:
         return hub
 
     def regions_near(self, region: str) -> dict[str, float]:
-        """The round trip to every region, nearest first."""
+        """The round trip to every region, nearest first. None from one with no serving site."""
+        if region not in self.regions:
+            return {}
         if region not in self._near:
-            middle = self.regions.get(region, [region])[0]
+            middle = self.regions[region][0]
             trips = ((self.round_trip_ms(middle, s[0]), r) for r, s in self.regions.items())
             self._near[region] = {name: trip_ms for trip_ms, name in sorted(trips)}
         return self._near[region]
