@@ -26,12 +26,8 @@ MEAN_FAULT_GAP_S = 4.0
 MEAN_REQUEST_GAP_S = 0.1
 MOST_REPAIR_GAP_S = 6.0
 MOST_AUDITED = 2
-# With these shrunk, a restore under this load can outlast the operator's patience every time.
-AS_SHIPPED = (
-    "directory.log.MAX_BATCH_ENTRIES",
-    "runtime.batches.BATCH_BYTES",
-    "store.leadership.MAX_UNACKNOWLEDGED_BYTES",
-)
+# With this shrunk, a replica may never catch up under load, and so a repair may never end.
+AS_SHIPPED = ("store.leadership.MAX_UNACKNOWLEDGED_BYTES",)
 
 
 class QuotaScenario(FleetScenario):

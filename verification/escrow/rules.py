@@ -74,7 +74,7 @@ RULES = [
     Rule("A recount sets `out` anew", TRADE, STUCK,
          "ledger.Books._try_to_end_recount", "out=out", "out=ledger.out"),
     Rule("Pairs stay until their recount has ended", TRADE, UNSAFE,
-         "rights.Purse.hear", "notice.counted_era", "era.number"),
+         "rights.Purse.hear", "before_era=notice.counted_era", "before_era=era.number"),
     Rule("A lowered limit is enforced only after a recount", LOWER, UNSAFE,
          "ledger.Books._enforce", "Keeps.NOTHING and not ledger.is_counting", "Keeps.NOTHING"),
     Rule("Over the limit, a delete burns what it frees", LOWER, UNSAFE,
