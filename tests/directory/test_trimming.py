@@ -124,7 +124,8 @@ def test_a_reader_of_the_last_release_is_refused_rather_than_left_with_deleted_r
         fleet.operator.run(ask())
 
 
-def test_a_record_that_changed_twice_survives_a_catch_up_from_two_sources(wide):
+@pytest.mark.parametrize("at_once", [False, True], ids=["in turn", "at once"])
+def test_a_record_that_changed_twice_survives_a_catch_up_from_two_sources(wide, at_once):
     """The first source skips its middle version, which is the last that the second one has."""
     admin, site = wide.admin, "site-004"
     names = [name_homed_in(wide, "region-01", stem) for stem in "abcdefghij"]
@@ -137,21 +138,25 @@ def test_a_record_that_changed_twice_survives_a_catch_up_from_two_sources(wide):
         admin.request("PATCH", f"{V3}/projects/{kept}", body).expect(200)
 
     wide.cut(site)
-    describe("second")
     admin.delete(f"{V3}/projects/{gone}").expect(204)
-    for name in names[:4]:
+    describe("second")
+    for name in names[:2]:
         create_project(admin, name)
     wide.world.run_for(2 * ROUND_S + 2)
     wide.cut(*wide.sites[4:])
+    create_project(admin, names[2])
     describe("third")
 
-    def take_one_batch(source):
-        batches = log.read(local(wide, source), [log.Cursor.at(local(wide, site), origin)])
+    def ask(source):
+        return log.read(local(wide, source), [log.Cursor.at(local(wide, site), origin)])
+
+    def take(batches):
         leader = wide.leader(site)
         leader.run(leader.program.homes.write(site, APPLY, batches))
         return batches[-1]
 
-    assert take_one_batch("region-01").settled is None
-    assert take_one_batch("region-02").survivors
+    early = ask("region-02")
+    assert take(ask("region-01")).settled is None
+    assert take(early if at_once else ask("region-02")).survivors
     assert local(wide, site).get(Project, gone) is None
     assert local(wide, site).get(Project, kept)

@@ -171,8 +171,7 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
             room_bytes -= len(entry.key) + len(entry.body or b"")
         survivors = None
         if 0 < floor <= held.settled:
-            older = whole.where(sequence__lte=max(floor, cursor.sequence))
-            survivors = [tag_of(e.kind, e.key) for e in older if e.body or e.kind not in KINDS]
+            survivors = [tag_of(e.kind, e.key) for e in whole if e.body or e.kind not in KINDS]
             room_bytes -= (1 + TAG_BYTES) * len(survivors)
         batches.append(
             LogBatch(held.origin, cursor.sequence, entries, held.settled, floor, survivors)
