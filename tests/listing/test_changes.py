@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.listing import deletions, rows, search
+from skerry.listing import deletions, index, reuse, rows, search
 from skerry.mapper import replace
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_faults import reboot_every_index_node
@@ -291,6 +291,7 @@ def test_a_deletion_on_a_slow_clock_hides_no_earlier_one(fleet):
 def test_a_poller_is_refused_once_a_deletion_in_its_range_is_forgotten(fleet, monkeypatch):
     monkeypatch.setattr(deletions, "MAX_KEPT", 3)
     slow, steady = (Poller(fleet, fleet.tenant.at("site-001")) for _ in range(2))
+    monkeypatch.setattr(index, "KEEP_GRAVES_S", 20)
     gone, quiet = [], Poller(fleet, fleet.new_tenant("quiet").at("site-001"))
     for _ in range(6):
         gone.append(come_and_go(fleet.tenant, "site-002"))
@@ -299,6 +300,21 @@ def test_a_poller_is_refused_once_a_deletion_in_its_range_is_forgotten(fleet, mo
     assert steady.seen == dict.fromkeys(gone, "DELETED")
     assert b"site-002 was restored, or deleted more" in slow.poll().expect(400).body
     quiet.poll().expect(200)
+
+
+@pytest.mark.parametrize("at", ["site-001", "site-002"])
+def test_a_poller_keeps_up_with_a_site_that_deletes_more_in_a_bound_than_it_keeps(
+    fleet, monkeypatch, at
+):
+    monkeypatch.setattr(deletions, "MAX_KEPT", 3)
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    poller, gone = Poller(fleet, fleet.tenant.at(at)), []
+    for _ in range(3):
+        for _ in range(6):
+            gone.append(come_and_go(fleet.tenant, "site-002"))
+            fleet.world.run_for(0.3)
+        poller.poll().expect(200)
+        assert poller.seen == dict.fromkeys(gone, "DELETED")
 
 
 def test_a_poller_is_refused_once_a_restore_has_undone_what_it_saw(fleet):

@@ -73,6 +73,7 @@ def test_late_update_does_not_bring_a_server_back(clock, make_server):
 def test_reader_at_the_edge_of_the_graves_never_keeps_a_deleted_server(
     clock, make_server, monkeypatch, later_deletes
 ):
+    monkeypatch.setattr(index_module, "KEEP_GRAVES_S", -1)
     monkeypatch.setattr(deletions, "MAX_KEPT", 3)
     site, index, doomed = Site(clock), Index(clock), make_server()
     index.apply(site.write([doomed]))
@@ -85,6 +86,7 @@ def test_reader_at_the_edge_of_the_graves_never_keeps_a_deleted_server(
 
 
 def test_graves_stay_bounded(clock, make_server, monkeypatch):
+    monkeypatch.setattr(index_module, "KEEP_GRAVES_S", -1)
     monkeypatch.setattr(deletions, "MAX_KEPT", 10)
     site, index = Site(clock), Index(clock)
     for _ in range(100):

@@ -11,6 +11,7 @@ SMALL_LIMITS = {
     "directory.tokens.MAX_CACHED_TOKENS": 8,
     "listing.arrivals.MAX_MARKS": 8,
     "listing.deletions.MAX_KEPT": 4,
+    "listing.index.KEEP_GRAVES_S": 1.0,
     "listing.forwarded.MAX_NOTES": 4,
     "monitoring.audit.shelves.BLOCKS_IN_MEMORY": 1,
     "quota.mail.POSTS_REMEMBERED": 16,

@@ -25,6 +25,8 @@ from skerry.runtime import Clock
 
 # Of all sites together. At the peak that is the deletions of about 150 s.
 MAX_GRAVE_BYTES = 96 << 20
+# Past the number that a site itself keeps, which at the busiest is the deletions of 5 s.
+KEEP_GRAVES_S = 120.0
 
 # A site's number, and EVERY_PROJECT or one that is late there.
 Key = tuple[int, bytes]
@@ -37,7 +39,7 @@ class Fit(Enum):
 
 
 class Index:
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, keeps_recent_graves: bool = True) -> None:
         self.copies: dict[int, SiteCopy] = {}
         # Bit n is set if there is a copy of site n.
         self.held = 0
@@ -51,7 +53,7 @@ class Index:
         self.stirred_at = -math.inf
         # Rises whenever any row changes.
         self.changes = 0
-        self._now = clock.monotonic
+        self._now, self._keeps_recent_graves = clock.monotonic, keeps_recent_graves
 
     def __len__(self) -> int:
         return sum(len(copy.rows) for copy in self.copies.values())
@@ -181,10 +183,14 @@ class Index:
         self.changes += 1
 
     def drop_graves(self, copy: SiteCopy, up_to_revision: float) -> None:
-        """And any more than a site keeps."""
+        """And any more than a site keeps, unless they are recent."""
+        old = copy.last_buried
+        if self._keeps_recent_graves:
+            old = copy.arrivals.floor(self._now() - KEEP_GRAVES_S, old)
         while copy.graves:
             revision, grave = next(iter(copy.graves.values()))
-            if revision > up_to_revision and len(copy.graves) <= deletions.MAX_KEPT:
+            is_surplus = len(copy.graves) > deletions.MAX_KEPT and revision <= old
+            if not (is_surplus or revision <= up_to_revision):
                 return
             self._unbury(copy, grave.id)
             copy.lose(project_of(grave.row), grave.revision)

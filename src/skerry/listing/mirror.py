@@ -38,7 +38,7 @@ _revision_of = attrgetter("revision")
 
 class Mirror:
     def __init__(self, homes: Homes, site_number: int) -> None:
-        self.index = Index(homes.runtime.clock)
+        self.index = Index(homes.runtime.clock, keeps_recent_graves=False)
         self.copy = SiteCopy(site_number)
         self._homes, self._clock = homes, homes.runtime.clock
         self._searcher = Searcher(homes.runtime, self.index)

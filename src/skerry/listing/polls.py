@@ -11,6 +11,7 @@ its peers of each outage in which it has answered polls, and they list those cha
 import math
 from collections.abc import Callable
 from functools import cached_property, partial
+from itertools import compress
 
 from skerry.listing import rows
 from skerry.listing.arrivals import FROM_THE_START, Floors, Outage
@@ -22,6 +23,8 @@ from skerry.listing.site_copy import SiteCopy
 from skerry.runtime import Clock
 
 MAX_OUTAGES_TO_TELL = 4096
+# A block forgets what polls listed only now and then, as its next may be from a little earlier.
+SETTLE_MS = 10_000
 # For a time that is still to come.
 NOTHING_NEW = Floors(2**63, 2**63)
 
@@ -34,7 +37,7 @@ class News(dict[bytes, bytes]):
     def __init__(
         self,
         stamp_ms: int,
-        floors_of: Callable[[int], Floors],
+        floors_of: Callable[[int], tuple[int, int]],
         rank: tuple[float, float] | None,
         is_of_deleted: bool = False,
     ) -> None:
@@ -46,7 +49,7 @@ class News(dict[bytes, bytes]):
         return True
 
     def __missing__(self, site: bytes) -> bytes:
-        floor = self._floors_of(rows.site_of(bytes(8) + site))[self._side]
+        floor = self._floors_of(int.from_bytes(site) & 0x7FFF)[self._side]
         self[site] = b"" if floor == FROM_THE_START else floor.to_bytes(8)
         return self[site]
 
@@ -59,21 +62,21 @@ class News(dict[bytes, bytes]):
         return is_late or rows.stamps_of([row])[0] >= self._stamp_ms
 
     def among(self, block: Block) -> set[rows.Row]:
-        """Most blocks have not been written since an earlier poll found nothing in them."""
-        rank, held = self._rank and self._rank[self._side], block.rows.values()
-        found = set()
-        if rank is None or rank < block.known.get(News, math.inf):
-            found = {row for row in held if row[rows.REVISION] > self[row[rows.SITE]]}
-            if rank is not None and not found:
-                block.known[News] = rank
-        if len(found) < len(held) and block.summary(_newest_stamp) >= self._stamp_ms:
-            stamped = zip(held, block.summary(rows.stamps_of), strict=True)
-            found.update(row for row, stamp_ms in stamped if stamp_ms >= self._stamp_ms)
-        return found
-
-
-def _newest_stamp(held: list[rows.Row]) -> int:
-    return max(rows.stamps_of(held))
+        """It reads only the rows that an earlier poll listed, and those written since."""
+        rank, (calm_rank, calm_ms) = self._rank and self._rank[self._side], block.calm_since
+        held, stirred = block.rows, block.stirred
+        if stirred is None or rank is None or rank < calm_rank or self._stamp_ms < calm_ms:
+            stirred = None
+        elif not stirred:
+            return set()
+        positions = held.keys() if stirred is None else stirred
+        found = {p for p in positions if (row := held[p])[rows.REVISION] > self[row[rows.SITE]]}
+        if others := list(positions - found):
+            stamps = rows.stamps_of(list(map(held.__getitem__, others)))
+            found.update(compress(others, map(self._stamp_ms.__le__, stamps)))
+        if rank is not None and (stirred is None or self._stamp_ms > calm_ms + SETTLE_MS):
+            block.calm_since, block.stirred = (rank, self._stamp_ms), found
+        return set(map(held.__getitem__, found))
 
 
 def why_incomplete(copy: SiteCopy, project: bytes, floors: Floors, site_name: str) -> str | None:
@@ -99,9 +102,15 @@ class Polls:
         self._seen_retiring: set[int] = set()
 
     def news(self, stamp_ms: int, since: float, asker: int) -> News:
-        is_calm = since > self._index.stirred_at and not self._is_out(asker)
-        floors_of = partial(self.floors, since=since, asker=asker)
-        return News(stamp_ms, floors_of, (since, since) if is_calm else None)
+        copies = self._index.copies
+        if since <= self._index.stirred_at or since > self._now() or self._is_out(asker):
+            return News(stamp_ms, partial(self.floors, since=since, asker=asker), None)
+
+        def calm_floors(site: int) -> tuple[int, int]:
+            copy = copies.get(site)
+            return (copy.arrivals.floor(since, copy.revision) if copy else FROM_THE_START,) * 2
+
+        return News(stamp_ms, calm_floors, (since, since))
 
     def floors(self, site: int, since: float, asker: int | None = None) -> Floors:
         """An asker reads its own site, which is therefore back before this node has heard so."""

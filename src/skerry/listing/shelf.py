@@ -5,6 +5,7 @@ and one dictionary operation, and a block is sorted only when it is read. Dictio
 of bytes are not tracked by the garbage collector, as the lists of a sorted container would be.
 """
 
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Generator, Iterator
 from typing import Any, TypeVar
@@ -21,12 +22,15 @@ Watcher = Callable[[bytes, Row | None, Row | None], None]
 
 
 class Block:
-    __slots__ = ("_known", "positions", "rows")
+    __slots__ = ("_known", "calm_since", "positions", "rows", "stirred")
 
     def __init__(self, rows: dict[bytes, Row]) -> None:
         self.rows = rows
         self.positions: tuple[bytes, ...] | None = None
         self._known: dict[object, Any] | None = None
+        # Once it has been polled: the only positions that a poll from then or later need look at.
+        self.calm_since: tuple[float, int] = math.inf, 0
+        self.stirred: set[bytes] | None = None
 
     def sorted_positions(self) -> tuple[bytes, ...]:
         if self.positions is None:
@@ -85,6 +89,8 @@ class Shelf:
         block = self._blocks[at]
         block.rows[position] = row
         block.positions = block._known = None
+        if block.stirred is not None:
+            block.stirred.add(position)
         if len(block.rows) > MAX_BLOCK_ROWS:
             self._split(at)
 
@@ -94,6 +100,8 @@ class Shelf:
         block = self._blocks[at]
         block.rows.pop(position, None)
         block.positions = block._known = None
+        if block.stirred:
+            block.stirred.discard(position)
         if len(self._blocks) == 1:
             return not block.rows
         lower = max(at - 1, 0)

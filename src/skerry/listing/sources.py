@@ -3,6 +3,7 @@
 This site's own rows are read last, after every wait for an index, so that their age of 0 is true.
 """
 
+import math
 import sys
 from bisect import bisect_left
 from contextlib import suppress
@@ -37,6 +38,8 @@ AGED_AFTER_S = 1.0
 SPARE_ROWS = 3
 # An index counts a poll's time back from the request's arrival, which is allowed to take this long.
 POLL_TRIP_S = 0.5
+# A site that deletes thousands a second keeps them too briefly, so its polls go by the index alone.
+POLLS_REST_S = 30.0
 
 
 class Wanted(NamedTuple):
@@ -66,6 +69,7 @@ class Sources:
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
         self._kept = KeptRows(homes, indexes, codec)
         self.reuse = Reuse(homes.runtime, indexes)
+        self._polls_rest_until = -math.inf
         self._read_fleet_map()
         homes.topology.watch(lambda _: self._read_fleet_map())
 
@@ -129,8 +133,10 @@ class Sources:
         return self.merge(wanted, [exact_copy(site.number, servers, reply.is_all)], [])
 
     async def with_own_rows(self, wanted: Wanted) -> MixedPage | None:
-        """With this site exact. None if it has no quorum."""
+        """With this site exact. None if it has no quorum, or has forgotten what a poll needs."""
         began_at, query = self._now(), wanted.sought.query
+        if wanted.since is not None and began_at < self._polls_rest_until and query.site is None:
+            return None
         # A busy site's rows change too fast to patch, and an answer without them lasts longer.
         may_patch = not self.reuse.is_busy and self._own_changes.is_worth_trying()
         may_patch &= query.project_id is not None and wanted.sites != self._own
@@ -150,7 +156,13 @@ class Sources:
             indexed = await self._ask(wanted, self._number)
         if not await self._mirror.refresh(began_at, query):
             return None
-        own = await self._from_mirror(wanted, indexed)
+        try:
+            own = await self._from_mirror(wanted, indexed)
+        except Invalid:
+            if indexed.answered is None:
+                raise
+            self._polls_rest_until = self._now() + POLLS_REST_S
+            return None
         return self.merge(wanted, [own, *indexed.copies], indexed.notes)
 
     async def from_index_alone(self, wanted: Wanted) -> MixedPage | None:
