@@ -10,12 +10,12 @@ from dataclasses import dataclass
 @dataclass(frozen=True, slots=True)
 class Policy:
     demand_half_life_s: float = 300.0
-    draw_memory_s: float = 0.8
+    draw_memory_s: float = 0.6
     # Draws larger than any so far count as this many of the sample.
     unseen_draws: float = 2.5
     # Servers count as demand too. A site that was used but once suggests a next that is new.
     resident: float = 1.7
-    strays: float = 0.9
+    strays: float = 0.85
 
     # A site reports when its spare rights leave this band around what the centre believes.
     band: float = 0.68
@@ -30,9 +30,9 @@ class Policy:
     # It asks for this many times its draw besides. It counts on a part of that surplus, and asks
     # no more until its launches outgrow it.
     surplus: float = 1.0
-    hope: float = 0.35
+    hope: float = 0.45
     # A holder that is rich pays more than it is asked: this part of its spare, up to a multiple.
-    generosity: float = 0.3
+    generosity: float = 0.45
     # A site with no hints also asks the hubs of other regions that are this near.
     hubs_within_ms: float = 65.0
     # Hints are sent when they should save this much waiting before the next deal.
@@ -45,11 +45,11 @@ class Policy:
     # Besides for a launch in their own region, rights are bid for by regions within these round
     # trips, at these worths.
     near_ms: float = 65.0
-    near_worth: float = 1.2
+    near_worth: float = 1.5
     far_ms: float = 95.0
     far_worth: float = 1.6
     # What a hub's bid is worth for the sites that the project has not used.
-    stray_pull: float = 1.5
+    stray_pull: float = 1.0
     incumbency: float = 0.3
     # A site is good enough as the centre if its distances cost at most this many times the best.
     centre_slack: float = 1.25
