@@ -57,6 +57,6 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=15)
     given = parser.parse_args()
     fixed = {"cores": 8, "senders": 4, "agents": 2, "accept": "gzip", "seed": 1, "json": None}
-    vars(given).update(fixed, rates=[given.rate], kills=False, overload=False)
+    vars(given).update(fixed, rates=[given.rate], kills=False, overload=False, go_on=False)
     with patch.object(hot_site, "Trial", Counted):
         raise SystemExit(hot_site.main(given))

@@ -3,8 +3,8 @@
 **Decision.** The mapper's reads and writes of one record are in C, driven by a table that each model declares, and a leader
 keeps its busiest records decoded. Agents' reports share a transaction. The rules of a server's life stay in Python, written once.
 
-**Result.** These steps took about 390,000 instructions from the leader's cost of a life, and 640,000 with an agent on each
-host. With the [store's](native-module.md) and the quota's, a life fell from 1,680,000 to 894,000. The target of 600,000 was missed.
+**Result.** These steps took about 380,000 instructions from the leader's cost of a life, and 690,000 with an agent on each
+host. With the [store's](native-module.md) and the quota's, a life fell from 1,680,000 to 895,000. The target of 600,000 was missed.
 
 ## The problem
 
@@ -28,6 +28,7 @@ with an agent each, workers, and keys on half of its launches. `--plain` has one
 | A site's own nodes get no server in the answer to a launch or a delete | 1,017 to 991 | 1,273 to 1,238 | Followers 806 to 773, workers 1,151 to 1,119 |
 | One copy for a change and its write, one buffer for all rows, and the fence before the claims | 991 to 933 | 1,238 to 1,182 | |
 | Small costs in checks and instructions | 927 to 915 | 1,154 to 1,131 | |
+| A prompt call runs in a fresh context | 893 to 891 | 1,111 to 1,107 | |
 
 ## Three mappers
 
@@ -74,4 +75,6 @@ request path as compiled code. Cython and mypyc need Python's headers, which the
 
 ## Real processes
 
-`python -m benchmarks.system_calls` counts the reads, writes and sleeps of a real site's processes. The roofline's own count of messages stands in for them, as it repeats.
+The roofline counts messages in place of system calls, as that repeats. `python -m benchmarks.system_calls` counts the real ones. In one run at 500
+launches a second on a busy machine, a launch with its nine status reads and its page took 28 reads and writes at the leader, and 94 in all. The floor
+makes 1.6 and 30 when it is saturated, where more of them are shared.
