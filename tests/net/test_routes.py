@@ -161,6 +161,8 @@ def test_sites_that_are_not_joined_get_a_link_only_for_a_busy_pair(world, no_doo
     for _ in range(BUSY_CALLS):
         ask(nodes, "b/1")
     world.run_until(lambda: nodes["a/1"].program.is_connected("b/1"))
+    world.run_for(0.1)
+    assert len(nodes["a/1"].program._dialer.open["b/1"]) == 2
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

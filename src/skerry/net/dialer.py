@@ -327,7 +327,9 @@ class Dialer:
         due = {name: at for name in missing if (at := self._due_at.get(name, -math.inf)) <= now}
         for name in sorted(due, key=due.__getitem__)[:BACKGROUND_DIALS_A_CHECK]:
             self._due_at[name] = math.inf
-            self._runtime.spawn(self._attempt_once(name), f"connect to {name}")
+            # A lone link would take its calls from a carrier that has twins.
+            for _ in range(2 if name in wanted and name not in self.open else 1):
+                self._runtime.spawn(self._attempt_once(name), f"connect to {name}")
 
     async def _attempt_once(self, target: str) -> None:
         with suppress(OSError):
