@@ -1,9 +1,10 @@
 """The messages between sites and index nodes."""
 
-from binascii import hexlify
 from collections.abc import Callable
+from functools import lru_cache
 from hashlib import sha224
-from operator import attrgetter, itemgetter, methodcaller
+from itertools import repeat
+from operator import attrgetter, itemgetter
 
 import msgspec
 import zstandard
@@ -21,6 +22,7 @@ from skerry.runtime.errors import Invalid
 
 MAX_EXPANDED_BYTES = 8 << 20
 COMPRESSION_LEVEL = 1
+MAX_KEPT_HASHES = 4096
 
 
 class Subscribe(msgspec.Struct, array_like=True):
@@ -189,7 +191,7 @@ PROVIDE: Method[Provide, Provided] = Method("listing.provide", Provide, Provided
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
 
 _decode_updates = msgspec.msgpack.Decoder(list[Update]).decode
-_text_of, _digest_of = attrgetter("text"), methodcaller("digest")
+_decode_texts, _text_of = msgspec.msgpack.Decoder(list[bytes]).decode, attrgetter("text")
 _id_in = itemgetter(slice(len('{"id":"'), len('{"id":"') + 36))
 
 
@@ -215,14 +217,16 @@ class Codec:
         return rows.split_bodies(self.expand(packed))
 
     def pack_rendered(self, rendered: list[Rendered]) -> bytes:
-        return self.compress(b"\n".join(map(_text_of, rendered)))
+        return self.compress(encode(list(map(_text_of, rendered))))
 
     def unpack_rendered(self, packed: bytes) -> list[Rendered]:
-        """With no Python for each row, as every page of a quiet site comes through here."""
-        parts = self.expand(packed).split(TO_HASH)
-        parts[1::2] = map(hexlify, map(_digest_of, map(sha224, parts[1::2])))
-        texts = b"".join(parts).split(b"\n") if parts[0] else []
-        return list(map(Rendered, map(bytes.decode, map(_id_in, texts)), texts))
+        """In loops of C, as every page of a quiet site comes through here."""
+        if not (texts := _decode_texts(self.expand(packed))):
+            return []
+        heads, _, rests = zip(*map(bytes.partition, texts, repeat(TO_HASH)), strict=True)
+        plain, _, tails = zip(*map(bytes.partition, rests, repeat(TO_HASH)), strict=True)
+        whole = map(b"".join, zip(heads, map(_hashed, plain), tails, strict=True))
+        return list(map(Rendered, map(bytes.decode, map(_id_in, heads)), whole))
 
     def pack_updates(self, updates: list[Update], is_bare: bool = False) -> bytes:
         """A row's frame is a third of its compressed size, as it has a hash and a second id."""
@@ -236,6 +240,11 @@ class Codec:
             return [_with_rows(u, rows.framed, False) if u.is_bare else u for u in updates]
         except (*MALFORMED, ValueError, OverflowError) as error:
             raise Invalid(f"Cannot read a listing update: {error}") from None
+
+
+@lru_cache(MAX_KEPT_HASHES)
+def _hashed(text: bytes) -> bytes:
+    return text and sha224(text).hexdigest().encode()
 
 
 def _with_rows(update: Update, convert: Callable[[bytes], bytes], is_bare: bool) -> Update:
