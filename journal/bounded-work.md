@@ -1,5 +1,7 @@
 # No call may stall a node
 
+*Admission's weights are superseded by [charges](charges.md).*
+
 **Decision.** Work whose cost grows with what a tenant has built runs in slices of 1 ms, in one lane, or gets an index
 or a window.
 

@@ -1,5 +1,7 @@
 # Overload: what to admit, and how to know
 
+*Its rule for floods, and its limit on calls from other sites, are superseded by [charges](charges.md).*
+
 **Decision.** A request's turn ends when a marker has come back through the leader, and not by the clock. Deletes go
 first, and a flood gets few turns.
 
