@@ -33,6 +33,8 @@ Holding it back until a debt is paid would release a batch whose cost shows only
 - **The first version made a flood of launches far worse.** The leader paced it, so followers and workers saw no queue, and passed on 6,000 writes a second for the leader to refuse.
   Others' p99 rose to 11.8 times, where 0.4.0 had 1.8, on a busy machine. Now a process that hears of such a refusal gives the project 6 turns.
 - **That rule first applied to every refusal.** In a general overload all projects were reined in, and their reads queued behind their launches.
+- Pacing held a flood of detailed pages under the 50 a second at which an endpoint starts to keep its renderings, so each page stayed dear. Now an endpoint that paces anybody keeps them,
+  and that flood gets 1,741 pages in place of 97.
 - The mean cost was slow to fall once a project's pages were cached, as few of its requests began. The gap now shrinks while the project uses less than its share.
 
 ## Figures
@@ -52,13 +54,13 @@ Holding it back until a debt is paid would release a batch whose cost shows only
 | Single launches | 8.1 | 7.0 |
 | Creates of 500 | 25 | 17 |
 | Brief pages | 18 | 3.2 |
-| Detailed pages | 2.3 | 20 |
+| Detailed pages | 2.3 | 4.0 |
 | Hypervisors with their servers | 46 | 10 |
 | All projects | 23 | 8.4 |
 | Metrics | 31 | 3.3 |
 | 1,000 clients create accounts | 45 | 45 |
 
-Other changes came between the two. Detailed pages are worse, and that flood is also served 136 pages in place of 905. We did not find the cause.
+Other changes came between the two.
 
 `tests/api/test_floods.py` floods each route of the table on a loop whose time is a count of Python calls. A site's leader then keeps at least
 a tenth of its core for all but two routes, and with charges turned off it does not.

@@ -63,9 +63,13 @@ class Reuse:
         if not self.is_busy and (now := self._clock.monotonic()) > self._counting_since + 1:
             self._pages, self._counting_since = 0, now
         self._pages += 1
-        if not self.is_busy and self._pages >= BUSY_PAGES_PER_S:
+        if not self.is_busy and self._has_served(BUSY_PAGES_PER_S):
             self.is_busy = True
             self._runtime.spawn(self._forget_when_quiet(), "keep listings while busy")
+
+    def _has_served(self, pages: float) -> bool:
+        """A process with no room is busy at any rate, which pacing may keep below that count."""
+        return self._pages >= (1 if self._runtime.charges.paced else pages)
 
     def render(self, rows: list[Row], showing: Showing, query: ListQuery) -> list[Rendered]:
         self._renderings = self._renderings or Renderings(showing.styles)
@@ -121,7 +125,7 @@ class Reuse:
             self._size_bytes -= shared.size_bytes
 
     async def _forget_when_quiet(self) -> None:
-        while self._pages >= BUSY_PAGES_PER_S / 2:
+        while self._has_served(BUSY_PAGES_PER_S / 2):
             self._pages = 0
             await asyncio.sleep(1)
             stale = self._clock.monotonic() - KEEP_UNUSED_S
