@@ -84,6 +84,10 @@ class Index:
         if update.digest == copy.digest_for(update):
             if update.as_of <= version.as_of:
                 return Fit.APPLIED
+            if held and self._only_dates(copy, update):
+                copy.revision, copy.hosts = update.revision, update.hosts
+                self.hold(copy, update.as_of)
+                return Fit.APPLIED
         elif not version.is_behind(update):
             return Fit.OUTDATED
         now, was = self._now(), copy.oldest_in(update)
@@ -204,6 +208,14 @@ class Index:
             until = math.nextafter(oldest + (self._now() - oldest) / 100, math.inf)
             for copy in copies:
                 self.drop_graves(copy, copy.arrivals.floor(until, copy.last_buried))
+
+    def _only_dates(self, copy: SiteCopy, update: Update) -> bool:
+        """Of one with the copy's digest. Most updates are a quiet site's, and say nothing more."""
+        return (
+            not (update.graves or update.apart or copy.late or update.forgotten is None)
+            and max(update.omitted, update.forgotten or 0) <= copy.revision
+            and copy.as_of >= self._now() - DOUBTED_S
+        )
 
     def _unbury(self, copy: SiteCopy, server_id: bytes) -> None:
         row = copy.graves.pop(server_id)[1].row
