@@ -1,92 +1,21 @@
-"""The program of a worker process. Only a node starts it."""
+"""Starts a worker process. Only a node runs this."""
 
-import asyncio
 import ctypes
-import gc
 import os
 import signal
-import socket
-import ssl
 import sys
-import time
-from contextlib import suppress
-from pathlib import Path
 
-import uvloop
-
-from skerry.api.server import HttpServer
-from skerry.node.logs import log_as
-from skerry.node.tuning import tune_memory
-from skerry.node.workers.processes import NO_NEWS, VERSION, SocketPipe
-from skerry.node.workers.worker import Worker
-from skerry.runtime import real_runtime
-from skerry.runtime.charges import start_sampling
-
-# When the machine is short of cores or memory, its replica comes first.
-NICENESS = 2
-OOM_SCORE = "1000"
-MAX_CERTIFICATE_BYTES = 128 << 10
 _PR_SET_PDEATHSIG = 1
 
 
-def main(version: str, node_pid: str, base_url: str, log_level: str, *descriptors: str) -> None:
-    if version != VERSION:
-        sys.exit(f"Skerry {VERSION} is installed, and its node runs {version}. Restart the node.")
-    # The kernel ends it with its node, even if it is frozen then.
+def main(version: str, node_pid: str, *arguments: str) -> None:
+    # The kernel ends it with its node, even if it is frozen then. The imports take a second or
+    # more, so they come afterwards.
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != int(node_pid):
-        return
-    os.nice(NICENESS)
-    with suppress(OSError):
-        Path("/proc/self/oom_score_adj").write_text(OOM_SCORE)
-    tune_memory()
-    line, clients = (socket.socket(fileno=int(number)) for number in descriptors)
-    uvloop.run(_serve(line, clients, base_url, log_level))
+    if os.getppid() == int(node_pid):
+        from skerry.node.workers.program import run
 
-
-async def _serve(
-    line: socket.socket, clients: socket.socket, base_url: str, log_level: str
-) -> None:
-    loop = asyncio.get_running_loop()
-    _, pipe = await loop.connect_accepted_socket(SocketPipe, line)
-    log_as("worker", log_level)
-    runtime = real_runtime()
-    worker = Worker(runtime, pipe, time.process_time, lambda: os._exit(0))
-    server = HttpServer(worker.handle, base_url, None, lambda sent: worker.api.project_of(sent))
-    # A service manager signals all of a node's processes at once.
-    loop.add_signal_handler(signal.SIGTERM, worker.leave)
-    loop.add_signal_handler(signal.SIGINT, worker.leave)
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)
-
-    def take_clients() -> None:
-        with suppress(BlockingIOError):
-            while True:
-                news, descriptors, _, _ = socket.recv_fds(clients, MAX_CERTIFICATE_BYTES, 1)
-                if not news:
-                    os._exit(0)
-                if news != NO_NEWS:
-                    server.tls = _context_with(news)
-                for descriptor in descriptors:
-                    server.adopt(socket.socket(fileno=descriptor))
-
-    def before_serving(node: str) -> None:
-        log_as(f"{node}/worker-{os.getpid()}", log_level)
-        gc.freeze()
-        start_sampling(runtime.charges)
-        clients.setblocking(False)
-        loop.add_reader(clients, take_clients)
-
-    await worker.start(server, before_serving)
-    await asyncio.Event().wait()
-
-
-def _context_with(certificate_and_key: bytes) -> ssl.SSLContext:
-    """OpenSSL reads them only from a file, and this one never reaches a disk."""
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    with open(os.memfd_create("https"), "wb", buffering=0) as file:
-        file.write(certificate_and_key)
-        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}", password="")
-    return context
+        run(version, *arguments)
 
 
 if __name__ == "__main__":
