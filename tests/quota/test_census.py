@@ -6,7 +6,7 @@ from pathlib import Path
 
 from skerry.models.quota import NOTHING
 from skerry.quota.asking import MOST_QUIET_S, Asking
-from skerry.quota.census import PATIENCE_S, Census
+from skerry.quota.census import IN_FLIGHT_S, PATIENCE_S, Census
 from skerry.quota.notes import Ask, Count, Counted, Standing, Verdict
 from skerry.quota.picture import Picture
 from skerry.quota.policy import Policy
@@ -107,3 +107,11 @@ def test_the_race_in_the_event_model_grants_exactly_the_quota_with_few_notes():
     command = [sys.executable, "experiments/quota/races.py", "race", "--seeds", "1", "--jobs", "1"]
     said = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
     assert int(said.split()[-2]) < 3000
+
+
+def test_no_census_asks_every_site_while_the_missing_rights_may_only_be_in_flight():
+    centre, wide_at = Centre(), []
+    while not wide_at:
+        sent = centre.hear_all(at_b=0, at_c=1)
+        wide_at = [centre.now for _, note in sent if isinstance(note, Count) and note.repeats]
+    assert IN_FLIGHT_S < wide_at[0] - 0.2 < 2 * IN_FLIGHT_S

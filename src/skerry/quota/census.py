@@ -29,6 +29,8 @@ STRETCH = 4
 # After so many in a row that find room but not the rights, it asks every site to send its totals
 # again. That heals a lost payment. Only if all answer and rights are still missing does it recount.
 WIDE_AFTER, WIDE_EVERY_S = 2, 5.0
+# Rights that the first such round misses may only be on their way, so the next counts after this.
+IN_FLIGHT_S = 0.5
 LOG_EVERY_S = 60.0
 log = logging.getLogger(__name__)
 
@@ -217,7 +219,8 @@ class Census:
         if round_.has_paid or not is_short:
             self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
         elif is_away and round_.began >= self._failed_at:
-            self._failures, self._failed_at = self._failures + 1, now
+            self._failed_at = now if self._failures else now + IN_FLIGHT_S
+            self._failures += 1
         if self._failures and is_searched and not (silent or self._unreached):
             self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
             send(picture.ledger, Recount(), True)
