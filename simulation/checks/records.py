@@ -57,6 +57,8 @@ class Records:
         self.claims: dict[str, dict[str, Claim]] = defaultdict(dict)
         # When a restore or the loss of its site last changed each server.
         self.rewound_at: dict[str, float] = {}
+        # When each group last went back, which also hides what was both done and undone since.
+        self.went_back_at: dict[str, float] = {}
         # The launches whose idempotency keys or routes a restored site has forgotten.
         self.forgotten_keys: set[str] = set()
         # By project, and then by site: servers, and the guests that a restore left without one.
@@ -105,6 +107,7 @@ class Records:
 
     def rewind(self, group: str, changes: list[KeyChange]) -> None:
         """These changes take a group back to its backup, or undo a loss that was accepted."""
+        self.went_back_at[group] = self._world.now
         hosts = [host for host in self.hosts.values() if host.site == group]
         self._restored_at |= {host.name: host.reconciled_restore + 1 for host in hosts}
         self._is_rewinding = True

@@ -233,9 +233,7 @@ class Walk:
             raise Broken(TAKEN, at.name, used, self._kept, self._promised)
 
     def _calm_down(self):
-        self._run_for(2 * MOST_RESTORING_S)
-        while not (home := self.nodes[LEDGER]).store.project:
-            self._restore(home)
+        while not (home := self.nodes[LEDGER].store).project or home.is_restoring:
             self._run_for(MOST_RESTORING_S)
         for site in list(self.ledger.reserves)[1:]:
             self._change(lambda books, site=site: books.set_reserve(site, NOTHING))
@@ -313,14 +311,20 @@ class Walk:
         home = self.nodes[LEDGER]
         if self.random.random() < 0.2 and not home.store.is_restoring:
             self._publish(None)
-            self.later(MOST_RESTORING_S * self.random.random(), partial(self._restore, home))
 
     def _publish(self, project):
         self.nodes[LEDGER].store.project = project
         self.nodes[LEDGER].wake()
         self._log.append(project)
+        if project is None:
+            # Or the rest of the walk would have nothing to launch.
+            self.later(MOST_RESTORING_S * self.random.random(), self._undo_deletion)
         for name in self._sites:
             self._catch_up(self.nodes[name], len(self._log) - 1)
+
+    def _undo_deletion(self):
+        if not ((home := self.nodes[LEDGER]).store.project or home.store.is_restoring):
+            self._restore(home)
 
     def _catch_up(self, node, version):
         def learn(store=node.store):
