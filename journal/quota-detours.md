@@ -2,7 +2,8 @@
 
 **Decision.** A short site asks with a margin, hubs know the holders, and spare rights are bid for by every region within reach. Advice is learned off the launch's path.
 
-**Result.** RESULT
+**Result.** On unseen seeds at 300 sites the family's mean p99 fell from 114 to 90, and in a thin fleet of 1,000 from 139 to 97, for a fifth more notes. The target was 88, and a policy that
+knew the true odds gives 70. The stated load fell only from 57 to 54.
 
 All figures are simulated waits for rights, in milliseconds, from the event model in `experiments/quota`. Real processes add their own time.
 
@@ -58,6 +59,9 @@ a rule's gain is the mean difference. It is in points of launches beyond a thres
 | The hub bids for its region's used sites | none | 0.09 | **removed** |
 | Hints are earned by launches, or ride on orders | | | **replaced** by one price |
 
+Two changes came from traces of real processes, and the p99 does not show them. After a silence a site now asks other holders as well as the centre: with a quarter of the sites slow by seconds, 17 launches
+waited over a second where 25 had. And an ask that comes back unpaid from the centre's order is put to its site before any census, since others had mostly paid it. That halved the censuses.
+
 ## What failed
 
 | option | result |
@@ -66,7 +70,7 @@ a rule's gain is the mean difference. It is in points of launches beyond a thres
 | A site asks ahead when a burst is about to empty it | 0.05 and 0.02 in two runs, with an error of 0.03, and it put work back on the launch's path. |
 | Any short holder passes the ask on, as a hub does | 0.11 at first, and nothing once two holders were always asked. |
 | Regions bid within 120 and 150 ms as well | Nothing, and 0.10 worse. |
-| The centre asks whether a site is still short before a census | 3 to 4% fewer notes, and slightly longer waits. |
+| The centre asks whether a site is still short before every census that a holder caused | 3 to 4% fewer notes, and slightly longer waits. |
 | A site with no hints asks for a surplus; every holder is asked for the whole surplus | Nothing, for more notes. |
 | Lots as large as the usual draw, in place of the least | 0.14 to 0.20 worse. |
 | A hub in each of a thin fleet's 50 regions | A mean p99 of 120 on five kinds, against 115 with neighbours merged into 20, and nearly twice the centre's CPU. |
@@ -81,4 +85,45 @@ A launch used to update the draw and the demand, store the demand, and work out 
 
 ## The result
 
-TABLE
+Each cell is 0.4.0 → now. At 300 sites these are seeds 401 to 403, with 60 s of warm-up and 180 s timed. The thin fleet is seed 401, with 30 s and 90 s. Seeds 401 to 403 were also run once
+before the last settings were taken from the tuning seeds, and gave 89.
+
+```
+.venv/bin/python experiments/quota/compare.py --seeds 401 402 403 --seconds 240
+.venv/bin/python experiments/quota/compare.py --seeds 401 --sites 1000 --seconds 120 --warm-up 30 --kinds roomy mixed tight bursty drift clustered wide large
+```
+
+| 300 sites | p99 | its mean | worst p99.9 | notes a launch | a cut site fits four, % | one-site tenants over 50 ms, worst % |
+|---|---|---|---|---|---|---|
+| roomy | 92, 59, 77 → 63, 47, 62 | 76 → **57** | 201 → 161 | 1.73 → 1.98 | 77 → 79 | 0.20 → 0.00 |
+| mixed | 98, 115, 109 → 81, 98, 94 | 107 → **91** | 195 → 183 | 1.89 → 2.07 | 75 → 77 | 0.46 → 0.11 |
+| tight | 123, 150, 160 → 105, 118, 149 | 144 → **124** | 244 → 213 | 4.31 → 4.81 | 54 → 56 | 0.07 → 0.22 |
+| bursty | 102, 105, 101 → 88, 90, 85 | 103 → **88** | 197 → 172 | 1.74 → 1.91 | 77 → 78 | 0.47 → 0.00 |
+| drift | 134, 122, 111 → 88, 94, 83 | 122 → **88** | 207 → 182 | 3.60 → 4.65 | 62 → 62 | 0.21 → 0.00 |
+| clustered | 110, 91, 95 → 80, 67, 66 | 99 → **71** | 208 → 178 | 2.80 → 3.39 | 66 → 68 | 0.42 → 0.00 |
+| wide | 176, 142, 130 → 132, 104, 88 | 149 → **108** | 255 → 210 | 5.03 → 6.59 | 53 → 54 | 0.00 → 0.00 |
+| large | 107, 107, 112 → 91, 83, 95 | 109 → **90** | 205 → 195 | 2.07 → 2.25 | 72 → 75 | 0.29 → 0.10 |
+| the eight | 118, 111, 112 → 91, 88, 90 | 114 → **90** | 255 → 213 | 2.90 → 3.46 | 67 → 69 | 0.47 → 0.22 |
+| stated | 58, 52, 61 → 55, 50, 58 | 57 → **54** | 162 → 150 | 0.67 → 0.67 | 88 → 90 |  |
+
+| 1,000 sites | p99 | p99.9 | notes a launch | a cut site fits four, % | one-site tenants over 50 ms, % |
+|---|---|---|---|---|---|
+| roomy | 128 → 74 | 213 → 149 | 2.37 → 2.59 | 75 → 76 | 0.57 → 0.00 |
+| mixed | 107 → 78 | 212 → 169 | 2.19 → 2.33 | 71 → 73 | 1.90 → 0.00 |
+| tight | 138 → 109 | 248 → 197 | 2.44 → 2.51 | 65 → 67 | 0.12 → 0.00 |
+| bursty | 114 → 86 | 208 → 160 | 2.52 → 2.65 | 68 → 70 | 0.47 → 0.12 |
+| drift | 160 → 95 | 249 → 180 | 5.20 → 6.33 | 50 → 52 | 0.00 → 0.00 |
+| clustered | 126 → 84 | 220 → 176 | 3.23 → 4.06 | 63 → 65 | 0.00 → 0.00 |
+| wide | 210 → 146 | 274 → 257 | 6.05 → 8.34 | 47 → 48 | 1.06 → 0.00 |
+| large | 127 → 102 | 219 → 176 | 2.52 → 2.93 | 71 → 73 | 0.42 → 0.00 |
+| the eight | 139 → 97 | 274 → 257 | 3.31 → 3.97 | 64 → 66 | 1.90 → 0.12 |
+
+## What is not met
+
+- The family's mean is 1.3 times the limit of 70. Two runs of 24 are over 130, though no kind's mean is. In the last two rounds of tuning no setting moved the result by over 0.1 points.
+  Two thirds of the waits over 90 now have no rights nearer than that, and most of those are of projects with room for under five such launches.
+- On the stated load 1.1 to 1.3% of launches wait over 45, so its p99 is 50 to 58 against a target of 45. Nine in ten of those have too few rights in their region.
+- The model's CPU for a launch on the family rose by about 45%, on a busy machine. It goes to more notes and to judging hints.
+- `policy.py` has 27 settings where it had 26. Few rules could go, since most that save no time save notes or serve a cut site.
+- The model gives every pair of sites a warm link, and each project its own CPU.
+
