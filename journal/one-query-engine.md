@@ -1,5 +1,7 @@
 # One query engine
 
+*Ports, members and use are now looked up at the index, as [one merge](listing-merge.md) tells.*
+
 **Decision.** Lists of servers, ports and group members are mapper queries. A home and the fleet share their words and
 conditions, but not one planner.
 
