@@ -37,18 +37,25 @@ project, restores backups from before it existed, and lags each site's directory
 scenario, in which restores and accepted losses follow one another while projects, limits and reserves change. All three
 check that no launch takes another site's reserve.
 
-| planted again | search | simulator, of seeds 0 to 44 |
+| planted again | search | simulator |
 |---|---|---|
-| A project with no ledger row is new | caught | @1 |
-| A revived project is told its old totals | caught, for each of five rules | @2 |
-| An emptied reserve counts as free | caught, for each of two rules | @3 |
+| A project with no ledger row is new | caught | caught by seed 0 |
+| A revived project is told its old totals | caught, for each of the five rules that mend it | caught by seed 26 |
+| An emptied reserve counts as free | caught, for each of three rules | caught by seed 23 |
 
-They found three more faults, all in the mend or beside it.
+The scenario had to be aimed. At first it made and deleted projects at random times and launched one server at a time, and 45 seeds
+often missed the first two. It now makes and deletes them just after the backup, and sends bursts around the restore. It also knows that
+a limit which another region holds comes back. The second bug is still caught by only about one seed in twenty.
+
+The checks found six more faults, all in the mend or beside it.
 
 | found by | fault | fix |
 |---|---|---|
 | search | A site was counted, restored, and paid by one that then dropped the project and forgot whom it had paid. | A restored ledger counts twice. |
 | walk | Over its limit in one unit, a project may resize in the others. A reserve paid those units away, and a later lowering was then called enforced with rights still idle. | A reserve is kept in those units too, and such a lowering begins an era. |
+| walk | The site of an emptied reserve was restored. The ledger cleared its account, and took the reserve for full. | The account keeps what it lacks. |
+| simulator | A restored ledger had forgotten that the project was over its limit, so deletes freed rights while it recounted. | A site goes on burning until that recount ends. |
+| simulator | A restore lost a pending limit, and the call that had set it got 200 with the old one. | It gets 504. |
 | simulator | A launch waited for a project's record, found it in the applied state while its deletion was in flight, and tried again without a pause. | It waits for the region's answer each time. |
 
 ## Options for a project that comes back

@@ -7,13 +7,16 @@ site for the most that it has used since the launch arrived.
 
 | | 0.4.0 | now | target | limit |
 |---|---|---|---|---|
-| The race, median of 16 seeds, with notes of 0.3 ms and launches over 0.2 s | 0.89 s | 0.56 | 1.2 | about 0.5 |
+| The race, median of 16 seeds, with notes of 0.3 ms and launches over 0.2 s | 0.89 s | 0.55 | 1.2 | about 0.5 |
 | The same with notes of 1 ms and launches over 0.5 s | 2.47 s | 1.11 | 1.2 | about 0.8 |
-| A 403's p99 on `full`, seeds 301 to 305, ms | 785, 1183, 5418, 820, 3810 | 676, 537, 661, 562, **770** | 700 | 500 |
-| The p99 of those tenants' launches | 647, 639, 1983, 505, 1349 | 460, 445, 461, 401, 495 | | |
+| A 403's p99 on `full`, seeds 301 to 305, ms | 785, 1183, 5418, 820, 3810 | 623, 579, **730**, 622, **776** | 700 | 500 |
+| The p99 of those tenants' launches | 647, 639, 1983, 505, 1349 | 458, 458, 483, 435, 515 | | |
 | Their 503s | 23 | 0 | | |
 
-One seed of five misses the target. `experiments/quota/races.py race --seeds ...` and `races.py full --seeds ...` give these.
+Two seeds of five miss the target. These figures include the later changes to asks. One of those, which puts a bounced ask to its
+site again, costs the 403 about 65 ms on the tuning seeds. The table of gains below predates them.
+
+`experiments/quota/races.py race --seeds ...` and `races.py full --seeds ...` give these.
 The race's limit is an estimate: the last launch's ask, one census and its verdict.
 
 On real processes the race was only run on a machine with two to four times as much work as cores. It took 1.3 to 4.3 s in nine
@@ -54,6 +57,9 @@ against 580 once a verdict also left as soon as a reading takes the room. The si
 
 What is left is a launch that loses its room to another. The centre must gather the rights, pay the winner and read its use before
 it can refuse, which is three round trips. A winner could report unasked, to save about half of one. That was not tried.
+
+Quick rounds had a cost. Two in a row that found room and no rights made the centre ask every site, though the rights were only in
+flight. On 1,000 real sites that stalled a centre for 0.3 s. The second such round now counts only half a second after the first.
 
 ## How it is checked
 
