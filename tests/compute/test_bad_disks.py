@@ -17,6 +17,16 @@ def test_a_node_that_its_full_disk_holds_back_shows_servers_through_the_others(f
     assert fleet.world.now - began_at < 1
 
 
+def accept_loss(fleet, behind, emptied):
+    """With every node of the group stopped."""
+    emptied.drive.wipe()
+    behind.start()
+    emptied.start()
+    fleet.world.run_for(3)
+    rpc = fleet.operator.program.rpc
+    fleet.operator.run(rpc.call(emptied.name, VOUCH, Vouch(accept_loss=True), 5.0))
+
+
 def test_after_an_accepted_loss_every_node_agrees_and_the_lost_guest_keeps_its_quota(fleet):
     tenant = fleet.new_tenant("small", instances=3).at("site-001")
     kept = tenant.boot(site=SITE)
@@ -28,12 +38,7 @@ def test_after_an_accepted_loss_every_node_agrees_and_the_lost_guest_keeps_its_q
     (emptied,) = (node for node in fleet.nodes(SITE) if node not in (behind, absent))
     absent.kill()
     emptied.kill()
-    emptied.drive.wipe()
-    behind.start()
-    emptied.start()
-    fleet.world.run_for(3)
-    rpc = fleet.operator.program.rpc
-    fleet.operator.run(rpc.call(emptied.name, VOUCH, Vouch(accept_loss=True), 5.0))
+    accept_loss(fleet, behind, emptied)
     fleet.world.run_for(20)
 
     later = tenant.boot(site=SITE)

@@ -8,7 +8,7 @@ import pytest
 from skerry.directory import log, project_region
 from skerry.models.directory import Project
 from skerry.models.quota import Rights
-from skerry.store.operations import VOUCH, Vouch
+from tests.compute.test_bad_disks import accept_loss
 from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove, settle_at, usage
 from tests.quota.test_repair import back_up, restore
 
@@ -29,13 +29,7 @@ def by_accepted_loss(fleet, region):
     def accept():
         for node in others:
             node.kill()
-        emptied = others[0]
-        emptied.drive.wipe()
-        behind.start()
-        emptied.start()
-        fleet.world.run_for(3)
-        rpc = fleet.operator.program.rpc
-        fleet.operator.run(rpc.call(emptied.name, VOUCH, Vouch(accept_loss=True), 5.0))
+        accept_loss(fleet, behind, others[0])
         fleet.world.run_for(6)
         assert fleet.leader(region).program.homes.local.restored_at
 
