@@ -77,3 +77,14 @@ def test_early_hedges_stop_when_the_budget_is_spent(world):
     world.run_until(lambda: all(call.done for call in calls))
     early = sum(call.ended_at - call.began_at < PATIENCE_S for call in calls)
     assert early == retries.MAX_PERMITS - retries.KEPT_FOR_FAULTS
+
+
+def test_hedges_that_pass_a_frozen_member_do_not_use_the_budget_up(world):
+    nodes = start(world, 0.02)
+    nodes["b/2"].pause()
+    calls = []
+    for _ in range(30):
+        calls.append(begin(nodes["a/1"]))
+        world.run_for(0.02)
+    world.run_until(lambda: all(call.done for call in calls))
+    assert max(call.ended_at - call.began_at for call in calls) < PATIENCE_S / 2

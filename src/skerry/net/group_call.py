@@ -6,7 +6,7 @@ unanswered it may still land, so giving up is then OutcomeUnknown, and never Una
 There is one hedge. An attempt that is later than its way's round trip explains is joined by one at
 the next member, by a way that avoids any carrier that has fallen silent. It is free once the
 attempt is `PATIENCE_S` old. Anything sooner, or a second way to the same member, takes a permit,
-and a late process gets none.
+and a late process gets none. A hedge that is answered in good time gives its permit back.
 """
 
 import asyncio
@@ -31,6 +31,8 @@ from skerry.runtime.errors import (
 Reply = TypeVar("Reply")
 
 NEXT_ROUND_S = 0.08
+# Beyond its round trip, an answer from a member that has time to spare.
+PROMPT_S = 0.05
 # A process that runs late sees every answer late, by several times its own lateness.
 HEDGE_STRETCH = 4
 
@@ -74,7 +76,9 @@ class GroupCall(Generic[Reply]):
                 for call in [call for call in running if call.answer.done()]:
                     running.remove(call)
                     try:
-                        return call.target, call.answer.result()
+                        reply = call.answer.result()
+                        self._note_success(call)
+                        return call.target, reply
                     except (OutcomeUnknown, Unavailable, Overloaded) as error:
                         self._note_failure(call, error)
                     except Refused as error:
@@ -145,6 +149,13 @@ class GroupCall(Generic[Reply]):
         tries = sum(other.target == call.target for other in self.attempts)
         if may_try_again and tries == 1 and call.target not in self._untried:
             self._untried.append(call.target)
+
+    def _note_success(self, call: Call[Reply]) -> None:
+        """The others were then at fault, and there is no overload that hedges could feed."""
+        if self._has_permit and self._running and call is next(reversed(self.attempts)):
+            usual_s = min(self._round_trip_s(call.target) + PROMPT_S, PATIENCE_S / 2)
+            if self._now() - self.attempts[call] < usual_s:
+                self._retries.give(1)
 
     def _note_failure(self, call: Call[Reply], error: SkerryError) -> None:
         now = self._next_at = self._now()
