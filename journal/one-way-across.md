@@ -1,5 +1,7 @@
 # One way across the WAN
 
+*The delays of hedges, and what a burst costs, are superseded by [Quiet links](quiet-links.md).*
+
 **Decision.** An urgent call is sent twice, over two links between the same two processes. Links follow from the fleet
 map, and one hedge and one budget replace the other retries.
 
