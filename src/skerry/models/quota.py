@@ -63,8 +63,8 @@ class Rights(Record, kw_only=True, frozen=True):
     has_seen_project: bool = True
     """Only 0.4.0 reads it."""
     demand: float = 0.0
-    """A fading count of launches, as of `launched_at_ms`. It only steers where rights rest."""
     launched_at_ms: int = 0
+    """Only 0.4.0 reads these two."""
     spared: Size = NOTHING
     spared_in: int = 0
     """What it need not burn in that era: any amount of the units that are within their limits."""
