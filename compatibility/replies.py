@@ -35,7 +35,7 @@ MASKS = [
 # Fields that depend on chance, a clock or where rights rest. Only their types are compared.
 VARYING = re.compile(
     r"(token|secret|adminpass|audit_ids\[\]|etag|date|length|timing|pid|revision|index|term|bytes"
-    r"|applied|messages|keypair\.id|(idle|unaccounted)\.\w+|[-_.]age(-ms)?|_s|_ms|_at)$",
+    r"|applied|messages|connections|keypair\.id|(idle|unaccounted)\.\w+|[-_.]age(-ms)?|_s|_ms|_at)$",
     re.IGNORECASE,
 )
 

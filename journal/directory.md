@@ -1,5 +1,7 @@
 # How the directory reaches every site
 
+*Regions no longer keep a deleted record for ever: see [Forgetting deletions](forgetting-deletions.md).*
+
 **Decision.** Each home numbers its own changes, and every region keeps the last change to each record. Sites follow by
 a long poll, which pauses 0.4 s after a batch.
 

@@ -1,5 +1,7 @@
 # Nova's fields that a server's row lacks
 
+*For a list that spans sites, the second option below was later built, so `host_status` comes from the index and costs no wait.*
+
 **Decision.** `host_status` is asked of the server's site when an admin reads it. The default security group and the
 hostname are stored only as exceptions. A tenant's launch or page waits for nothing more, and a stored row grows by two
 bytes. An admin's detailed list from 2.16 pays one more round trip, to its furthest site.

@@ -1,5 +1,8 @@
 # Paying directly: why the ledger left the launch's path
 
+*Lost payments now [heal between their parties](lost-payments.md). The two problems that it leaves unsolved are taken up in
+[the race and the slow 403](quota-census.md).*
+
 **Decision.** A short site asks the nearest holders, who pay it directly. The centre only advises, and a 403 needs only
 a lower bound on use.
 

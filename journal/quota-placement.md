@@ -1,12 +1,12 @@
 # Where spare rights rest, and whom a short site asks
 
+*[Removing the detours](quota-detours.md) replaced this entry's auction, its hints and its figures, and removed `star.py`.*
+
 **Decision.** Spare rights are dealt by an auction on what each project has drawn. A short site asks the nearest
 holders, and for more than it needs.
 
 **Result.** At 300 simulated sites, the mean p99 of the wait on eight kinds of load is 104 to 112 ms, against 450. On
 the stated load it is 59, against the earlier policy's 33.
-
-*[Removing the detours](quota-detours.md) replaced this entry's auction, its hints and its figures, and removed `star.py`.*
 
 ## The problem
 
