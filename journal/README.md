@@ -38,6 +38,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A native module for the store's inner loops](native-module.md)
 - [A mapper that refuses, against ROME's that pretends](mapper.md)
 - [One query engine](one-query-engine.md)
+- [Lean transactions](lean-transactions.md)
 
 ## Quota
 
@@ -46,7 +47,9 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Quota across restores and deletions](quota-across-restores.md)
 - [A lost payment heals between its two parties](lost-payments.md)
 - [A site that has never served](unbuilt-sites.md)
-- [Where spare rights rest, and whom a short site asks](quota-placement.md)
+- [Where spare rights rest, and whom a short site asks](quota-placement.md). *Partly superseded.*
+- [Taking the detours out of the wait for rights](quota-detours.md)
+- [The race for a quota, and the slow 403](quota-census.md)
 - [Reserves, and quota as seen during a cut](reserves-and-use-in-a-cut.md)
 - [The shape of the escrow](quota-escrow.md). *Superseded by [direct payments](quota-direct-payments.md).*
 - [Overlapping quota polls](overlapping-polls.md). *Superseded by [direct payments](quota-direct-payments.md).*
@@ -68,13 +71,16 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A fixed number of copies of the index](listing-copies.md)
 - [Keeping a listing's age true, and small](listing-age.md)
 - [Ages on a clock that a time daemon slews](slewed-clocks.md)
-- [One tenant's burst](listing-bursts.md)
+- [One tenant's burst](listing-bursts.md). *Partly superseded.*
+- [Several links for a burst](listing-links.md)
 - [Fewer rules for a failing index](listing-failover.md)
+- [One merge of dated copies](listing-merge.md)
 - [Index nodes that stayed behind their peers](listing-lag.md). *Its rules are superseded by [fewer rules](listing-failover.md).*
 - [Taking over a site inside the bound](listing-takeover.md). *Its rules are superseded by [fewer rules](listing-failover.md).*
 - [Keeping a cut site's rows across a restart of the index](listing-archive.md)
 - [Absence at a cut site](absence-at-a-cut-site.md)
-- [Polling for changes](polling-for-changes.md)
+- [Polls from the index](polls-from-the-index.md)
+- [Polling for changes](polling-for-changes.md). *Superseded by [polls from the index](polls-from-the-index.md).*
 - [What a page costs](listing-cost.md)
 - [A busy endpoint reuses the index's answers](busy-endpoints.md)
 
@@ -88,16 +94,21 @@ failed. An entry describes the product as it was then, and says at its top if a 
 
 ## Speed
 
-- [Measuring the peak](measuring-the-peak.md)
+- [Measuring the peak](measuring-the-peak.md). *Partly superseded.*
 - [A family of loads, and what 0.3.0 does on it](family-of-loads.md)
-- [What broke only at 300 sites](full-peak.md)
+- [Loads with keys, polls, and a fleet that is never whole](honest-loads.md)
+- [What broke only at 300 sites](full-peak.md). *Partly superseded.*
 - [A fleet that ran short of CPU stayed down](collapse.md)
-- [Overload: what to admit, and how to know](overload.md)
-- [No call may stall a node](bounded-work.md)
-- [One way across the WAN](one-way-across.md)
+- [Overload: what to admit, and how to know](overload.md). *Partly superseded.*
+- [No call may stall a node](bounded-work.md). *Partly superseded.*
+- [Charging a project for the work that it causes](charges.md)
+- [The bytes that a process holds for its clients](held-bytes.md)
+- [One way across the WAN](one-way-across.md). *Partly superseded.*
+- [Quiet links: bursts, hedges, and the gap to the model](quiet-links.md)
 - [Forwarding between sites](forwarding.md). *Superseded by [one way across](one-way-across.md).*
 - [API workers](api-workers.md)
 - [A cheaper leader](cheaper-leader.md)
+- [A cheaper path for a request](request-path.md)
 - [One hot site: 2,000 launches a second on one core](hot-site.md). *From before a node had workers, or a leader paced its commits.*
 - [Where a node's CPU goes](wake-ups.md)
 - [Shortening a cold node's paths](cold-paths.md)
@@ -113,6 +124,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Repairs among the simulator's faults](repairs-in-the-storm.md)
 - [Model-checking recovery](recovery-model.md)
 - [Checking the promises from outside](chaos.md)
+- [A table of who may wait for whom](table-of-waits.md)
 - [Power cuts and a first install, on separate machines](separate-machines.md)
 - [The final check: faults under the full peak](final-check.md)
 - [Figures from earlier commits](earlier-figures.md)
