@@ -283,6 +283,11 @@ def test_a_site_whose_hosts_are_fenced_is_not_shown_as_well(real, console):
 def test_a_site_is_as_full_as_its_scarcest_unit(real, console):
     flavor = {"id": "wide", "name": "wide", "vcpus": 3, "ram": 578_000, "disk": 1}
     real.admin.send("POST", "/compute/v2.1/flavors", {"flavor": flavor}).expect(200)
+    # It needs both hosts whole, and the module's other tests leave servers behind.
+    admin, left = real.admin.at(real.api("site-001")), "all_tenants=1&availability_zone=site-001"
+    for server in admin.get(f"{SERVERS}?{left}").expect(200).json["servers"]:
+        admin.send("DELETE", f"{SERVERS}/{server['id']}").expect(204)
+    eventually(lambda: not admin.get(f"{SERVERS}?{left}").json["servers"])
     tenant = real.new_tenant("hungry", ram=-1)
     servers = [tenant.boot("site-001", "wide") for _ in range(2)]
     console.log_in("site-001", **real.lab.cluster["admin"])
