@@ -59,6 +59,17 @@ def test_a_tenant_that_several_processes_send_is_checked_as_one(
 
 
 @pytest.mark.slow
+def test_the_load_leaves_out_a_site_that_was_cut_by_hand(make_real_fleet, tmp_path):
+    lab = make_real_fleet(**SMALL | {"sites": 4}).lab
+    hosts = {node["site"] for node in lab.cluster["regions"][0]["nodes"]}
+    (cut,) = {site["name"] for site in lab.cluster["sites"]} - hosts
+    lab.cut(cut)
+    verdict = run_chaos(lab.folder.path, tmp_path, Plan(seed=1, seconds=2, faults=None, cut=cut))
+    assert cut not in [site.name for site in verdict.run.sites]
+    assert verdict.is_clean, str(verdict)
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("status", "step", "broken"),
     [

@@ -91,14 +91,12 @@ def run_chaos(
     fleet = Fleet(directory)
     if plan.faults and fleet.cluster["settings"]["machines"]:
         raise Invalid("This lab spans machines, so fail them from outside and give --watch.")
-    workloads = [plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)]
-    if plan.kind:
-        positions, seconds = [site["position"] for site in fleet.sites], plan.seconds + OVERRUN_S
-        workloads.append(trace_workload(plan.kind, plan.seed, positions, seconds, plan.load))
+    fleet.site_cores()  # A lab that cannot take the load is refused before it changes.
     if history.exists() and any(history.iterdir()):
         raise Conflict(f"{history} is not empty. Name a new directory for the history.")
     history.mkdir(parents=True, exist_ok=True)
     with sites_missing(directory, plan.whole, plan.cut, say) as cut:
+        workloads = _workloads(Fleet(directory), plan)
         recording = _Recording(directory, History(history), plan, workloads, cut, say)
         try:
             uvloop.run(recording.record(action))
@@ -285,6 +283,14 @@ class _Recording:
     def _guests_copy(self, site: dict[str, Any]) -> GuestsCopy:
         record = self._lab.folder.data_dir(site["agent"]["name"]) / "guests.jsonl"
         return GuestsCopy(record, self._history.guests_path(site["name"]))
+
+
+def _workloads(fleet: Fleet, plan: Plan) -> list[Workload]:
+    workloads = [plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)]
+    if plan.kind:
+        positions, seconds = [site["position"] for site in fleet.sites], plan.seconds + OVERRUN_S
+        workloads.append(trace_workload(plan.kind, plan.seed, positions, seconds, plan.load))
+    return workloads
 
 
 def _shares(workload: Workload, plan: Plan) -> list[list[Tenant]]:
