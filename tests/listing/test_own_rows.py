@@ -1,8 +1,11 @@
 """A site's own rows are current in its listings, although most of them come from an index."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from skerry.listing import own_changes
+from skerry.listing import feed, own_changes
+from skerry.listing.index import Fit
 from skerry.listing.sources import SPARE_ROWS
 
 NODE = "site-001/node-2"
@@ -133,3 +136,29 @@ def test_page_that_waited_for_an_index_shares_no_read_from_before_the_wait(make_
     fleet.world.run_for(0.1)
     fleet.world.internet.heal()
     assert [row["name"] for row in page.result().json["servers"]] == ["new"]
+
+
+def test_a_pull_between_two_pushes_hides_no_change_from_the_patch(settled, monkeypatch):
+    """Another project's listing moves the feeding replica on, and shelves only its own changes."""
+    tenant, stranger = settled.tenant.at(NODE), settled.new_tenant("stranger")
+    doomed = tenant.boot(name="doomed")
+    stop_feeding(settled)
+    settled.world.run_for(0.5)
+    monkeypatch.setattr(feed, "rounds", SimpleNamespace(until_next=lambda *_: 3600))
+    settled.world.run_for(0.5)
+    tenant.destroy(doomed).expect(204)
+    tenant.wait_for(doomed, "DELETED")
+    feeder = next(
+        node.program.listing
+        for node in settled.nodes("site-001")
+        if node.program.listing._publisher.has_subscribers.is_set()
+    )
+    stranger.at(feeder._rpc.name).list("availability_zone=site-001").expect(200)
+    for node in settled.nodes("region-01"):
+        if listing := node.program.listing:
+            index, pulled = listing.index, feeder._mirror.copy.whole()
+            pulled.as_of = index.copies[pulled.site].as_of + 0.001
+            assert index.apply(pulled) is Fit.APPLIED
+    before = asked_twice(settled)
+    assert names(tenant) == []
+    assert asked_twice(settled) == before

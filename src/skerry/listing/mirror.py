@@ -45,8 +45,9 @@ class Mirror:
         self._is_loaded = False
         # By project and key, the latest changes that are not on the shelves yet.
         self._waiting: defaultdict[str, dict[bytes, StoredChange]] = defaultdict(dict)
-        # Up to this revision the copy is whole, in order, and has its graves.
-        self._whole_revision = 0
+        # How far the feed has been read. An index may pull the copy at any moment, so the copy's
+        # own revision moves only when every project's changes are shelved, with their graves.
+        self._followed = 0
         self._loading = asyncio.Lock()
         # When this replica applied its changes, for a poll that finds no index.
         self._applied, self._dated_revision = Arrivals(), FROM_THE_START
@@ -104,7 +105,7 @@ class Mirror:
     def floors(self, since: float) -> Floors:
         self._date()
         is_future = since > self._clock.monotonic()
-        return polls.NOTHING_NEW if is_future else self._applied.floors(since, self.copy.revision)
+        return polls.NOTHING_NEW if is_future else self._applied.floors(since, self._followed)
 
     async def catch_up(self, project_id: str | None = None) -> bool:
         """Make it hold what this replica has applied, which may be stale. False if it could not."""
@@ -116,7 +117,7 @@ class Mirror:
             self._shelve(self._waiting.pop(project_id, {}).values(), ())
             return True
         async with self._loading:
-            graves = await self._read_graves(self._whole_revision)
+            graves = await self._read_graves(self.copy.revision)
             if is_following := self._follow_feed():
                 self._shelve_all(graves)
             return is_following
@@ -133,7 +134,7 @@ class Mirror:
 
     def _follow_feed(self) -> bool:
         copy, waiting, head_of = self.copy, self._waiting, rows.head_of
-        changes = self._homes.stored_changes(Server, copy.revision) if self._is_loaded else None
+        changes = self._homes.stored_changes(Server, self._followed) if self._is_loaded else None
         if changes is None:
             self._is_loaded = False
             return False
@@ -144,12 +145,12 @@ class Mirror:
                 waiting[head.project_id][change.key] = change
             elif waiting[head.project_id].pop(change.key, None) and not waiting[head.project_id]:
                 del waiting[head.project_id]
-        copy.revision = self._homes.local.revision
+        self._followed = self._homes.local.revision
         return True
 
     def _shelve_all(self, graves: list[Grave]) -> None:
-        copy, since = self.copy, self._whole_revision
-        if since == copy.revision:
+        copy, since = self.copy, self.copy.revision
+        if since == self._followed:
             return
         changes = [change for waiting in self._waiting.values() for change in waiting.values()]
         if len(graves) >= deletions.MAX_KEPT:
@@ -159,7 +160,7 @@ class Mirror:
         if was_touched:
             copy.sort_from(since + 1)
         self._waiting.clear()
-        self._whole_revision = copy.revision
+        copy.revision = self._followed
 
     def _shelve(self, changes: Iterable[StoredChange], graves: Sequence[Grave]) -> None:
         copy, packed, gone = self.copy, [], []
@@ -215,5 +216,5 @@ class Mirror:
         self.index.install(self.copy, whole)
         self.copy.sort_from(0)
         self._waiting.clear()
-        self._is_loaded, self._whole_revision = True, local.revision
+        self._is_loaded, self._followed = True, local.revision
         return True
