@@ -1,5 +1,7 @@
 """A region goes back to an old backup, while other groups hold what it did since."""
 
+from functools import partial
+
 import pytest
 
 from simulation.fleet.client import COMPUTE
@@ -27,12 +29,13 @@ def create(fleet, name):
     return fleet.admin.post(PROJECTS, {"project": {"name": name}})
 
 
-def back_up_then_change_then_restore(fleet):
+def back_up_then_change_then_restore(fleet, after_backup=lambda: None):
     """One project is deleted after the backup, and one is made. Returns their names."""
     deleted, made = names_homed_there(fleet, 2)
     deleted_id = create(fleet, deleted).json["project"]["id"]
     operator = fleet.operator
     backup = operator.run(download_backup(operator.runtime, operator.program.rpc, REGION))
+    after_backup()
     fleet.admin.delete(f"{PROJECTS}/{deleted_id}").expect(204)
     create(fleet, made).expect(201)
     fleet.world.run_for(5)
@@ -82,6 +85,19 @@ def test_with_no_other_region_every_site_goes_back_with_it(fleet):
     create(fleet, deleted).expect(409)
     create(fleet, made).expect(201)
     fleet.tenant.get(f"{COMPUTE}/flavors").expect(200)
+
+
+def test_sites_go_back_with_it_although_its_clock_was_ahead_when_they_last_heard(fleet):
+    def set_clocks(skew_s):
+        for node in fleet.nodes(REGION):
+            node.wall_skew_s = skew_s
+
+    deleted, _ = back_up_then_change_then_restore(fleet, after_backup=partial(set_clocks, 3600))
+    set_clocks(0)
+    fleet.world.run_for(15)
+
+    assert everywhere(fleet) == {deleted}
+    fleet.tenant.launch().expect(202)
 
 
 def test_a_copy_that_is_catching_up_never_drops_a_record_that_changed_after_the_restore(

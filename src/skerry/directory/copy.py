@@ -56,7 +56,7 @@ class Copy:
     def named(self, kind: type[R], name: str) -> R | None:
         """While a name passes from one home to another, the copy may show it on two records."""
         holders = self._homes.local.query(kind).where(name=name).keep(lambda r: bool(r.unique_name))
-        return max(holders, key=lambda record: record.sequence, default=None)
+        return max(holders, key=lambda record: (record.revision, record.sequence), default=None)
 
     async def catch_up(self, home: Group) -> None:
         """Return once this node has every change that the home acknowledged before the call."""

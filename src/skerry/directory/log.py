@@ -117,8 +117,9 @@ def version(reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key) 
 
 
 def next_sequence(tx: Transaction, origin: int) -> int:
-    # Following the clock keeps a region that was restored from a backup ahead of its readers.
-    return max(position(tx, origin).sequence + 1, tx.now_ms * 1000)
+    # A restored region must be ahead of its readers, even if its clock was. A restore's revision
+    # is: it counts over a million a second, and is past that of any earlier restore.
+    return max(position(tx, origin).sequence + 1, tx.now_ms * 1000, tx.restored_at)
 
 
 def append(
