@@ -64,9 +64,11 @@ class Effects:
         rewound_at = records.rewound_at.get(server_id, -1)
         if reply.status < 300 and not is_going and rewound_at < began:
             raise Violation("what is acknowledged is committed", f"{server_id} is not deleted")
-        site = next(filter(None, records.servers[server_id].since(0))).site
+        versions = records.servers[server_id]
+        went_back_at = records.went_back_at.get(next(filter(None, versions.since(0))).site, -1)
         # It may have landed, and been taken back together with the launch.
-        if is_refusal(reply) and (not is_going or records.went_back_at.get(site, -1) < began):
+        is_undone = went_back_at >= began and not any(versions.since(went_back_at))
+        if is_refusal(reply) and not is_undone:
             self._deletes_not_refused[server_id] -= 1
             if is_going and rewound_at < 0:
                 self._check_deleted_on_request(server_id)
