@@ -31,7 +31,19 @@ Another node may then have had the missing changes for minutes. It may stand at 
 | **The node that left a site out tells its peers** | Chosen. It rides on the subscriptions, and costs nothing without an outage. |
 
 A node that hears under half of the sites answers no poll, or its return would make every other list an hour's changes again. The news takes up to 5 s after two nodes
-can talk again, and dies with a node that restarts before then. That needs two nodes that each hear most sites and not each other.
+can talk again.
+
+At first the news died with a node that restarted before then, and a test lost a deletion that way. Now a node saves the site and its revision before the first answer without
+it, or gives 503. That is one write as an outage begins, and a few as the peers confirm its end. Other polls wait for nothing.
+
+| where to keep it | verdict |
+|---|---|
+| Nowhere: a restarted node reports every site | Every restart would make every poller list everything, or get 400. |
+| The region's store | It would outlive the disk, but polls would stop while the region has no majority, which is when sites are cut. |
+| **The node's disk, for each peer until it confirms** | Chosen. One dead peer does not make a restart repeat old outages to the others. |
+
+A peer confirms by echoing the clock of the last reply that it took. It used to send that reply's age, which a request that is held up makes look too recent.
+[Three cases remain](../docs/listings.md#polling-for-changes), of which the likeliest is a node that loses its disk before it has told its peer.
 
 A row that a poll gave as `UNKNOWN` has to come again, though nothing changed. So the end of an outage counts as a change of every server at that site.
 

@@ -154,24 +154,85 @@ def test_a_rebuilt_index_knows_from_its_peer_what_is_old(fleet):
     assert poller.seen == {gone: "DELETED"}
 
 
-def test_a_poller_loses_nothing_between_two_indexes_that_each_hear_most_sites(fleet):
-    def at(site):
-        return [name for name, p in fleet.world.processes.items() if p.identity.site == site]
+def at(fleet, site):
+    return [name for name, p in fleet.world.processes.items() if p.identity.site == site]
 
+
+def poll_between_two_indexes(fleet):
+    """Returns a poller that the first index serves, and a deletion that only the second has."""
     poller = Poller(fleet, fleet.tenant.at("site-001"))
     fleet.tenant.at("site-002").boot(site="site-002")
-    fleet.world.internet.partition(at("site-001"), at("site-002"))
+    fleet.world.internet.partition(at(fleet, "site-001"), at(fleet, "site-002"))
     fleet.world.run_for(20)
     gone = come_and_go(fleet.tenant, "site-002")
     for _ in range(3):
         assert poller.poll(after_s=10).expect(200).headers["skerry-unavailable-sites"] == "1"
     assert gone not in poller.seen
+    return poller, gone
+
+
+def test_a_poller_loses_nothing_between_two_indexes_that_each_hear_most_sites(fleet):
+    poller, gone = poll_between_two_indexes(fleet)
     fleet.world.internet.heal()
     fleet.world.run_for(15)
     fleet["region-01/node-1"].power_off()
     poller.client = fleet.tenant.at("site-002")
     poller.poll(after_s=5).expect(200)
     assert poller.seen[gone] == "DELETED" and "UNKNOWN" not in poller.seen.values()
+
+
+@pytest.mark.parametrize("then_at", ["site-001", "site-002"])
+@pytest.mark.parametrize("how", ["once", "twice", "with a damaged file"])
+def test_a_poller_loses_nothing_when_an_index_reboots_before_it_has_told_its_peer(
+    fleet, how, then_at
+):
+    poller, gone = poll_between_two_indexes(fleet)
+    first, second = fleet.nodes("region-01")[:2]
+    first.power_off()
+    if how == "twice":
+        first.start()
+        fleet.world.run_for(30)
+        first.power_off()
+    elif how == "with a damaged file":
+        first.drive.files["listing-untold"][-5] ^= 1
+    copy = second.program.listing.index.copies[fleet.groups["site-002"].number]
+    assert rows.id_bytes(gone) in copy.graves and not copy.arrivals.to_ages(0).outages
+    fleet.world.internet.heal()
+    first.start()
+    fleet.world.run_for(15)
+    (second if then_at == "site-001" else first).power_off()
+    poller.client = fleet.tenant.at(then_at)
+    poller.poll(after_s=5).expect(200)
+    assert poller.seen.get(gone) == "DELETED" and "UNKNOWN" not in poller.seen.values()
+
+
+def test_an_index_that_cannot_save_what_it_leaves_out_answers_no_poll(fleet):
+    poller, nodes = Poller(fleet, fleet.tenant.at("site-004")), fleet.nodes("region-01")[:2]
+    fleet.world.run_for(10)
+    for node in nodes:
+        node.drive.stalled_until = fleet.world.now + 30
+    poller.poll().expect(200)
+    fleet.cut("site-003")
+    poller.poll(after_s=10).expect(503)
+    poller.poll(after_s=30).expect(200)
+    for node in nodes:
+        node.drive.stalled_until = fleet.world.now + 200
+    for _ in range(2):
+        poller.poll(after_s=60).expect(200)
+
+
+@pytest.mark.parametrize("is_still_cut", [False, True])
+def test_a_restart_lists_nothing_again_that_the_peers_were_told(fleet, is_still_cut):
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    happenings_in_a_cut(fleet, poller, "site-003")
+    if not is_still_cut:
+        fleet.heal()
+    for _ in range(3):
+        poller.poll(after_s=15).expect(200)
+    for node in fleet.nodes("region-01")[:2]:
+        restart(node)
+        poller.poll(after_s=15).expect(200)
+        assert poller.latest == {}
 
 
 @pytest.mark.parametrize("site", ["site-003", "site-001"], ids=["plain", "with an index node"])

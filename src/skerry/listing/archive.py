@@ -10,6 +10,7 @@ import math
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from typing import TypeVar
 
 import msgspec
 import zstandard
@@ -27,7 +28,9 @@ MAX_OTHER_SAVES = 1
 REFRESH_S = 300.0
 # For a copy that was saved while its site was past the bound, and so has all that was known of it.
 LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
+UNREADABLE = (OSError, zstandard.ZstdError, msgspec.DecodeError)
 
+T = TypeVar("T")
 _NAME = re.compile(r"listing-([0-9]{1,5})")
 _NEVER = None, -math.inf
 
@@ -48,8 +51,9 @@ class Archive:
             self._saved = {int(match[1]): _NEVER for match in matches if match}
         for site in [site for site in intake.lateness.lacking() if site in self._saved]:
             try:
-                update = await self._runtime.offload(_unpack, await self._disk.read(_name(site)))
-            except (OSError, zstandard.ZstdError, msgspec.DecodeError) as error:
+                saved = await self._disk.read(_name(site))
+                update = await self._runtime.offload(unpack, saved, Update)
+            except UNREADABLE as error:
                 log.warning("cannot read the saved listing of site number %d: %s", site, error)
                 continue
             if site in intake.lateness.live_sites:
@@ -86,7 +90,7 @@ class Archive:
             if copy := copies.get(site):
                 update, state = copy.whole(), self._state(copy)
                 update.as_of = -math.inf if state[1] else 0.0
-                await self._disk.replace(_name(site), _packed(update))
+                await self._disk.replace(_name(site), packed(update))
                 self._saved[site] = state, now
 
     def _state(self, copy: SiteCopy) -> tuple[int, bool]:
@@ -100,13 +104,13 @@ def _name(site: int) -> str:
     return f"listing-{site}"
 
 
-def _packed(update: Update) -> Iterator[bytes]:
+def packed(value: object) -> Iterator[bytes]:
     """A generator, so that the disk's thread does the work."""
     compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL, write_checksum=True)
-    yield compressor.compress(msgspec.msgpack.encode(update))
+    yield compressor.compress(msgspec.msgpack.encode(value))
 
 
-def _unpack(packed: bytes) -> Update:
+def unpack(saved: bytes, kind: type[T]) -> T:
     # As a stream, because `decompress` would allocate whatever a damaged header claims.
     stream = zstandard.ZstdDecompressor().decompressobj()
-    return msgspec.msgpack.decode(stream.decompress(packed), type=Update)
+    return msgspec.msgpack.decode(stream.decompress(saved), type=kind)

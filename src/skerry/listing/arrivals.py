@@ -86,10 +86,11 @@ class Arrivals:
     def note_outage(self, new: Outage) -> None:
         outages = self._outages
         outages.append(new)
-        if len(outages) > 1 and new.began <= outages[-2].ended:
-            outages[-2:] = [_joined(*outages[-2:])]
+        # One whose start is unknown would bring back the revision of one that is long over.
+        if len(outages) > 1 and outages[-2].began - MAX_OVERLAP_S <= new.began <= outages[-2].ended:
+            outages[-2:] = [joined(*outages[-2:])]
         if len(outages) > MAX_OUTAGES:
-            outages[:2] = [_joined(*outages[:2])]
+            outages[:2] = [joined(*outages[:2])]
 
     def covers(self, other: Outage) -> bool:
         """A poll's successor asks for a time that is a bound earlier."""
@@ -131,6 +132,6 @@ def _no_earlier_than(age_s: float, now: float) -> float:
     return now - age_s * (1 - MAX_DRIFT)
 
 
-def _joined(one: Outage, other: Outage) -> Outage:
+def joined(one: Outage, other: Outage) -> Outage:
     began, ended = min(one.began, other.began), max(one.ended, other.ended)
     return Outage(began, ended, min(one.revision, other.revision))

@@ -18,6 +18,7 @@ from skerry.listing.publisher import Publisher, index_nodes
 from skerry.listing.rounds import BOUND_S, MARGIN_S, RESEND_S, ROUND_S, SILENT_S, until_next
 from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
 from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.untold import Untold
 from skerry.listing.upstream import Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
@@ -37,6 +38,7 @@ class Collection:
         self._publisher = Publisher(rpc, index, codec)
         self._intake = Intake(rpc, index, codec, self._publisher.run)
         self.lateness, self.polls = self._intake.lateness, self._intake.polls
+        self.untold = Untold(self._intake, disk)
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
         self._followed_sites: dict[str, FollowedSite] = {}
@@ -70,6 +72,7 @@ class Collection:
             if peer != name
         }
         lateness.compared_at = {n: lateness.compared_at.get(n, -math.inf) for n in self._peers}
+        self.untold.note_peers(self._peers, has_answered=self.is_ready)
         followed_sites = {}
         for site in topology.sites():
             regions = [members for _, members in index_line(topology, site)]
@@ -93,7 +96,7 @@ class Collection:
         if upstream := self._peers.get(peer.name):
             upstream.notice_run(request.run)
         reply = self._publisher.subscribe(peer, request)
-        reply.omissions = self.polls.omissions(request.told_s)
+        reply.omissions = self.untold.tell(peer.name, request)
         return reply
 
     async def _serve_confirm(self, _peer: Identity, _request: None) -> None:
@@ -108,6 +111,8 @@ class Collection:
             followed.receive(peer.name, push)
 
     async def _run(self) -> None:
+        await self.untold.recall()
+        self._rpc.runtime.spawn(self.untold.keep(), "save what polls left out")
         now = self._clock.monotonic()
         while True:
             if self._map_changed:
@@ -124,6 +129,7 @@ class Collection:
             ]
             self._publish()
             self._index.trim_graves()
+            self.polls.take_waiting_outages()
             self._tend_peers(now)
             self._tend_sites(now)
             if late := await self._publish_late(late, RESEND_S):

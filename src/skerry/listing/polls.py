@@ -6,6 +6,7 @@ later. A row is therefore listed if it *arrived* since then, as well as if it wa
 
 If that one named the site, other nodes may have had the missing changes for long. So a node tells
 its peers of each outage in which it has answered polls, and they list those changes again.
+`untold.py` sees to it that a restart loses none of that.
 """
 
 import math
@@ -14,7 +15,7 @@ from functools import cached_property, partial
 from itertools import compress
 
 from skerry.listing import rows
-from skerry.listing.arrivals import FROM_THE_START, Floors, Outage
+from skerry.listing.arrivals import FROM_THE_START, Floors, Outage, joined
 from skerry.listing.index import Index
 from skerry.listing.protocol import Omissions
 from skerry.listing.rounds import DOUBTED_S
@@ -97,6 +98,8 @@ class Polls:
         self._started_at = self._now()
         # By site and start, least recently extended first.
         self._to_tell: dict[tuple[int, float], Outage] = {}
+        # By site and revision, those that were told before this node had a copy.
+        self._waiting: dict[tuple[int, int], Outage] = {}
         # No earlier than each site's retirement.
         self._retired_at: dict[int, float] = {}
         self._seen_retiring: set[int] = set()
@@ -146,8 +149,8 @@ class Polls:
         if site in self._index.copies:
             self._seen_retiring.add(site)
 
-    def note_answer_without(self, site: int, as_of: float | None) -> None:
-        """A poll was answered with no change at that site since that time, or with none at all."""
+    def note_answer_without(self, site: int, as_of: float | None) -> int:
+        """A poll lacks that site's changes since that time, or all. Returns the revision it has."""
         began, revision = self._started_at, FROM_THE_START
         if as_of is not None and (copy := self._index.copies.get(site)):
             began, revision = as_of, copy.arrivals.floor(as_of + DOUBTED_S, copy.oldest().revision)
@@ -155,25 +158,39 @@ class Polls:
         self._to_tell[site, began] = Outage(began, self._now(), revision)
         if len(self._to_tell) > MAX_OUTAGES_TO_TELL:
             del self._to_tell[next(iter(self._to_tell))]
+        return revision
 
-    def omissions(self, in_last_s: float) -> Omissions:
-        now, outages = self._now(), []
+    def outages_since(self, since: float) -> list[tuple[int, Outage]]:
+        outages = []
         for (site, _), outage in reversed(self._to_tell.items()):
-            if outage.ended < now - in_last_s:
+            if outage.ended < since:
                 break
-            outages.append((site, outage.to_ages(now)))
-        return Omissions(outages, {site: now - at for site, at in self._retired_at.items()})
+            outages.append((site, outage))
+        return outages
+
+    def retired_s(self) -> dict[int, float]:
+        return {site: self._now() - at for site, at in self._retired_at.items()}
+
+    def take_outage(self, site: int, outage: Outage) -> None:
+        copy, now = self._index.copies.get(site), self._now()
+        if copy is None:
+            earlier = self._waiting.get((site, outage.revision), outage)
+            self._waiting[site, outage.revision] = joined(earlier, outage)
+            return
+        # A copy that is as far behind will have an outage of its own.
+        is_as_far_behind = copy.revision <= outage.revision and copy.as_of < now - DOUBTED_S
+        if not (is_as_far_behind or copy.arrivals.covers(outage)):
+            # Until now, as this node may have answered those polls' successors already.
+            self._index.note_outage(copy, Outage(outage.began, now, outage.revision))
+
+    def take_waiting_outages(self) -> None:
+        for key in [key for key in self._waiting if key[0] in self._index.copies]:
+            self.take_outage(key[0], self._waiting.pop(key))
 
     def take_omissions(self, omissions: Omissions) -> None:
         now = self._now()
         for site, ages in omissions.outages:
-            copy, outage = self._index.copies.get(site), ages.to_times(now)
-            # A copy that is as far behind will have an outage of its own.
-            if copy is None or (copy.revision <= outage.revision and copy.as_of < now - DOUBTED_S):
-                continue
-            if not copy.arrivals.covers(outage):
-                # Until now, as this node may have answered those polls' successors already.
-                self._index.note_outage(copy, Outage(outage.began, now, outage.revision))
+            self.take_outage(site, ages.to_times(now))
         for site, age_s in omissions.retired_s.items():
             if site in self._retired_at and site not in self._seen_retiring:
                 self._retired_at[site] = min(self._retired_at[site], now - age_s)

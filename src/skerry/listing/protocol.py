@@ -31,8 +31,8 @@ class Subscribe(msgspec.Struct, array_like=True):
     lacking: list[int]
     # To a site: how long after this arrives it should push, to be in step with its collector.
     push_in_s: float | None = None
-    # To an index node: how long ago it last told the subscriber of its omissions.
-    told_s: float = 0.0
+    # To an index node: the run and the clock of its last reply, whose omissions have been taken.
+    told: tuple[int, float] | None = None
     # An index of 0.4.0 is not, and reads neither graves nor bare rows.
     is_current: bool = False
 

@@ -31,7 +31,6 @@ from skerry.listing.protocol import (
 from skerry.listing.provisions import Provisions
 from skerry.listing.query import BOUND_MS, SiteSummary
 from skerry.listing.renderings import Renderings, Styles
-from skerry.listing.rounds import DOUBTED_S
 from skerry.listing.search import Searcher, Sought
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.mapper import Homes
@@ -94,6 +93,7 @@ class RegionListing:
             return (await self._page(peer, request, arrived_at))[0]
         since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
         asker = self._rpc.topology.group(peer.site).number
+        self._polls.take_waiting_outages()
         news = self._polls.news(query.updated_at__gte, since, asker)
         answer, (_, watermarks, _, state) = await self._page(peer, request, arrived_at, news)
         # What this node leaves out of a poll, every other has to list again for all of them.
@@ -108,11 +108,8 @@ class RegionListing:
             why := self._polls.why_incomplete(query.project, since, sites, query.site is None)
         ):
             return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)
-        for site, as_of in watermarks.items():
-            if as_of < arrived_at - DOUBTED_S:
-                self._polls.note_answer_without(site, as_of)
-        for site in lateness.served_sites - watermarks.keys() - {request.without_site}:
-            self._polls.note_answer_without(site, None)
+        unheld = lateness.served_sites - watermarks.keys() - {request.without_site}
+        await self.collection.untold.note_answer(watermarks, unheld, arrived_at)
         return answer
 
     async def _admit(self, request: PageRequest) -> None:

@@ -12,6 +12,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from skerry.listing import rows
+from skerry.listing.arrivals import Outage
 from skerry.listing.clocks import PeerClock
 from skerry.listing.deletions import Grave
 from skerry.listing.index import Fit, Index, Key
@@ -49,6 +50,8 @@ class Intake:
         self.beat_at = rpc.runtime.clock.monotonic()
         self.lateness = Lateness(index, rpc.runtime.clock)
         self.polls = Polls(index, rpc.runtime.clock)
+        # What this node had not told each peer when it restarted, until it hears from that peer.
+        self.untold: dict[str, list[tuple[int, Outage]]] = {}
         # For each copy that is being pulled: from whom.
         self.pulling: dict[Key, set[Upstream]] = {}
         # Sites heard from directly since this node last published, and those that it waits for.
@@ -74,7 +77,8 @@ class Upstream:
         self.asked_at = self.introduced_at = self.heard_at = -math.inf
         self._shortest_trip_s, self.is_busy = math.inf, False
         self._clock: PeerClock | None = None
-        self._renew_at, self._told_at = -math.inf, self._now()
+        self._renew_at = -math.inf
+        self._told: tuple[int, float] | None = None
         self._requests, self._is_subscribing = 0, False
         self._gaps: dict[Key, Mark] = {}
         self._turns = [asyncio.Semaphore(MAX_PULLS_PER_PUBLISHER) for _ in range(2)]
@@ -117,8 +121,9 @@ class Upstream:
     async def _subscribe(self) -> None:
         intake, asked_at = self._intake, self._now()
         if self._only_site is None:
-            told_s = asked_at - self._told_at + BOUND_S
-            request = Subscribe(intake.run, intake.lateness.lacking(LAGGING_S), None, told_s, True)
+            request = Subscribe(
+                intake.run, intake.lateness.lacking(LAGGING_S), None, self._told, True
+            )
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
             request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S, is_current=True)
@@ -133,11 +138,14 @@ class Upstream:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
                 self.introduced_at = self._now()
             self.is_busy = reply.is_busy
+            for site, outage in intake.untold.pop(self.publisher, ()):
+                if site not in intake.index.copies:
+                    intake.polls.take_outage(site, outage)
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
             if reply.omissions and self._only_site is None:
                 intake.polls.take_omissions(reply.omissions)
-                self._told_at = asked_at
+                self._told = reply.run, reply.clock
             if self.publisher in intake.lateness.compared_at:
                 intake.lateness.compared_at[self.publisher] = asked_at
             self._renew_at = asked_at + BOUND_S * self._runtime.random.uniform(0.8, 1)
