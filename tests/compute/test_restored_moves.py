@@ -2,7 +2,9 @@
 
 import pytest
 
+from skerry.compute.claims import is_unheard
 from skerry.compute.lifecycle import ARRIVING, STEPS
+from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from tests.compute.sites import cores_used
 from tests.compute.test_restore import back_up, restore
@@ -82,3 +84,25 @@ def test_a_reverted_guest_is_shown_running_when_both_hosts_report_in_one_commit(
     restore(site, backup)
     site.world.run_for(30)
     assert site.admin.show(server_id).server["status"] == "ACTIVE"
+
+
+@pytest.mark.parametrize("source_reports_first", [True, False])
+def test_a_guest_that_has_grown_since_its_move_keeps_its_room(site, source_reports_first):
+    source = site.hypervisor.hosts[0 if source_reports_first else -1].name
+    server_id = site.admin.boot(site=f"{site.name}:{source}")
+    site.misbehave(boot_ms=2000, change_ms=2000)
+    site.admin.act(server_id, "migrate").expect(202)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    backup = back_up(site)
+    site.admin.act(server_id, "confirmResize").expect(204)
+    site.admin.wait_for(server_id, "ACTIVE")
+    site.admin.act(server_id, "resize", {"flavorRef": "c2"}).expect(202)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    ((host, guest),) = site.guests_of(server_id).items()
+
+    restore(site, backup)
+    site.world.run_until(lambda: not is_unheard(site.store, host))
+    for _ in range(50):
+        assert site.store.get(Host, host).used.covers(guest.shape)
+        site.world.run_for(0.2)
+    assert site.guests_of(server_id) == {host: guest}

@@ -47,8 +47,8 @@ def _where_move_ended(
     """The claim to keep, if this host lacks the guest that the move counts on."""
     if guest:
         is_later = guest.generation > server.generation and move.source != move.target
-        has_shrunk = is_later and not guest.size.covers(_flavor_on(claim.host, move).size)
-        return claim if has_shrunk else None
+        was_resized = is_later and guest.shape != _flavor_on(claim.host, move).shape
+        return claim if was_resized else None
     needed_on = move.target if server.task == STEPS["confirm"].task else move.source
     if claim.host != needed_on or server.task is None:
         return None
