@@ -87,3 +87,10 @@ The record also carries the limit, so a restored ledger takes that back too, whe
 held. No restore leaves a debt, since its servers count as inherited. Stopping the replica would let a bug in one project's
 rights take a site down, and only logging would store the fault. So a transaction that makes a debt is dropped. A debt that is
 already stored must not block deletes, so it is logged and becomes inherited use, which the next recount takes from the limit.
+
+## A site that burned for ever
+
+Walk 213 found one more fault, after the last changes to the census had moved its schedule. A site that was over its limit
+goes on burning after its region's restore, until a notice says that the ledger has counted. That notice was lost, and
+nothing sent it again, so the site burned each payment and its launches got 503. A site's statement now says that it is
+waiting, and the ledger answers that.

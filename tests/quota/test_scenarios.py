@@ -4,13 +4,14 @@ from collections import deque
 
 import pytest
 
-from skerry.models.quota import NOTHING, Appointment, Era, Keeps, Ledger
+from skerry.mapper import replace
+from skerry.models.quota import NOTHING, Appointment, Era, Keeps, Ledger, Rights
 from skerry.models.size import Size
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Books, Ledgers, read_ledger
 from skerry.quota.notes import Ask, Count, Envelope, Notice, Pay, Recount, Statement
 from skerry.quota.policy import Policy
-from skerry.quota.rights import read_rights
+from skerry.quota.rights import Purse, read_rights
 from skerry.quota.step import Site, Step
 from verification.escrow import stage
 from verification.escrow.refusals import Race
@@ -257,3 +258,18 @@ def test_small_search_finds_no_broken_promise():
 @pytest.mark.parametrize("seed", range(4))
 def test_random_walk_breaks_no_promise(seed):
     assert Walk(seed).run() > 1000
+
+
+def test_a_site_that_missed_the_end_of_a_restored_ledgers_recount_stops_burning():
+    rights = replace(Rights(project_id=stage.PROJECT), era=Era(number=7), kept_before=Keeps.RESERVE)
+    site, region = stage.Store(), stage.Store()
+    site.put(rights)
+    region.put(Ledger(project_id=stage.PROJECT, era=rights.era, counted_era=7))
+    purse, step = Purse(site, stage.PROJECT), Step(region, 0.0)
+    envelope = Envelope(stage.PROJECT, rights.era, rights.centre, [purse.statement(True)])
+
+    atlas = stage.atlas_of(stage.topology_of(["a"]), lambda _: False)
+    Ledgers(stage.LEDGER, atlas).receive(step, "a", envelope)
+    ((_, answer, _),) = step.mail
+    purse.hear(answer.era, answer.notes[0])
+    assert purse.rights.keeps is Keeps.ALL

@@ -333,6 +333,8 @@ class Books:
             not is_present or statement.minted != account.minted or may_own_its_use or self._spared
         ):
             self._notify(site)
+        elif statement.awaits_recount and ledger.counted_era == era.number:
+            self._notify(site)  # The notice of the recount's end was lost.
 
     def _begin_era(
         self, keeps: Keeps | None = None, asks_everybody: bool = False, after: int = 0

@@ -156,6 +156,8 @@ class Statement(_Note):
     """It has inherited more since it counted."""
     traded: Size | None = None
     """Like `count`, with this era's trades. It tells the ledger what a reserve lacks."""
+    awaits_recount: bool = False
+    """It burns what it is paid until it hears that the restored ledger has counted."""
 
 
 class Recount(_Note):

@@ -191,6 +191,7 @@ class Purse:
             needs_recount=knows_its_use
             and not (rights.declared or NOTHING).covers(rights.inherited),
             traded=rights.traded + (rights.declared or NOTHING),
+            awaits_recount=rights.kept_before is not Keeps.ALL,
         )
 
     def peers(self) -> list[str]:
