@@ -86,6 +86,8 @@ class Upstream:
         self.pulled_at = -math.inf
         # Of sites, and of late projects, which must not keep those waiting.
         self._parts_asked, self._part_ended = [0, 0], asyncio.Condition()
+        # A lock is given in the order of asking, so a pull that goes on asking passes no other.
+        self._lines = [asyncio.Lock() for _ in range(2)]
 
     @property
     def is_being_introduced(self) -> bool:
@@ -193,20 +195,27 @@ class Upstream:
         self._gaps[key] = offer
 
     async def _fill(self, key: Key, gaps: dict[Key, Mark]) -> None:
-        """Pull until the latest offer has been met."""
-        pulling, tried = self._intake.pulling, None
+        """Pull until the latest offer has been met. Offers may never end, so each takes a turn."""
+        tried = None
         try:
-            async with self._turns[bool(key[1])]:
-                while gaps is self._gaps and tried is not gaps[key] and self._needs(key, gaps[key]):
-                    tried, held = gaps[key], self._intake.index.version(*key)
-                    if not held or await self._pull(key, held.revision) is Fit.GAP:
-                        await self._pull(key, None)
+            while tried is not gaps[key]:
+                async with self._turns[bool(key[1])]:
+                    if gaps is not self._gaps or not self._needs(key, tried := gaps[key]):
+                        return
+                    await self._catch_up(key)
         except SkerryError:
             # The next push or renewal shows the gaps again.
             self._runtime.counts["listing_pulls_failed"] += 1
             self._gaps = {}
         finally:
             del gaps[key]
+
+    async def _catch_up(self, key: Key) -> None:
+        pulling, held = self._intake.pulling, self._intake.index.version(*key)
+        try:
+            if not held or await self._pull(key, held.revision) is Fit.GAP:
+                await self._pull(key, None)
+        finally:
             pulling.get(key, set()).discard(self)
             if not pulling.get(key, True):
                 del pulling[key]
@@ -264,7 +273,7 @@ class Upstream:
     async def _part(self, request: Pull) -> tuple[Part, Update]:
         """It waits its turn here, and not on a link, as more links may open meanwhile."""
         rpc, publisher, kind = self._intake.rpc, self.publisher, bool(request.project)
-        async with self._part_ended:
+        async with self._lines[kind], self._part_ended:
             await self._part_ended.wait_for(
                 lambda: self._parts_asked[kind] < PARTS_A_LINK * rpc.bulk_links(publisher)
             )
