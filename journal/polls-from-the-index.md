@@ -70,6 +70,8 @@ second with a timer around the index's handlers. Each index decodes and encodes 
 - **A rebuilt collector took its own sites from the sites,** which cannot say when their changes arrived elsewhere, and so listed everything. It now takes a first copy from a peer.
 - **A site that was just back did not name itself,** as it reads its own rows, but left them `UNKNOWN` until the index had heard from it. The chaos checker found that, and
   an index at a newly cut site that named every other just before it would have refused.
+- **The index and the endpoint disagreed twice on who names a site,** as the simulator found. The index doubts a copy a second before the endpoint names it, and rows stayed
+  `UNKNOWN` in that second; they are now listed. And an endpoint that heard of a retirement first dropped the site in silence; it now gives the 400 itself.
 - **At 2,000 deletions a second, 10,000 last less than a poll's overlap.** An index now keeps any number for two minutes, and such a site's polls go by the index alone.
 - **I first cached only blocks in which a poll had found nothing.** A busy tenant's newest block always has something, and a poll took 3.1 ms at 100 sites. A block now
   remembers which rows to look at, which gave 1.3.

@@ -3,6 +3,7 @@
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from skerry.listing import deletions, index, reuse, rows, search
@@ -420,6 +421,46 @@ def test_a_poller_is_refused_once_a_site_has_been_retired_with_its_servers(fleet
     of_zone.poll().expect(200)
     fleet.world.run_for(BOUND_S + 1)
     Poller(fleet, tenant).poll().expect(200)
+
+
+@pytest.mark.parametrize("query", ["", "availability_zone=site-004"])
+def test_a_poller_is_refused_by_an_endpoint_that_hears_of_a_retirement_first(fleet, query):
+    tenant = fleet.tenant.at("site-001")
+    poller = Poller(fleet, tenant, query)
+    of_other_zone = Poller(fleet, tenant, "availability_zone=site-002")
+    server_id = tenant.boot(site="site-004")
+    poller.poll().expect(200)
+    assert poller.seen == {server_id: "ACTIVE"}
+    retired = replace(fleet.groups["site-004"], retired=True)
+    for node in fleet.nodes("site-001"):
+        node.call(node.program.homes.topology.put, retired)
+    assert b"retired" in poller.poll().expect(400).body
+    assert retired.number in fleet["region-01/node-1"].program.listing.index.copies
+    of_other_zone.poll().expect(200)
+    fleet.world.run_for(BOUND_S + 1)
+    Poller(fleet, tenant, query).poll().expect(200)
+
+
+@pytest.mark.parametrize("knows_of_outage", [True, False])
+def test_no_server_stays_unknown_when_its_site_is_only_just_within_the_bound(
+    fleet, knows_of_outage
+):
+    tenant = fleet.tenant.at("site-001")
+    poller, idle = Poller(fleet, tenant), tenant.boot(site="site-004")
+    fleet.world.run_for(20)
+    fleet.cut("site-004")
+    assert poller.poll(after_s=8).expect(200).headers["skerry-unavailable-sites"] == "1"
+    assert poller.seen == {idle: "UNKNOWN"}
+    # A push that was held up. Or a node whose copy was a little newer than its peer's all along.
+    for node in fleet.nodes("region-01")[:2]:
+        held, as_of = node.program.listing.index, node.runtime.clock.monotonic() - BOUND_S + 0.7
+        copy = held.copies[fleet.groups["site-004"].number]
+        if knows_of_outage:
+            held.apply(msgspec.structs.replace(copy.watermark(), as_of=as_of))
+        else:
+            held.hold(copy, as_of)
+    assert poller.poll(after_s=0).expect(200).headers["skerry-unavailable-sites"] == "0"
+    assert poller.seen == {idle: "ACTIVE"}
 
 
 @pytest.mark.parametrize("query", ["limit=2", "limit=3&sort_key=updated_at&sort_dir=asc", ""])

@@ -18,7 +18,7 @@ from skerry.listing import rows
 from skerry.listing.arrivals import FROM_THE_START, Floors, Outage, joined
 from skerry.listing.index import Index
 from skerry.listing.protocol import Omissions
-from skerry.listing.rounds import DOUBTED_S
+from skerry.listing.rounds import BOUND_S, DOUBTED_S
 from skerry.listing.shelf import EVERY_PROJECT, Block
 from skerry.listing.site_copy import SiteCopy
 from skerry.runtime import Clock
@@ -30,6 +30,7 @@ SETTLE_MS = 10_000
 NOTHING_NEW = Floors(2**63, 2**63)
 
 _START_OVER = "Not every change can be listed, so list all the servers, and poll on from there."
+SITE_RETIRED = f"Since that time a site was retired, with any servers there. {_START_OVER}"
 
 
 class News(dict[bytes, bytes]):
@@ -105,8 +106,11 @@ class Polls:
         self._seen_retiring: set[int] = set()
 
     def news(self, stamp_ms: int, since: float, asker: int) -> News:
-        copies = self._index.copies
-        if since <= self._index.stirred_at or since > self._now() or self._is_out(asker):
+        copies, now = self._index.copies, self._now()
+        is_any_in_doubt = any(
+            now - BOUND_S <= at < now - DOUBTED_S for at in self._index.watermarks.values()
+        )
+        if since <= self._index.stirred_at or since > now or is_any_in_doubt or self._is_out(asker):
             return News(stamp_ms, partial(self.floors, since=since, asker=asker), None)
 
         def calm_floors(site: int) -> tuple[int, int]:
@@ -116,18 +120,20 @@ class Polls:
         return News(stamp_ms, calm_floors, (since, since))
 
     def floors(self, site: int, since: float, asker: int | None = None) -> Floors:
-        """An asker reads its own site, which is therefore back before this node has heard so."""
+        """A site that is out here is listed whole unless the asker is sure to name it.
+
+        The asker never names its own, and may not name one that is still within the bound.
+        """
         copy, now = self._index.copies.get(site), self._now()
         if since > now:
             return NOTHING_NEW
         if copy is None:
             return Floors(FROM_THE_START, FROM_THE_START)
-        floors = copy.arrivals.floors(since, copy.revision, is_available=not self._is_out(site))
-        return (
-            floors._replace(living=FROM_THE_START)
-            if site == asker and self._is_out(site)
-            else floors
-        )
+        is_out = self._is_out(site)
+        floors = copy.arrivals.floors(since, copy.revision, is_available=not is_out)
+        if is_out and (site == asker or copy.as_of >= now - BOUND_S):
+            return floors._replace(living=FROM_THE_START)
+        return floors
 
     def _is_out(self, site: int) -> bool:
         return self._index.watermarks.get(site, -math.inf) < self._now() - DOUBTED_S
@@ -137,7 +143,7 @@ class Polls:
     ) -> str | None:
         """Why some deletion may be missing."""
         if is_of_all and since <= max(self._retired_at.values(), default=-math.inf):
-            return f"Since that time a site was retired, with any servers there. {_START_OVER}"
+            return SITE_RETIRED
         copies = self._index.copies
         for site in sites.keys() & copies.keys() if since <= self._index.stirred_at else ():
             if why := why_incomplete(copies[site], project, self.floors(site, since), sites[site]):

@@ -139,6 +139,8 @@ class Answer(msgspec.Struct, array_like=True):
     # Of a poll: its floors at the site that is left out, or why this node cannot answer it whole.
     floors: tuple[int, int] | None = None
     refusal: str | None = None
+    # Of a poll: the retirements that this node has taken into account.
+    retired_sites: tuple[int, ...] = ()
 
 
 class SitePage(msgspec.Struct, array_like=True):

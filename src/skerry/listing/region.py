@@ -108,6 +108,7 @@ class RegionListing:
             why := self._polls.why_incomplete(query.project, since, sites, query.site is None)
         ):
             return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)
+        answer.retired_sites = tuple(self._polls.retired_s())
         unheld = lateness.served_sites - watermarks.keys() - {request.without_site}
         await self.collection.untold.note_answer(watermarks, unheld, arrived_at)
         return answer

@@ -157,10 +157,12 @@ class SiteListing:
             # It may have opened since this site last heard from the directory.
             await self._tokens.copy.catch_up(home_of(self._topology, query.site))
             sites, home = self._route(query)
-        if not sites:
-            return AgedPage([], Freshness(), None)
         if query.updated_at__gte is not None:
             since = self._clock.monotonic() - self._clock.wall() + query.updated_at__gte / 1000
+        if not sites:
+            if since is not None:
+                sources.refuse_if_retired(query, since)
+            return AgedPage([], Freshness(), None)
         if query.project_id is None or query.name__matches or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         sought = Sought(query, filters, await self._markers.position(caller, query), query.limit)

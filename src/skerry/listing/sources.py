@@ -6,6 +6,7 @@ This site's own rows are read last, after every wait for an index, so that their
 import math
 import sys
 from bisect import bisect_left
+from collections.abc import Container
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from skerry.listing.kept import KeptRows
 from skerry.listing.merge import Copy, MixedPage, exact_copy, merge, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges
+from skerry.listing.polls import SITE_RETIRED
 from skerry.listing.protocol import LOOK_UP, POLL, SITE_PAGE, USE, Codec, LookUp, PageRequest
 from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
 from skerry.listing.reuse import Reuse
@@ -70,6 +72,8 @@ class Sources:
         self._kept = KeptRows(homes, indexes, codec)
         self.reuse = Reuse(homes.runtime, indexes)
         self._polls_rest_until = -math.inf
+        # When this node heard of each site's retirement, after which it no longer names that site.
+        self._retired_at: dict[int, float] = {}
         self._read_fleet_map()
         homes.topology.watch(lambda _: self._read_fleet_map())
 
@@ -77,9 +81,22 @@ class Sources:
         topology = self._homes.topology
         self.every_site = sum(1 << site.number for site in topology.sites())
         self._served_elsewhere = sum(1 << s.number for s in topology.served_sites()) & ~self._own
+        for group in topology.groups():
+            if group.kind == "site" and group.retired:
+                self._retired_at.setdefault(group.number, self._now())
+
+    def refuse_if_retired(self, query: ListQuery, since: float, but: Container[int] = ()) -> None:
+        """A retired site's servers are gone without a deletion that a poll could list."""
+        for site, at in self._retired_at.items() if query.with_deleted else ():
+            zone = self._homes.topology.find(query.site) if query.site else None
+            is_polled = query.site is None or (zone is not None and zone.number == site)
+            if is_polled and since <= at and site not in but:
+                raise Invalid(SITE_RETIRED)
 
     def merge(self, wanted: Wanted, copies: list[Copy], notes: list[Note]) -> MixedPage:
         now = self._now()
+        if wanted.since is not None and wanted.sites & ~self.every_site:
+            raise Unavailable("A site was retired just now. Ask again with the same times.")
         if wanted.since is not None and any(
             copy.date(copy.sites, now)[1]
             != copy.date(copy.sites, min(copy.asked_at + 0.99, now))[1]
@@ -244,6 +261,8 @@ class Sources:
                 )
             if asked.answer.refusal:
                 raise Invalid(asked.answer.refusal)
+            if since is not None:
+                self.refuse_if_retired(request.query, since, but=asked.answer.retired_sites)
             if (took_s := self._now() - began_at) <= allowed_s or since is None:
                 return asked
             allowed_s = 2 * took_s
