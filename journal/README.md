@@ -129,6 +129,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [The final check: faults under the full peak](final-check.md)
 - [Figures from earlier commits](earlier-figures.md)
 - [The figures of 0.3.0](figures-of-0.3.0.md)
+- [The figures of 0.4.0](figures-of-0.4.0.md)
+- [The figures of 0.5.0, beside 0.4.0's](figures-of-0.5.0.md)
 
 ## Operating it
 
