@@ -18,7 +18,7 @@ demo: setup
 	$(BIN)/skerry demo
 
 test: setup
-	$(BIN)/pytest -n $(CORES) --maxprocesses 12 -m "not slow"
+	$(BIN)/pytest -n $(CORES) --maxprocesses 12 --dist worksteal -m "not slow"
 
 test-slow: setup
 	$(BIN)/pytest -n $(CORES) --maxprocesses 6 -m slow

@@ -16,11 +16,10 @@ HERE = Path(simulation.__file__).parent
 
 
 def failed_seeds():
-    for culprit, findings in tomllib.loads((HERE / "failed_seeds.toml").read_text()).items():
+    for findings in tomllib.loads((HERE / "failed_seeds.toml").read_text()).values():
         for finding, scenarios in findings.items():
             for scenario, numbers in scenarios.items():
-                is_slow = scenario == "quota" or (scenario, culprit) == ("fleet", "simulator")
-                marks = [pytest.mark.slow] if is_slow else []
+                marks = [pytest.mark.slow] if scenario in ("fleet", "quota") else []
                 for number in numbers:
                     yield pytest.param(
                         Seed(scenario, number), id=f"{finding}-{number}", marks=marks
