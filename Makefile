@@ -21,7 +21,7 @@ test: setup
 	$(BIN)/pytest -n $(CORES) --maxprocesses 12 --dist worksteal -m "not slow"
 
 test-slow: setup
-	$(BIN)/pytest -n $(CORES) --maxprocesses 6 -m slow
+	$(BIN)/pytest -n $(CORES) --maxprocesses 8 --dist worksteal -m slow
 
 lint: setup
 	$(BIN)/ruff check .
