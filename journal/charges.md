@@ -72,3 +72,9 @@ a tenth of its core for all but two routes, and with charges turned off it does 
 - A flood is found after about 0.3 s, and its first requests run together.
 - Work under no ticket is nobody's: threads, and what a change causes in the background. The test names the two admins' routes where that matters.
 - Three projects that flood together each stay under 40% of all use, and get only the round robin.
+
+## A far node that paced nobody
+
+The flood of a site's report failed in one order of the tests. Half of its calls entered at another site, which had room to spare, and the
+node that served them queued only the kinds of call that it may shed. It now queues any call from another group for a project that it
+paces. The test had hidden this, as it watched only leaders and its floods shared a fleet. Each flood now has its own, and every node is watched.

@@ -6,7 +6,6 @@ Work takes simulated time here, counted in Python calls, so a run is the same on
 import sys
 from collections import Counter
 from contextlib import contextmanager
-from itertools import count
 from unittest.mock import patch
 
 import pytest
@@ -28,7 +27,6 @@ UNCHARGED = (
     f"GET /fleet/v1/groups/{SITE}/audit",
     f"PUT /fleet/v1/quotas/{{project}}/reserves/{SITE}",
 )
-LABELS = count()
 # What Skerry does not offer is refused by a few shared handlers, so one of each kind will do.
 REFUSALS = {(c.path.split("/")[1], c.status): c for c in CASES if c.status >= 400}
 FLOODS = [*(case for case in CASES if case.status < 400), *REFUSALS.values()]
@@ -59,8 +57,9 @@ def work_taking_time():
         CountedLoop.is_timed = False
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def fleet():
+    """One for each flood, so that a result does not depend on which ran before it."""
     with patch("simulation.world.process.Loop", CountedLoop), World(seed=1) as world:
         hosts = {"host_vcpus": 500, "host_ram_mb": 10**6, "host_disk_gb": 10**4}
         fleet = Fleet(world, Layout(sites=2, **hosts)).start()
@@ -72,12 +71,12 @@ def fleet():
         yield fleet
 
 
-def flood(fleet, case):
-    """Returns the share of their cores that the sites' leaders used, and the neighbour's calls."""
+def flood(fleet, case, entries=(SITE, "site-002")):
+    """Returns the share of its core that the busiest site node used, and the neighbour's calls."""
     world, leaders = fleet.world, {site: fleet.leader(site) for site in fleet.sites}
-    owner = fleet.new_tenant(label := f"flood-{next(LABELS)}", instances=-1, cores=-1, ram=-1)
+    owner = fleet.new_tenant(label := "flood", instances=-1, cores=-1, ram=-1)
     caller = {"anyone": fleet.anonymous, "admin": fleet.admin}.get(case.role, owner)
-    callers = [caller.using(case.microversion).at(node) for node in leaders.values()]
+    callers = [caller.using(case.microversion).at(leaders[site]) for site in entries]
     request = case.method, *Things(fleet, owner, label).fill([case.path, case.body, case.headers])
     if case.method == "GET":
         callers[0].request(*request)  # What a first call imports is no part of a flood.
@@ -89,9 +88,9 @@ def flood(fleet, case):
             call.then(lambda _: again(client))
 
     def probe():
-        for site, node in leaders.items():
+        for site in leaders:
             path = f"{COMPUTE}/servers/{fleet.watched[site]}"
-            probes.append(fleet.neighbour.at(node).begin("GET", path))
+            probes.extend(fleet.neighbour.at(node).begin("GET", path) for node in fleet.nodes(site))
         if world.now < ends_at:
             world.after(PROBE_EVERY_S, probe)
 
@@ -100,7 +99,7 @@ def flood(fleet, case):
             again(callers[n % len(callers)])
         probe()
         world.run_for(SETTLED_AFTER_S)
-        before_s = {node: node.loop.cpu_s for node in leaders.values()}
+        before_s = {node: node.loop.cpu_s for site in leaders for node in fleet.nodes(site)}
         world.run_for(span_s := FLOOD_S - SETTLED_AFTER_S)
         assert not all(call.done for call in floods)
         share = max(node.loop.cpu_s - cpu_s for node, cpu_s in before_s.items()) / span_s
@@ -122,6 +121,13 @@ def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(flee
     assert terms_led(fleet) == terms
     assert {probe.result().status for probe in probes} == {200}
     assert share < MOST_SHARE or str(case) in UNCHARGED
+
+
+def test_a_far_node_paces_a_flood_that_its_entry_site_has_room_for(fleet):
+    case = next(case for case in CASES if case.path == f"/fleet/v1/groups/{SITE}")
+    share, probes = flood(fleet, case, entries=["site-002"])
+    assert {probe.result().status for probe in probes} == {200}
+    assert share < MOST_SHARE
 
 
 @pytest.mark.parametrize("is_charged", [True, False])

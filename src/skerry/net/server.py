@@ -200,7 +200,7 @@ class Server:
     async def _answer(self, peer: Identity, name: str, body: Raw) -> Any:
         """A call for another node's client takes turns with the requests of this node's own."""
         handler, turn = self._handler(peer, name), ticket.get()
-        if not (turn and handler.method.may_shed):
+        if not (turn and (handler.method.may_shed or self._is_paced_stranger(peer, turn))):
             return await self._run(handler, peer, _request_in(body, handler.method))
         self.admission.enter(turn, is_spared=True)  # A strained node has shed its share by now.
         try:
@@ -212,6 +212,10 @@ class Server:
             raise
         finally:
             self.admission.leave(turn)
+
+    def _is_paced_stranger(self, peer: Identity, turn: Ticket) -> bool:
+        """Its entry site may have room to spare, and so never slow it."""
+        return turn.project_id in self._paced and not self.own_group(peer)
 
     def _handler(self, peer: Identity, name: str) -> _Handler:
         handler = self._calls.get(name)
