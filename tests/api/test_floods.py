@@ -88,8 +88,8 @@ def flood(fleet, case, entries=(SITE, "site-002")):
             call.then(lambda _: again(client))
 
     def probe():
-        for site in leaders:
-            path = f"{COMPUTE}/servers/{fleet.watched[site]}"
+        for site, server_id in fleet.watched.items():
+            path = f"{COMPUTE}/servers/{server_id}"
             probes.extend(fleet.neighbour.at(node).begin("GET", path) for node in fleet.nodes(site))
         if world.now < ends_at:
             world.after(PROBE_EVERY_S, probe)
@@ -99,7 +99,7 @@ def flood(fleet, case, entries=(SITE, "site-002")):
             again(callers[n % len(callers)])
         probe()
         world.run_for(SETTLED_AFTER_S)
-        before_s = {node: node.loop.cpu_s for site in leaders for node in fleet.nodes(site)}
+        before_s = {node: node.loop.cpu_s for at in fleet.watched for node in fleet.nodes(at)}
         world.run_for(span_s := FLOOD_S - SETTLED_AFTER_S)
         assert not all(call.done for call in floods)
         share = max(node.loop.cpu_s - cpu_s for node, cpu_s in before_s.items()) / span_s
@@ -125,6 +125,7 @@ def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(flee
 
 def test_a_far_node_paces_a_flood_that_its_entry_site_has_room_for(fleet):
     case = next(case for case in CASES if case.path == f"/fleet/v1/groups/{SITE}")
+    del fleet.watched["site-002"]  # Alone there, the project may have nearly all of the core.
     share, probes = flood(fleet, case, entries=["site-002"])
     assert {probe.result().status for probe in probes} == {200}
     assert share < MOST_SHARE
