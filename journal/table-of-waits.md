@@ -39,6 +39,7 @@ give 504 after 8 s. Saving the last trip needs the write's reply to carry the lo
 
 - The holders of a project's rights are not its sites and hubs. Idle rights are also placed at neighbours, so the test reads who has a record of them.
 - A site's first call of each kind to its own region goes to a follower and is redirected, which made changes to the directory count 5. The entry site is now warmed first.
+- A restore leaves far sites with idle links that are dead. The first call finds that out and shakes hands, so a launch in an affinity group counted 1, 4 or 5 by which region held the group. That row now calls the region first.
 - Counts that involve quota vary with where ids and hubs fall, so any change of the random streams can move them. Those rows hold the worst of 16 seeds, two of them at 100 sites.
 
 ## What it does not show

@@ -153,4 +153,8 @@ def _(stage: Stage) -> Trial:
     restore(fleet, region, back_up(fleet, region))
     stage.world.run_for(4 * SETTLE_S)
     tenant.get(f"{COMPUTE}/os-server-groups/{group}").expect(200)
+    # Handshakes are not counted, and an idle link to a node that lost power looks open until used.
+    spare = {"server_group": {"name": "spare", "policy": "affinity"}}
+    tenant.post(f"{COMPUTE}/os-server-groups", spare).expect(200)
+    stage.settle()
     return asking(stage, tenant, 202, launching(site=stage.entry, group=group))
