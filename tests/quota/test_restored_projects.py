@@ -8,6 +8,7 @@ import pytest
 from skerry.directory import log, project_region
 from skerry.models.directory import Project
 from skerry.models.quota import Rights
+from skerry.monitoring.doctor import diagnose
 from tests.compute.test_bad_disks import accept_loss
 from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove, settle_at, usage
 from tests.quota.test_repair import back_up, restore
@@ -113,6 +114,17 @@ def test_a_ledger_decides_nothing_until_its_limit_has_been_taken_back(fleet):
         node.start()
     fleet.world.run_for(10)
     assert len(fill(tenant, NEAR)) == 4
+
+
+def test_the_doctor_names_a_limit_that_a_restored_region_has_yet_to_enforce(fleet):
+    tenant = tenant_homed_in(fleet, REGION, "web", cores=2)
+    go_back = by_restore(fleet, REGION)
+    for node in fleet.nodes("region-02"):
+        node.kill()
+    go_back()
+    assert log.is_restoring(fleet.leader(REGION).program.homes.local)
+    found = fleet.operator.run(diagnose(fleet.operator.program, [fleet.groups[REGION]])).troubles
+    assert ("pending_limit", tenant.project_id) in [(each.kind, each.subject) for each in found]
 
 
 @pytest.fixture

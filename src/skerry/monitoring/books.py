@@ -7,7 +7,7 @@ from skerry.models.quota import NOTHING, Account, Ledger, Pair, Rights
 from skerry.models.size import Size
 from skerry.monitoring.troubles import Trouble
 from skerry.net.rpc import operators
-from skerry.quota.ledger import uncounted_sites
+from skerry.quota.ledger import read_ledger, uncounted_sites
 
 # A page holds up the group's event loop for a few milliseconds.
 ROWS_A_PAGE = 2000
@@ -49,9 +49,10 @@ def _inspect_ledgers(reader: Reader, asked: Inspection) -> Inspected:
         if counted != ledger.out and not (ledger.is_counting or ledger.asks_everybody):
             message = f"Its ledger has {ledger.out} out, in accounts of {counted}."
             page.troubles.append(Trouble("critical", "quota_books", project_id, message))
-        if ledger.enforced != ledger.limit:
+        if (ledger := read_ledger(reader, project_id)).enforced != ledger.limit:
             waits_for = ", ".join(uncounted_sites(reader, ledger)) or "its holders"
-            message = f"A lowered limit is not enforced yet: it waits for {waits_for}."
+            which = "restored" if ledger.incarnation < reader.restored_at else "lowered"
+            message = f"A {which} limit is not enforced yet: it waits for {waits_for}."
             page.troubles.append(Trouble("warning", "pending_limit", project_id, message))
         page.stranded += [
             Stranded(account.site, project_id, account.balance)
