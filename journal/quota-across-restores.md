@@ -94,3 +94,9 @@ Walk 213 found one more fault, after the last changes to the census had moved it
 goes on burning after its region's restore, until a notice says that the ledger has counted. That notice was lost, and
 nothing sent it again, so the site burned each payment and its launches got 503. A site's statement now says that it is
 waiting, and the ledger answers that.
+
+## A reserve that waited for a retired site
+
+Fleet seeds 94860068 and 94930165 retired a site that held what a reserve lacked. Only a recount writes that off, and with
+the reserves' own asks gone, only a launch that ran short began one. The ledger's reminder now begins it, if a reserve is
+short and a site has been retired since the last. It is an ordinary recount, which a centre may ask for at any time.

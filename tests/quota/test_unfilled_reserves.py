@@ -2,9 +2,10 @@
 
 import pytest
 
+from skerry.quota.ledger import IDLE_REMIND_S
 from skerry.quota.rights import read_rights
 from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove
-from tests.quota.test_repair import back_up, restore
+from tests.quota.test_repair import back_up, restore, retire
 from tests.quota.test_reserves import OTHER, launches_when_cut, reserve, reserved
 from tests.quota.test_restored_projects import keep_launching
 
@@ -68,6 +69,18 @@ def test_what_a_restored_site_lost_goes_back_to_its_reserve(fleet, backed_up):
     fleet.world.run_until(lambda: idle_at_the_reserve(tenant) == 4, 45)
     stop()
     assert set(replies) == {403}
+    assert launches_when_cut(tenant, FAR) == 4
+
+
+@pytest.mark.parametrize("limit", [6, 8], ids=["over its limit", "at its limit"])
+def test_what_a_retired_site_held_goes_to_the_reserve_with_no_launch(fleet, tenant, limit):
+    empty_the_reserve(tenant)
+    fleet.admin.set_limits(tenant.project_id, cores=limit).expect(200)
+    fleet.world.run_for(SETTLE_S)
+    assert reserved(tenant) == {FAR: (4, False)}
+    retire(fleet, NEAR)
+    fleet.world.run_until(lambda: idle_at_the_reserve(tenant) >= 4, IDLE_REMIND_S)
+    assert len(fill(tenant, OTHER)) == limit - 4
     assert launches_when_cut(tenant, FAR) == 4
 
 

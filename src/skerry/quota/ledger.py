@@ -212,7 +212,7 @@ class Books:
     def remind(self) -> None:
         self._is_reminding = True
         uncounted = uncounted_sites(self._tx, self.ledger)
-        if any(map(self._is_awaited_in_vain, uncounted)):
+        if any(map(self._is_awaited_in_vain, uncounted)) or self._owes_what_may_be_lost():
             self._begin_era()
         # A site that is restored from before it held anything cannot know that it has a reserve.
         # And a burn that a reserve waits for may have been lost.
@@ -437,6 +437,12 @@ class Books:
 
     def _is_awaited_in_vain(self, site: str) -> bool:
         return self._atlas.is_retired(site) and not self._is_lost(site)
+
+    def _owes_what_may_be_lost(self) -> bool:
+        """A site that has been retired since the last recount may hold what a reserve lacks."""
+        ledger = self.ledger
+        is_news = any(name not in ledger.era.retired for name in self._atlas.retired())
+        return is_news and not ledger.is_counting and bool(self._owed)
 
     def _notify(self, site: str) -> None:
         self._notices.setdefault(site, (0, NOTHING))
