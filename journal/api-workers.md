@@ -59,7 +59,7 @@ a moment before, since it makes the entry at once and a node makes it up to five
 
 ## What a site then carries
 
-The [figures](../docs/performance.md#one-site-at-the-fleets-peak) are from a slow machine. Workers doubled what the site can serve, from about 550 launches a second with their reads to
+The [figures](figures-of-0.4.0.md#one-site-at-the-fleets-peak) are from a slow machine. Workers doubled what the site can serve, from about 550 launches a second with their reads to
 about 1,150, and missed the target of 2,000. On a faster but shared machine, one run at `88bd600` was offered 2,000 and served 1,614, with a profiler attached.
 
 In every run the limit was the leader's one core, while the followers used about half of theirs and the workers had room. The leader's profile is flat. Of its loop's samples at
