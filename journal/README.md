@@ -126,6 +126,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Checking the promises from outside](chaos.md)
 - [A table of who may wait for whom](table-of-waits.md)
 - [Power cuts and a first install, on separate machines](separate-machines.md)
+- [The check of 0.5.0: aimed schedules, power cuts and new seeds](check-of-0.5.0.md)
 - [The final check: faults under the full peak](final-check.md)
 - [Figures from earlier commits](earlier-figures.md)
 - [The figures of 0.3.0](figures-of-0.3.0.md)

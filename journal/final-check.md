@@ -1,5 +1,7 @@
 # The final check
 
+[The check of 0.5.0](check-of-0.5.0.md) supersedes these results.
+
 **Decision.** Before a release, the promises are listed afresh, and clients' histories under faults and load are checked
 against each.
 
