@@ -1,16 +1,16 @@
 # The check of 0.5.0
 
 **Decision.** The new code is read for the schedules that break a promise. Clients are then recorded under faults on separate machines, and
-the simulator runs new seeds. After any fix all of that runs again.
+the simulator runs new seeds. After each round of fixes all of that runs again.
 
-**Result.** No run lost a write or exceeded a quota. Reading found two faults, the labs one and the simulator seven. [Guarantees](../docs/guarantees.md#figures) has the last
-round's figures. Three of about 5,000 simulated fleets still failed in the round before, so more such faults probably remain.
+**Result.** No run lost a write or exceeded a quota. Reading found two faults, the labs one and the simulator seven, and those are fixed. **The last round still fails:** its labs were
+clean, but two of 1,800 simulated fleets broke a promise. [Guarantees](../docs/guarantees.md#figures) describes them. Every round of new seeds found something, so more such faults probably remain.
 
 ## The problem
 
 Keys, polls, quota restores, the store's tables and the charging of projects were all rewritten. Labs on the one shared machine were
 starved of CPU, so their failures proved little. They had left two things open: a poller that kept `UNKNOWN` rows, and a 503 that named a healthy site
-for a tenant at its limit. No lab below showed either, though the simulator showed the first twice.
+for a tenant at its limit. No lab below showed either, though the simulator showed the first three times.
 
 ## By reading
 
@@ -39,7 +39,7 @@ The sizes were fixed before the first run. Each machine had 8 virtual cores.
 | `17824bf` | 915000 to 915007; 3,027,556; 292; **two labs failed** | 915101; 539,740; clean | 15,000 mixed, 1,700 `fleet`, 800 `quota`; **5** |
 | `d781aa1` | 915004, 915006 and six from 931000; 2,905,414; 291; clean | 931100; 508,176; clean | 1,200 `fleet`, 400 `quota`; **1** |
 | `c9b9e09` | 940000 to 940007; 3,120,148; 282; clean | 940100; 489,632; clean | 10,000 mixed, 3,750 `fleet`, 1,300 `quota`; **3** |
-ROUND4
+| `ae5a238` | 959000 to 959007; 3,038,313; 296; clean | 959100; 512,374; clean | 1,200 `fleet`, 600 `quota`; **2, not fixed** |
 
 | Seed | Cause |
 |---|---|
@@ -51,6 +51,8 @@ ROUND4
 | `fleet` 91600841, 93110301 and 91600849 | A poller kept an `UNKNOWN` row, or missed a retirement. See [polls](polls-from-the-index.md). |
 | `quota` 94830158 | The doctor found nothing while a restored region enforced no limit. |
 | `fleet` 94860068 and 94930165 | A reserve waited for rights at a retired site, and nothing began the recount. |
+| `fleet` 95915182, **open** | Probably a restored claim that is larger than its guest, on a host whose room was sold again. A rebuild grows the guest with no check for room. It also fails without the fix for 91610409. |
+| `fleet` 95918182, **open** | A poller kept an `UNKNOWN` row once more. The cause was not traced. |
 
 The first try of the power cuts, seed 915100, crashed before any fault: `--cut` planned a load for the cut site too. In the first two rounds, writes resumed at worst 1.11 and 1.04 s
 after a leader froze, and 0.35 s after one was killed.
