@@ -57,9 +57,22 @@ The sizes were fixed before the first run. Each machine had 8 virtual cores.
 The first try of the power cuts, seed 915100, crashed before any fault: `--cut` planned a load for the cut site too. In the first two rounds, writes resumed at worst 1.11 and 1.04 s
 after a leader froze, and 0.35 s after one was killed.
 
+## The large lab
+
+`verification/one_machine` ran three times on one 32-core machine, each on a new seed. In none was a write lost, a limit passed or an answer wrong.
+
+| Commit | Seed | Calls; faults | Idle CPU, and in the busiest 10 s | Failed calls that no fault excuses |
+|---|---|---|---|---|
+| Before the last changes to asks | 875304913 | 1,779,129; 71 | 16%; 11% | **1**, a quota's 503, never reproduced |
+| `417f22f` | 798643157 | 1,645,036; 60 | 17%; 7% | **2,479** |
+| `ae5a238` | 271587223 | 1,697,259; 74 | 21%; 13% | 0 |
+
+Other tests ran beside the second, and its load was 74 ms late at p99, where over 20 means too few cores. Of the five examples that it printed, four came from a replica
+that took 6 s to refill an empty disk. We take the lack of CPU for the cause, but did not prove it, and no later fix was aimed at it.
+
 ## What this does not show
 
-- The whole peak was not run under faults, and neither was `verification/one_machine` here, which needs 32 cores.
+- The whole peak was not run under faults.
 - The machines with a load of the family were short of CPU: the two that failed were 10% and 26% idle. Under 15% idle a 429 is excused.
 - With `--watch`, failed and slow calls are counted and not judged. Most hypervisors' records were on other machines, and were not checked. One machine never lost power.
 - Eight simulators at once can outgrow 32 GB on `fleet` seeds. The kernel killed some, and the command then waits for ever. Up to 6, 15 and 97 of the first three rounds' seeds have no verdict for that reason.
