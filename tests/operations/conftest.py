@@ -8,6 +8,7 @@ import pytest
 
 from skerry.lab import launch
 from tests.lab.real_fleet import RealFleet
+from tests.operations import last_release
 from tests.operations.desk import Desk
 
 
@@ -28,3 +29,19 @@ def make_desk(tmp_path: Path) -> Iterator[Callable[..., Desk]]:
 @pytest.fixture
 def desk(make_desk: Callable[..., Desk]) -> Desk:
     return make_desk()
+
+
+@pytest.fixture(scope="session")
+def built_release(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return last_release.build(tmp_path_factory.mktemp("release"))
+
+
+@pytest.fixture
+def make_old_desk(
+    built_release: Path, tmp_path: Path
+) -> Iterator[Callable[..., last_release.OldDesk]]:
+    """Starts a lab of the last release. Takes the options of `skerry lab up`."""
+    with ExitStack() as stack:
+        yield lambda **settings: stack.enter_context(
+            last_release.old_desk(built_release, tmp_path, **settings)
+        )

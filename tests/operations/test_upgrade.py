@@ -1,25 +1,15 @@
 """A lab of the last release becomes one of this checkout by `skerry restart`, under load."""
 
-import io
-import os
-import subprocess
-import tarfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
-from pathlib import Path
+from importlib import metadata
 
 import pytest
 
-import skerry
 from skerry.lab.chaos.history import History, Launch
-from skerry.lab.control import Lab
-from tests.lab.real_fleet import RealFleet
 from tests.lab.waiting import eventually
-from tests.operations.desk import SKERRY, Desk
+from tests.operations import last_release
 
-RELEASE = "f9e2a47"
-PRESENT = Path(skerry.__file__).parents[1]
 SITES = [f"site-{number:03}" for number in range(1, 5)]
 CORES = 24
 
@@ -27,25 +17,8 @@ pytestmark = pytest.mark.slow
 
 
 @pytest.fixture
-def installed(tmp_path):
-    """A link to the release's code. Pointing it elsewhere is like installing another wheel."""
-    export = ["git", "-C", PRESENT.parent, "archive", RELEASE, "src"]
-    with tarfile.open(fileobj=io.BytesIO(subprocess.check_output(export))) as archive:
-        archive.extractall(tmp_path / RELEASE, filter="data")
-    (link := tmp_path / "installed").symlink_to(tmp_path / RELEASE / "src")
-    return link
-
-
-@pytest.fixture
-def desk(installed, tmp_path):
-    def lab(*words):
-        command = [*SKERRY, "lab", *words, "--dir", tmp_path / "lab"]
-        subprocess.run(command, env=os.environ | {"PYTHONPATH": str(installed)}, check=True)
-
-    with ExitStack() as stack:
-        stack.callback(lab, "down")
-        lab("up", "--sites", str(len(SITES)), "--regions", "2", "--hosts", "3")
-        yield Desk(RealFleet(Lab(tmp_path / "lab")), stack)
+def desk(make_old_desk):
+    return make_old_desk(sites=len(SITES), regions=2, hosts=3)
 
 
 def fill(tenant, site):
@@ -67,18 +40,12 @@ def launches_by_status(desk):
     [(), ((SITES[0], SITES[2]), ("region-01",))],
     ids=["in one go", "with old sites and an old region left for later"],
 )
-def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, installed, first_steps):
+def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, first_steps):
     tenants = {site: desk.fleet.new_tenant(f"at-{site}", cores=CORES) for site in SITES}
     for tenant in tenants.values():
         for site in SITES:
             eventually(lambda: tenant.launch(site).status == 202)  # noqa: B023
-    first = desk.fleet.admin.at(desk.fleet.api(SITES[0]))
-
-    def is_upgraded():
-        forecast = first.send("GET", f"/fleet/v1/groups/{SITES[0]}/if-cut").expect(200).json
-        return forecast["projects"][0].get("could_launch") is not None
-
-    assert not is_upgraded()
+    assert set(desk.versions().values()) == {last_release.VERSION}
     read = Counter()
 
     def read_limits():
@@ -92,15 +59,14 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, inst
                     assert absolute["totalCoresUsed"] == len(SITES)
 
     def upgrade():
-        installed.unlink()
-        installed.symlink_to(PRESENT)
+        desk.install_present()
         for groups in (*first_steps, ()):
             desk.run("restart", *groups)
             read_limits()
 
-    desk.under_load(upgrade, shares_keys=False)
+    desk.under_load(upgrade)
     print("launches:", launches_by_status(desk), "GET /limits:", read)
-    assert is_upgraded()
+    assert set(desk.versions().values()) == {metadata.version("skerry")}
     with ThreadPoolExecutor() as pool:
         launched = list(pool.map(fill, tenants.values(), tenants))
     assert launched == [CORES - len(SITES)] * len(SITES)

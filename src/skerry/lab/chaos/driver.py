@@ -81,11 +81,9 @@ class Driver:
         lowers_limits: bool,
         reserves: dict[int, Amount],
         keys: Keys,
-        shares_keys: bool,
     ) -> None:
         """It has a tenant with those reserves, if there are any."""
         self._keyed = {t.number for t in tenants if sends_keys(keys, t.number, seed)}
-        self._shares_keys = shares_keys
         self._reserves, self._is_stated = reserves, workload.kind == STATED
         self._low_limits = RIVAL_LOW_LIMITS if lowers_limits else RIVAL_LIMITS
         self.advance: Callable[[], None] = lambda: None
@@ -271,8 +269,7 @@ class Driver:
         if draw() < oddity / 2:
             order = order._replace(site=NO_SITE)
         if tries_key := draw() < oddity:
-            key = habits.key_for(tenant, order.site) if self._shares_keys else habits.unique("key")
-            order = order._replace(key=key)
+            order = order._replace(key=habits.key_for(tenant, order.site))
         if draw() < oddity / 4:
             order = order._replace(min_count=2, max_count=self._random.randint(2, 4))
         for vm in await habits.launch(account, order, entry, tries_key):

@@ -69,8 +69,6 @@ class Plan:
     admin_moves: bool = False
     refills_hosts: bool = True
     lowers_limits: bool = True
-    # Whether a tenant uses one key at several sites, which 0.4.0 refused.
-    shares_keys: bool = True
     # For a run from several machines: this one's number, how many, and when the load begins.
     part: int = 0
     parts: int = 1
@@ -152,7 +150,6 @@ class _Recording:
                     plan.lowers_limits,
                     self._run.reserves.get(RESERVING_TENANT, {}) if n == 0 else {},
                     plan.keys,
-                    plan.shares_keys,
                 )
                 for n, (workload, own) in enumerate(shares)
             ]
