@@ -3,17 +3,18 @@
 import gc
 import importlib
 import logging
-import multiprocessing
+import resource
 import signal
 import traceback
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from types import ModuleType
 from typing import NamedTuple
 
 from simulation.checks import Violation
+from simulation.forks import Died, in_forks
 from simulation.knobs import shrunk_limits
 from simulation.world import World
 
@@ -22,6 +23,8 @@ SCENARIOS = ("store", "failover", "fleet", "quota")
 FLEET_EVERY = 100
 FAILOVER_EVERY = 5
 LONGEST_SEED_S = 300
+# A seed that wants more fails by itself, before the kernel picks some process to kill.
+LARGEST_SEED_BYTES = 8 << 30
 
 
 class Seed(NamedTuple):
@@ -75,8 +78,11 @@ def run_seeds(seeds: list[Seed], jobs: int) -> Iterator[Verdict]:
     for name in {seed.scenario for seed in seeds}:
         _scenario(name)
     gc.freeze()
-    with multiprocessing.get_context("fork").Pool(jobs) as pool:
-        yield from pool.imap_unordered(_run_in_worker, seeds)
+    with closing(in_forks(_run_in_worker, seeds, jobs)) as ended:
+        for seed, verdict in ended:
+            yield (
+                Verdict(seed, "no verdict", str(verdict)) if isinstance(verdict, Died) else verdict
+            )
 
 
 def _scenario(name: str) -> ModuleType:
@@ -89,12 +95,14 @@ def _run_in_worker(seed: Seed) -> Verdict:
 
     signal.signal(signal.SIGALRM, give_up)
     signal.alarm(LONGEST_SEED_S)
+    _, most = resource.getrlimit(resource.RLIMIT_DATA)
+    if most == resource.RLIM_INFINITY or most > LARGEST_SEED_BYTES:
+        resource.setrlimit(resource.RLIMIT_DATA, (LARGEST_SEED_BYTES, most))
     gc.disable()
     try:
         return run_seed(seed)
     finally:
         signal.alarm(0)
-        gc.collect()
 
 
 @contextmanager

@@ -9,7 +9,7 @@ down that it never reaches the states in which the interesting races are.
 """
 
 import logging
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -21,6 +21,8 @@ log = logging.getLogger(__name__)
 LONGEST_FAULT_S = 6.0
 SHORTEST_FAULT_S = 0.02
 HEALTHY_SYNC_S = (0.0002, 0.002)
+# A disk goes back to what it held at one of the last so many faults.
+KEPT_IMAGES = 6
 
 
 @dataclass
@@ -56,7 +58,9 @@ class Storm:
         )
         self._kinds += [kind for kind in favoured if chance.random() < 0.35]
         self._undos: dict[Callable[[], None], None] = {}
-        self._backups: dict[Process, list[DiskImage]] = {}
+        self._backups: dict[Process, deque[DiskImage]] = defaultdict(
+            lambda: deque(maxlen=KEPT_IMAGES)
+        )
         self.is_raging = False
 
     def rage(self) -> None:
@@ -136,7 +140,7 @@ class Storm:
             damage(process)
 
     def roll_back(self, process: Process) -> None:
-        process.drive.restore(self.chance.choice(self._backups[process][-6:]))
+        process.drive.restore(self.chance.choice(self._backups[process]))
 
     def _start(self, process: Process) -> None:
         if not process.running:
@@ -154,7 +158,7 @@ class Storm:
         if "roll_back" in self._kinds:
             for target in self.targets:
                 for node in target.nodes:
-                    self._backups.setdefault(node, []).append(node.drive.image())
+                    self._backups[node].append(node.drive.image())
         kind = self.chance.choice(self._kinds)
         self.counts[kind] += 1
         self._all_kinds[kind](self)

@@ -1,6 +1,5 @@
 """python -m verification.escrow"""
 
-import multiprocessing
 import os
 import sys
 import time
@@ -8,6 +7,7 @@ import traceback
 
 import click
 
+from simulation.forks import Died, in_forks
 from verification.escrow.refusals import Race
 from verification.escrow.rights import Bounds
 from verification.escrow.rules import RULES
@@ -105,10 +105,10 @@ def main(parts, walks, jobs):
     }
     failures = 0
     # A process does one job, as a rule that is taken away stays away.
-    with multiprocessing.Pool(jobs, maxtasksperchild=1) as pool:
-        for is_good, line in pool.imap_unordered(do, [j for p in parts or work for j in work[p]]):
-            failures += not is_good
-            click.echo(line if is_good else f"FAILED {line}")
+    for job, outcome in in_forks(do, [j for p in parts or work for j in work[p]], jobs):
+        is_good, line = (False, f"{job[1]}: {outcome}") if isinstance(outcome, Died) else outcome
+        failures += not is_good
+        click.echo(line if is_good else f"FAILED {line}")
     click.echo(f"{failures} failed")
     sys.exit(1 if failures else 0)
 
