@@ -2,8 +2,11 @@ PYTHON ?= python3
 BIN := .venv/bin
 # pytest's own count includes cores that this process may not use.
 CORES := $(shell nproc)
+# The slow tests in these folders run in the simulator, so a busy machine cannot fail them.
+SIMULATED := $(addprefix tests/,api compute directory listing quota simulation)
+SLOW := $(BIN)/pytest -n $(CORES) --dist worksteal -m slow --durations 10
 
-.PHONY: setup demo test test-slow lint
+.PHONY: setup demo test test-slow test-slow-real test-slow-simulated test-waits lint
 
 setup: .venv/installed
 
@@ -20,8 +23,17 @@ demo: setup
 test: setup
 	$(BIN)/pytest -n $(CORES) --maxprocesses 12 --dist worksteal -m "not slow"
 
-test-slow: setup
-	$(BIN)/pytest -n $(CORES) --maxprocesses 8 --dist worksteal -m slow
+test-slow: test-slow-real test-slow-simulated test-waits
+
+test-slow-real: setup
+	$(SLOW) --maxprocesses 10 $(addprefix --ignore ,$(SIMULATED) tests/waits)
+
+test-slow-simulated: setup
+	$(SLOW) --maxprocesses 8 $(SIMULATED)
+
+# Apart from the rest, as each trial forks, which takes long in a process that other tests have grown.
+test-waits: setup
+	$(SLOW) --maxprocesses 5 tests/waits
 
 lint: setup
 	$(BIN)/ruff check .
