@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from skerry.cli.chaos import chaos
 from skerry.lab.chaos.checks.verdict import check_history
 from skerry.lab.chaos.driver import FIRST_FAMILY_TENANT, RESERVING_TENANT, Driver
+from skerry.lab.chaos.faults import Faults
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.recorder import Order
 from skerry.lab.chaos.run import SETTLE_S, Plan, run_chaos, under_load
@@ -19,6 +20,7 @@ COUNT_TIMEOUTS_FROM_ARRIVAL = """
 from skerry.net.link_clock import LinkClock
 LinkClock.deadline_of = lambda clock, term, now: now + term.within_s
 """
+MOST_STRANDINGS = 10
 OVERLOOK_REVOCATIONS = """
 from skerry.mapper import Reader
 get = Reader.get
@@ -110,6 +112,18 @@ def test_only_a_launch_of_unknown_outcome_may_land_after_the_census(
     assert ("a complete listing left out" in str(verdict)) == (step == "audit"), str(verdict)
 
 
+async def strand_until_a_call_lands(faults, site, strand=Faults.strand_calls):
+    """A call may go round the frozen node, and be shed when the cut lets it go."""
+    witness = faults._witness
+    for _ in range(MOST_STRANDINGS):
+        nodes = await strand(faults, site)
+        last = next(witness._marks) - 1
+        if (seen := witness._vms[site].seen) and seen.mark != f"mark-{last}":
+            return nodes
+        await witness.settle_in(site)
+    pytest.fail("No stranded call landed, so the checker has nothing to catch.")
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("is_planted", [False, True], ids=["as shipped", "with no deadlines"])
 def test_a_call_that_lands_after_its_504_and_a_later_change_is_caught(
@@ -119,6 +133,7 @@ def test_a_call_that_lands_after_its_504_and_a_later_change_is_caught(
         if is_planted:
             (tmp_path / "sitecustomize.py").write_text(COUNT_TIMEOUTS_FROM_ARRIVAL)
             at_start.setenv("PYTHONPATH", str(tmp_path))
+            monkeypatch.setattr(Faults, "strand_calls", strand_until_a_call_lands)
         lab = make_real_fleet(**SMALL).lab
     plan = Plan(seed=1, seconds=5, load=0.2, faults=("strand_calls",), refills_hosts=False)
     verdict = run_chaos(lab.folder.path, tmp_path / "history", plan)
