@@ -1,14 +1,11 @@
 """Regions forget deletions, and a group that missed some still drops those records."""
 
-from functools import partial
-
 import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.directory import log, trimming
-from skerry.directory.procedures import APPLY, READ_LOG
+from skerry.directory.procedures import APPLY
 from skerry.models.directory import Flavor, Grant, LogEntry, Project, User
-from skerry.runtime.errors import Unavailable
 from tests.directory.test_copies import V3, create_project, name_homed_in
 from tests.directory.test_restore import back_up_then_change_then_restore, everywhere
 
@@ -110,18 +107,6 @@ def test_a_restored_region_does_not_bring_back_what_the_others_have_forgotten(wi
     assert deletions(wide, "region-02") == 0
     run_for(30)
     assert everywhere(wide) == {made}
-
-
-def test_a_reader_of_the_last_release_is_refused_rather_than_left_with_deleted_records(fleet):
-    homes = fleet.operator.program
-    origin = homes.topology.regions()[0].number
-    before = log.position(local(fleet, "region-01"), origin).sequence
-    fleet.admin.delete(f"{V3}/projects/{create_project(fleet.admin, 'brief')}").expect(204)
-    ask = partial(homes.read, "region-01", READ_LOG, [log.Cursor(origin, before, 0)])
-    assert fleet.operator.run(ask())[0].entries
-    fleet.world.run_for(2 * ROUND_S + 2)
-    with pytest.raises(Unavailable, match="missed deletions"):
-        fleet.operator.run(ask())
 
 
 @pytest.mark.parametrize("at_once", [False, True], ids=["in turn", "at once"])

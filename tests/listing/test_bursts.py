@@ -76,6 +76,7 @@ def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet
     near = [node.name for node in fleet.nodes("region-01")]
     fleet.world.internet.partition([f"{READERS[-1]}/node-1"], near)
     acknowledged, strict_answers = burst(fleet, is_distinct=True), []
+    was_refused = False
     for number in range(15):
         fleet.tenant.at(SITE).launch(name=f"other-{number}").expect(202)
         fleet.world.run_for(1)
@@ -90,6 +91,10 @@ def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet
             assert all(at >= fleet.world.now - newest["skerry:age_ms"] / 1000 for at in missed)
             if newest["skerry:age_ms"] - 1000 * (fleet.world.now - began) > BOUND_MS:
                 strict_answers.append(strict.status)
+        # It is refused while its rows are past the bound, and none of them is at hand.
+        if was_refused and reply.status == 503:
+            strict_answers.append(strict.status)
+        was_refused = reply.status == 503
     assert set(strict_answers) == {503}
     fleet.world.run_for(120)
     for at in READERS:

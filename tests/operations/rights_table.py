@@ -31,6 +31,7 @@ RIGHTS = {
     "store.forward": PEER,
     "quota.to_leader": PEER,
     "directory.apply": PEER,
+    "directory.caught_up": PEER,
     "compute.advance_route": PEER,
     "monitoring.node": PEER,
     "monitoring.audit_node": PEER,
@@ -110,6 +111,9 @@ RIGHTS = {
     "directory.change_password": NODES,
     # Reading the directory, and a site's health and size.
     "directory.poll": NODES,
+    "directory.find": NODES,
+    "directory.find_named": NODES,
+    "directory.check_token": NODES,
     "directory.groups": NODES | OPERATOR,
     "directory.fetch": NODES | OPERATOR,
     "directory.claimant": NODES | OPERATOR,

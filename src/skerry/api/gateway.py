@@ -12,7 +12,7 @@ from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
 from skerry.api.recorder import Recorder
 from skerry.api.routing import Access, Route, Routes
 from skerry.directory import Tokens
-from skerry.directory.tokens import UnknownSigner
+from skerry.directory.tokens import InDoubt
 from skerry.mapper import Homes
 from skerry.monitoring.service import Monitoring
 from skerry.runtime.charges import Ticket, ticket
@@ -54,6 +54,8 @@ class Gateway:
         self._id_stem = f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:]}-8"
         # Where each request but a glance goes. It leads to `serve`, and in a worker not at once.
         self.usual_way: Callable[[Request, Respond, float], None] = self.serve
+        self._standing = tokens.copy.standing
+        self.may_glance: Callable[[], bool] = self._standing.is_level
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
         # A worker's writes queue again at its node, so its own turns guard only its own loop.
@@ -101,7 +103,7 @@ class Gateway:
             route, request.params = self.routes.match(request.method, request.path)
             visit.route = route
             visit.turn = self._admit(request, route, began_at)
-        except UnknownSigner:
+        except InDoubt:
             pass
         except Exception as error:
             return self._finish(visit, self._response_to(error, request))
@@ -129,7 +131,7 @@ class Gateway:
         self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None
     ) -> None:
         request = visit.request
-        if failure:
+        if failure or not self.may_glance():
             return self.usual_way(request, visit.respond, visit.began_at)
         caller = request.caller
         previous = ticket.set(Ticket(caller.project_id, False, visit.began_at))
@@ -151,11 +153,13 @@ class Gateway:
                 self._cancel_late_requests()
             if visit.turn is None:
                 ticket.set(None)
-                await self._tokens.authenticate(request.headers["x-auth-token"])
+                await self._confirm_caller(request, route)
                 visit.turn = self._admit(request, route, self._now())
             ticket.set(visit.turn)
             if visit.turn.granted:
                 await visit.turn.granted
+            if route.access is not _PUBLIC:
+                await self._confirm_caller(request, route)
             response = await route.handler(request)
         except asyncio.CancelledError:
             if task in self._deadlines or task.uncancel():
@@ -170,6 +174,12 @@ class Gateway:
         if visit.turn:
             self._admission.leave(visit.turn)
         self._finish(visit, response)
+
+    async def _confirm_caller(self, request: Request, route: Route) -> None:
+        """It was admitted by a copy of any age, which can only be trusted to refuse."""
+        if route.needs_own_copy:
+            await self._standing.confirm()
+        await self._tokens.confirm(request.headers["x-auth-token"])
 
     def _response_to(self, error: Exception, request: Request) -> Response:
         if isinstance(error, SkerryError):

@@ -1,5 +1,6 @@
 """The table of routes, and who may use each."""
 
+import re
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from enum import Enum
@@ -14,6 +15,14 @@ Handler = Callable[[Request], Awaitable[Response]]
 # what answers it once that read is confirmed. Such a request costs no task. For others it returns
 # None, and the handler runs.
 Glance = Callable[[Request], Callable[[], Response] | None]
+
+# These read the directory only one record at a time, if at all, which a node can have another do.
+# So they are served even while this node's copy is not level. Every other route waits for that.
+_PASSED_ON = re.compile(
+    r"\w+ /compute/v2\.1/servers(/.*)?"
+    r"|(PUT|POST|DELETE) /(compute/v2\.1/os-(services|aggregates|quota-sets)|fleet/v1/quotas).*"
+    r"|GET /fleet/v1(/login|/groups/.*)?"
+)
 
 
 class Access(Enum):
@@ -35,6 +44,7 @@ class Route:
     names: tuple[str, ...]
     checks_query: bool
     glance: Glance | None
+    needs_own_copy: bool
 
 
 @dataclass
@@ -82,7 +92,10 @@ class Routes:
             else:
                 branch = branch.literals.setdefault(segment, _Branch())
         assert method not in branch.routes, f"{method} {pattern} is routed twice"
-        route = Route(method, pattern, handler, access, tuple(names), checks_query, glance)
+        needs_copy = not _PASSED_ON.fullmatch(f"{method} {pattern}")
+        route = Route(
+            method, pattern, handler, access, tuple(names), checks_query, glance, needs_copy
+        )
         branch.routes[method] = route
         self.all.append(route)
         if not names:

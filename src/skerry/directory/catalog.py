@@ -82,9 +82,8 @@ class Images:
         )
 
     async def get(self, caller: Caller, image_id: str) -> Image:
-        image = self._homes.local.get(Image, image_id)
-        if image is None and UUID_ID.fullmatch(image_id):
-            image = await self._copy.find(Image, image_id)
+        is_id = UUID_ID.fullmatch(image_id) or self._homes.local.row(Image, image_id)
+        image = await self._copy.find(Image, image_id) if is_id else None
         return _seen_by(caller, image, image_id)
 
     async def page(

@@ -13,6 +13,7 @@ from skerry.models.directory import Role
 from skerry.runtime.errors import Unauthenticated
 
 MAX_TOKEN_CHARS = 1024
+MAX_BETWEEN = 16
 SIGNATURE_BYTES = 64
 PREFIX = "sk1."
 """Names the format, and is signed too, so that no other use of a key can yield a token."""
@@ -40,6 +41,15 @@ class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """Its own, then that of the login which it descends from."""
     issued_at_s: Moment
     expires_at_s: Moment
+    versions: tuple[Sequence, Sequence] | None = None
+    """Those of the project and the grant that were read, of which `project_sequence` is the later.
+
+    A copy can hold a later change to one and lack an earlier change to the other.
+    """
+    between: Annotated[tuple[Id, ...], msgspec.Meta(max_length=MAX_BETWEEN)] = ()
+    """The audit ids of the tokens that it descends from, other than the login's."""
+    restored_at: Sequence = 0
+    """The latest restore of its signer's group."""
 
 
 _DECODER = msgspec.msgpack.Decoder(Claims)

@@ -2,6 +2,8 @@
 
 Absence from the copy proves nothing. So a miss first brings the copy level with the record's home,
 or fails with Unavailable. The same step makes a change visible at the endpoint that took it.
+
+While the copy is not level with its group's, a look-up is made at a node where it is.
 """
 
 import asyncio
@@ -14,15 +16,21 @@ from skerry.directory import log
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, CLAIMANT, READ_LOG, Address
-from skerry.mapper import Homes, Transaction
-from skerry.models.directory import DirectoryRecord, DuePurge, Grant, LogEntry, User
-from skerry.net.topology import Group
-from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.directory.rules import lost_credentials
+from skerry.directory.standing import Standing
+from skerry.mapper import Homes, Transaction, decode_record, encode_record
+from skerry.models.directory import DirectoryRecord, DuePurge, Grant, LogEntry, Project, User
+from skerry.net.rpc import Method
+from skerry.net.topology import Group, Identity
+from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 R = TypeVar("R", bound=DirectoryRecord)
 
 STEP_TIMEOUT_S = 3.0
 CATCH_UP_TIMEOUT_S = 4.0
+
+_FIND = Method[Address, bytes | None]("directory.find", Address, bytes | None)
+_FIND_NAMED = Method[Address, bytes | None]("directory.find_named", Address, bytes | None)
 
 
 class Copy:
@@ -32,16 +40,45 @@ class Copy:
         # For each home that is being asked: the round that has not started yet, if any waits.
         self._next_round: dict[str, asyncio.Future[SkerryError | None] | None] = {}
         homes.serve_write(APPLY, self._apply, homes.rpc.own_group)
+        self.standing = Standing(homes)
+        self.standing.serve(_FIND, self._find_for)
+        self.standing.serve(_FIND_NAMED, self._find_named_for)
 
     async def find(self, kind: type[R], *key: str) -> R | None:
         """The record; None only if its home says that there is none."""
+        if self.standing.is_level():
+            return await self._find_here(kind, *key)
+        body = await self.standing.ask(_FIND, Address(kind.schema.name, key))
+        return None if body is None else decode_record(kind, body)
+
+    async def find_named(self, kind: type[R], name: str) -> R | None:
+        if self.standing.is_level():
+            return await self._find_named_here(kind, name)
+        body = await self.standing.ask(_FIND_NAMED, Address(kind.schema.name, (name,)))
+        return None if body is None else decode_record(kind, body)
+
+    async def _find_for(self, _peer: Identity, address: Address) -> bytes | None:
+        kind = log.KINDS.get(address.kind)
+        if kind is None or len(address.key) != len(kind.schema.primary.fields):
+            raise Invalid(f"The directory has no such record as {address.kind[:50]!r}.")
+        record = await self._find_here(kind, *address.key)
+        return None if record is None else encode_record(record)
+
+    async def _find_named_for(self, _peer: Identity, address: Address) -> bytes | None:
+        kind = log.KINDS.get(address.kind)
+        if kind not in (User, Project) or kind is None or len(address.key) != 1:
+            raise Invalid("Only a user or a project can be found by its name.")
+        record = await self._find_named_here(kind, *address.key)
+        return None if record is None else encode_record(record)
+
+    async def _find_here(self, kind: type[R], *key: str) -> R | None:
         record = self._homes.local.get(kind, *key)
         if record is None:
             await self.catch_up(home_of(self._homes.topology, key[0]))
             record = self._homes.local.get(kind, *key)
         return record
 
-    async def find_named(self, kind: type[R], name: str) -> R | None:
+    async def _find_named_here(self, kind: type[R], name: str) -> R | None:
         record = self.named(kind, name)
         if record is None:
             topology = self._homes.topology
@@ -112,6 +149,8 @@ class Copy:
         is_region = self._group.kind == "region"
         for batch in batches:
             was_settled = log.position(tx, batch.origin).settled
+            if is_region:
+                self._drop_credentials(tx, batch)
             for entry in log.apply(tx, batch, keep_log=is_region):
                 if entry.kind == log.PURGE:
                     floor = int(log.entry_key(entry)[0])
@@ -150,6 +189,19 @@ class Copy:
         for record in gone:
             tx.delete(record)
         return gone
+
+    def _drop_credentials(self, tx: Transaction, batch: LogBatch) -> None:
+        """A credential is homed with its user, so a project's home cannot remove them all."""
+        for entry in log.news(tx, batch):
+            if entry.kind == Grant.schema.name and not log.is_restoring(tx):
+                project_id, user_id = log.entry_key(entry)
+                if home_of(self._homes.topology, user_id).name == self._group.name:
+                    before = tx.get(Grant, project_id, user_id)
+                    after = None if entry.body is None else decode_record(Grant, entry.body)
+                    for lost in lost_credentials(
+                        tx, project_id, user_id, before, after, entry.sequence
+                    ):
+                        log.append(tx, self._group.number, type(lost), (lost.id,), None)
 
     def _drop_grants(self, tx: Transaction, user_id: str) -> None:
         """A grant is homed with its project, so a deleted user's home cannot remove them all."""

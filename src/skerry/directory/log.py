@@ -16,7 +16,6 @@ import msgspec
 from skerry.mapper import Reader, Transaction, carried_over, encode_record, replace
 from skerry.models import directory as models
 from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition, LogTrim, Republication
-from skerry.runtime.errors import Unavailable
 
 MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
@@ -24,6 +23,8 @@ MAX_BATCH_BYTES = 96 << 10
 TAG_BYTES = 8
 PURGE = "purge"
 """The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
+
+_END = 2**63 - 1
 
 Key = tuple[str, ...]
 
@@ -51,8 +52,8 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     origin: int
     sequence: int
     unsettled: int
-    floor: int | None = None
-    """Its LogTrim's, until it is settled past that; then 0. None from 0.4.0, which has none."""
+    floor: int = 0
+    """Its LogTrim's, until it is settled past that; then 0."""
 
     @classmethod
     def at(cls, reader: Reader, origin: int) -> "Cursor":
@@ -60,6 +61,11 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return cls(
             origin, held.sequence, held.sequence - held.settled, floor * (floor > held.settled)
         )
+
+    @classmethod
+    def past_the_end(cls, reader: Reader, origin: int) -> "Cursor":
+        """It is sent no entries, and only told how far a source that is ahead has got."""
+        return cls(origin, _END, _END - position(reader, origin).settled)
 
     @property
     def settled(self) -> int:
@@ -181,12 +187,14 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
 
 
 def _floor_for(reader: Reader, cursor: Cursor) -> int:
-    floor = max(trimmed_to(reader, cursor.origin), cursor.floor or 0)
-    if floor <= cursor.settled:
-        return 0
-    if cursor.floor is None:
-        raise Unavailable("That copy of the directory has missed deletions. Upgrade its nodes.")
-    return floor
+    floor = max(trimmed_to(reader, cursor.origin), cursor.floor)
+    return floor if floor > cursor.settled else 0
+
+
+def news(reader: Reader, batch: LogBatch) -> list[LogEntry]:
+    """The entries that `apply` would copy."""
+    held = position(reader, batch.origin).sequence
+    return [entry for entry in batch.entries if batch.after <= held < entry.sequence]
 
 
 def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
@@ -194,7 +202,7 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
     held = position(tx, batch.origin)
     if batch.after > held.sequence:
         return []
-    fresh = [entry for entry in batch.entries if entry.sequence > held.sequence]
+    fresh = news(tx, batch)
     for entry in fresh:
         # A kind from a later version is passed on to others, but not stored as a record.
         if kind := KINDS.get(entry.kind):

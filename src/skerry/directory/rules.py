@@ -35,6 +35,7 @@ MAX_SERVER_GROUPS_PER_PROJECT = 100
 MAX_IMAGES_PER_PROJECT = 200
 REVOCATION_GRACE_MS = 86_400_000
 """A revocation outlives its token by a day, in case some site's clock is slow."""
+_KEPT_BY_THE_HOME = ("limit", "restored_at", "reserves", "reserves_era")
 
 
 @dataclass(frozen=True)
@@ -69,12 +70,13 @@ def vet(
         for record in (before, after):
             if record is not None:
                 rule(context, record, record is after and before is None)
+        if isinstance(after, ApplicationCredential) and before is None and context.caller:
+            return replace(after, project_sequence=context.caller.claims.project_sequence)
         return after
     context.require("admin")
     if isinstance(after, Project):
-        old = before if isinstance(before, Project) else None
-        limit, restored_at = (old.limit, old.restored_at) if old else (DEFAULT_LIMIT, 0)
-        after = replace(after, limit=limit, restored_at=restored_at)
+        old = before or Project(id=after.id, name=after.name, limit=DEFAULT_LIMIT)
+        after = replace(after, **{name: getattr(old, name) for name in _KEPT_BY_THE_HOME})
     match after:
         case User() | Project() | Grant():
             is_voiding = before is None or _voids_tokens(before, after)
@@ -101,8 +103,32 @@ def casualties(
         return [row for kind in owned for row in tx.query(kind).where(user_id=before.id)]
     if after is None and isinstance(before, Project):
         owned = (Grant, ServerGroup)
-        return [row for kind in owned for row in tx.query(kind).where(project_id=before.id)]
+        rows = [row for kind in owned for row in tx.query(kind).where(project_id=before.id)]
+        grants = [row for row in rows if isinstance(row, Grant)]
+        return [*rows, *(row for grant in grants for row in casualties(context, grant, None))]
+    if isinstance(before, User) and isinstance(after, User):
+        is_disabled = not (before.enabled and after.enabled)
+        return list(tx.query(ApplicationCredential).where(user_id=after.id)) if is_disabled else []
+    if isinstance(grant := after or before, Grant):
+        old, new = (each if isinstance(each, Grant) else None for each in (before, after))
+        return [*lost_credentials(tx, grant.project_id, grant.user_id, old, new, context.sequence)]
     return []
+
+
+def lost_credentials(
+    tx: Transaction,
+    project_id: str,
+    user_id: str,
+    before: Grant | None,
+    after: Grant | None,
+    sequence: int,
+) -> list[ApplicationCredential]:
+    """Those that were made before the user last lost a role in the project."""
+    lost_at = after.tokens_from if after else sequence
+    if before is not None and before.tokens_from == lost_at:
+        return []
+    held = tx.query(ApplicationCredential).where(user_id=user_id)
+    return [c for c in held if c.project_id == project_id and c.project_sequence < lost_at]
 
 
 def _since(record: Any) -> int:
@@ -112,7 +138,8 @@ def _since(record: Any) -> int:
 def _voids_tokens(before: Any, after: User | Project | Grant) -> bool:
     if isinstance(after, Grant):
         return not set(before.roles) <= set(after.roles)
-    return not after.enabled or (isinstance(after, User) and after.password != before.password)
+    is_disabled = not (before.enabled and after.enabled)
+    return is_disabled or (isinstance(after, User) and after.password != before.password)
 
 
 def _check_group(topology: Topology, membership: Membership, before: Any) -> None:

@@ -11,7 +11,7 @@ import msgspec
 
 from skerry.directory import log
 from skerry.directory.caller import Caller, implied_roles, strongest
-from skerry.directory.claims import Claims, Method
+from skerry.directory.claims import MAX_BETWEEN, Claims, Method
 from skerry.directory.editor import Editor
 from skerry.directory.passwords import Passwords
 from skerry.directory.placement import home_of
@@ -99,7 +99,7 @@ class SignIn:
         return await self._tokens.authenticate(token or self._tokens.sign(claims))
 
     async def revoke(self, caller: Caller, subject: Caller) -> None:
-        """Void the subject's token; if that came from a login, also the tokens made from it."""
+        """Void the subject's token, and the tokens made from it."""
         caller.require_user(subject.user_id)
         revocation = Revocation(
             user_id=subject.user_id,
@@ -147,7 +147,7 @@ class SignIn:
             claims = await self._prove_token(claims, login)
         else:
             claims = await self._prove_credential(claims, login)
-        claims = await self._scope(claims)
+        claims = replace(await self._scope(claims), restored_at=self._homes.local.restored_at)
         if claims.elevated:
             ends_s = min(claims.expires_at_s, now_s + ELEVATED_TOKEN_LIFE_S)
             claims = replace(claims, expires_at_s=ends_s)
@@ -162,9 +162,12 @@ class SignIn:
         return replace(claims, user_sequence=user.sequence, elevated=True)
 
     async def _prove_token(self, claims: Claims, login: Login) -> Claims:
-        parent = (await self._tokens.authenticate(login.secret)).claims
+        parent = (await self._tokens.confirm(login.secret)).claims
         if parent.credential_id is not None:
             raise Unauthenticated("An application credential's token cannot be exchanged.")
+        between = (*parent.between, *parent.audit_ids[:-1])
+        if len(between) > MAX_BETWEEN:
+            raise Unauthenticated("The token comes from too many exchanges in a row. Log in again.")
         await self._enabled_user(parent.user_id)
         return replace(
             claims,
@@ -172,6 +175,7 @@ class SignIn:
             user_sequence=parent.user_sequence,
             elevated=parent.elevated,
             audit_ids=(claims.audit_ids[0], parent.audit_ids[-1]),
+            between=between,
             expires_at_s=min(claims.expires_at_s, parent.expires_at_s),
         )
 
@@ -190,6 +194,7 @@ class SignIn:
             user_id=user.id,
             user_sequence=max(user.sequence, credential.sequence),
             project_id=credential.project_id,
+            project_sequence=credential.project_sequence,
             role=credential.role,
             elevated=credential.role == "admin",
             credential_id=credential.id,
@@ -197,7 +202,9 @@ class SignIn:
         )
 
     async def _scope(self, claims: Claims) -> Claims:
+        """Its `project_sequence` is a credential's, if any: no role may have been lost since."""
         if claims.project_id is None:
+            await self._copy.standing.confirm()
             grants = self._homes.local.query(Grant).where(user_id=claims.user_id)
             is_admin = claims.elevated and any("admin" in grant.roles for grant in grants)
             return replace(claims, elevated=is_admin)
@@ -205,13 +212,17 @@ class SignIn:
         grant = project and await self._copy.find(Grant, project.id, claims.user_id)
         if not project or not grant or not project.enabled:
             raise no_role()
+        if 0 < claims.project_sequence < grant.tokens_from:
+            raise wrong_credentials()
         role: Role = claims.role or strongest(grant.roles)
         if role not in implied_roles(strongest(grant.roles)):
             raise no_role()
         if role == "admin" and not claims.elevated:
             raise Unauthenticated("Only an admin's token can be exchanged for one. Log in again.")
-        seen = max(project.sequence, grant.sequence)
-        return replace(claims, role=role, elevated=role == "admin", project_sequence=seen)
+        read = project.sequence, grant.sequence
+        return replace(
+            claims, role=role, elevated=role == "admin", project_sequence=max(read), versions=read
+        )
 
     async def _enabled_user(self, user_id: str) -> User:
         user = await self._copy.find(User, user_id)

@@ -7,9 +7,13 @@ the one site that did.
 
 A token that none of its signer's keys fits is forged, or is from a key that this node has not heard
 of. Only the home of the signer's group can tell which, so it is refused only on that home's word.
+
+A restored site has forgotten the evidence that came after its backup. Until a region has given it
+back, only the tokens that the site has signed since are good there.
 """
 
 import asyncio
+from contextlib import suppress
 from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -20,6 +24,7 @@ from skerry.directory.caller import Caller
 from skerry.directory.claims import Claims, Unverified
 from skerry.directory.copy import Copy
 from skerry.directory.placement import home_of
+from skerry.directory.standing import is_rolled_back
 from skerry.mapper import Homes, Reader
 from skerry.models.directory import (
     ApplicationCredential,
@@ -27,9 +32,11 @@ from skerry.models.directory import (
     LogPosition,
     Project,
     Revocation,
+    Rollback,
     User,
 )
-from skerry.net.topology import Group, group_of
+from skerry.net.rpc import Method
+from skerry.net.topology import Group, Identity, group_of
 from skerry.runtime.errors import Unauthenticated, Unavailable
 
 MAX_CACHED_TOKENS = 8192
@@ -37,8 +44,14 @@ MAX_DOUBTED_TOKENS = 1024
 ASK_EVERY_S = 1.0
 """Anybody can send a token that fits no key, so a node asks each home about them this seldom."""
 
+_CHECK = Method[str, None]("directory.check_token", str, None)
 
-class UnknownSigner(Unavailable):
+
+class InDoubt(Unavailable):
+    """`Tokens.confirm` may yet find the token good."""
+
+
+class UnknownSigner(InDoubt):
     """The signer may have joined the fleet, or been given its key, a moment ago."""
 
 
@@ -47,6 +60,7 @@ class _Verified:
     caller: Caller
     public_key: bytes
     expires_at_s: int
+    good_only_at: str | None
     generation: int
     """When it was last found to be unrevoked."""
 
@@ -70,12 +84,22 @@ class Tokens:
         self._pauses: dict[str, asyncio.Task[None]] = {}
         self._generation = 0
         homes.watch(LogPosition, self._directory_changed)
+        homes.watch(Rollback, self._directory_changed)
+        self.copy.standing.serve(_CHECK, self._check_for)
         homes.topology.watch(self._directory_changed)
         homes.runtime.gauges["cached_tokens"] = self._verified.__len__
 
-    def check(self, token: str) -> Caller:
-        """The token's caller, or Unauthenticated. Never waits, so a transaction may call it."""
+    def check(self, token: str, shown_at: str = "") -> Caller:
+        """The token's caller, or Unauthenticated. Never waits, so a transaction may call it.
+
+        It trusts the copy however old, so the node that a token first reaches must `confirm` it.
+        """
         entry = self._verified.get(token) or self._verify(token)
+        if entry.good_only_at and entry.good_only_at != (shown_at or self._homes.group):
+            raise Unauthenticated(
+                f"This admin token is good only at {entry.good_only_at}, which issued it while it "
+                "could reach no region. Log in again."
+            )
         if entry.expires_at_s <= self._wall():
             raise _expired()
         if entry.generation != self._generation:
@@ -84,17 +108,29 @@ class Tokens:
                 raise Unauthenticated("The token's signing key was withdrawn. Log in again.")
             if reason := self._void_because(self._homes.local, claims):
                 raise Unauthenticated(f"The token is no longer valid: {reason}. Log in again.")
+            self._require_remembered(claims)
             entry.generation = self._generation
         return entry.caller
 
-    async def authenticate(self, token: str) -> Caller:
+    async def confirm(self, token: str) -> Caller:
+        """Like `authenticate`, but by a level copy: this node's, or else a witness's."""
+        standing = self.copy.standing
+        if standing.is_level():
+            standing.renew()
+        else:
+            with suppress(InDoubt):
+                self.check(token)
+            await standing.ask(_CHECK, token)
+        return await self.authenticate(token)
+
+    async def authenticate(self, token: str, shown_at: str = "") -> Caller:
         """Like `check`, but asks about a signer or a key that this node has not heard of."""
         try:
-            return self.check(token)
+            return self.check(token, shown_at)
         except UnknownSigner as unknown:
             await self._ask(home_of(self._homes.topology, unknown.details["group"]))
         try:
-            return self.check(token)
+            return self.check(token, shown_at)
         except UnknownSigner:
             self._doubted[token].is_refused = True
             raise _badly_signed() from None
@@ -119,6 +155,18 @@ class Tokens:
     def group_can_unseal(self, sealed: sealing.Sealed) -> bool:
         return any(key in sealed for key in self._group_keys())
 
+    async def _check_for(self, peer: Identity, token: str) -> None:
+        await self.authenticate(token, group_of(peer.name))
+
+    def _require_remembered(self, claims: Claims) -> None:
+        local, site = self._homes.local, self._homes.group
+        is_since = group_of(claims.signer) == site and claims.restored_at == local.restored_at
+        if not is_since and is_rolled_back(local):
+            raise InDoubt(
+                f"{site} was restored from a backup and has not reached a region since, so it "
+                "cannot tell whether this token was revoked. Nothing was done. Log in again there."
+            )
+
     def _group_keys(self) -> list[bytes]:
         members = self._homes.topology.group(self._homes.group).members
         return [key for member in members for key in member.token_keys]
@@ -138,13 +186,9 @@ class Tokens:
                 "This node does not know the token's key yet. Try again.", group=group_name
             )
         is_elevated = claims.elevated or claims.role == "admin"
-        if is_elevated and group.kind != "region" and group_name != self._homes.group:
-            raise Unauthenticated(
-                f"This admin token is good only at {group_name}, which issued it while it could "
-                "reach no region. Log in again."
-            )
+        only_at = group_name if is_elevated and group.kind != "region" else None
         _make_room(self._verified, MAX_CACHED_TOKENS)
-        entry = _Verified(Caller.of(token, claims), public_key, claims.expires_at_s, -1)
+        entry = _Verified(Caller.of(token, claims), public_key, claims.expires_at_s, only_at, -1)
         self._verified[token] = entry
         return entry
 
@@ -186,25 +230,34 @@ class Tokens:
         user_id, project_id = claims.user_id, claims.project_id
 
         def is_void(
-            record: User | Project | Grant | ApplicationCredential | None, home_id: str, seen: int
+            record: User | Project | Grant | ApplicationCredential | None,
+            home_id: str,
+            seen: int,
+            version: int | None = None,
         ) -> bool:
-            if record is None:
+            if record is None or (isinstance(record, User | Project) and not record.enabled):
                 origin = home_of(self._homes.topology, home_id).number
-                return log.position(local, origin).settled >= seen
-            return not isinstance(record, ApplicationCredential) and record.tokens_from > seen
+                if log.position(local, origin).settled >= seen:
+                    return True
+            if record is None or isinstance(record, ApplicationCredential):
+                return False
+            return record.tokens_from > (seen if version is None else version)
 
         if is_void(local.get(User, user_id), user_id, claims.user_sequence):
             return "its user was deleted or disabled, or has a new password"
-        if any(local.get(Revocation, user_id, audit_id) for audit_id in claims.audit_ids):
+        lineage = (*claims.audit_ids, *claims.between)
+        if any(local.get(Revocation, user_id, audit_id) for audit_id in lineage):
             return "it was revoked"
         if claims.credential_id is not None:
             credential = local.get(ApplicationCredential, claims.credential_id)
             if is_void(credential, user_id, claims.user_sequence):
                 return "its application credential was deleted"
         if project_id is not None:
-            if is_void(local.get(Project, project_id), project_id, claims.project_sequence):
+            seen = claims.project_sequence
+            of_project, of_grant = claims.versions or (seen, seen)
+            if is_void(local.get(Project, project_id), project_id, seen, of_project):
                 return "its project was deleted or disabled"
-            if is_void(local.get(Grant, project_id, user_id), project_id, claims.project_sequence):
+            if is_void(local.get(Grant, project_id, user_id), project_id, seen, of_grant):
                 return "its user lost a role in the project"
         return None
 

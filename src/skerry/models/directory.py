@@ -65,6 +65,9 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     """A copy of its ledger's, for a cut site to show and for a restored ledger to take back."""
     restored_at: int = 0
     """The latest restore of its region that it has been through."""
+    reserves: dict[str, Size] = field(default_factory=dict)
+    reserves_era: int = 0
+    """Its ledger's as they were in that era, for a restored ledger to take back."""
 
     @property
     def unique_name(self) -> str:
@@ -110,6 +113,8 @@ class ApplicationCredential(DirectoryRecord, kw_only=True, frozen=True):
     description: LongText | None = None
     expires_at_us: int | None = None
     unrestricted: bool = False
+    project_sequence: int = 0
+    """That of the token which made it, so a later loss of a role shows. 0 before version 0.6.0."""
 
 
 @model("revocation", home="any", key=("user_id", "audit_id"))
@@ -253,6 +258,14 @@ class DuePurge(Record, kw_only=True, frozen=True):
     origin: int
     sequence: int
     floor: int
+
+
+@model("directory_rollback", home="site", key=("restored_at",))
+class Rollback(Record, kw_only=True, frozen=True):
+    """A site's latest restore, which took its copy back to the backup's."""
+
+    restored_at: int
+    has_caught_up: bool = False
 
 
 @model("name_claim", home="region", key=("kind", "name"))

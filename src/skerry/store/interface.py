@@ -160,6 +160,13 @@ class LocalReplica(Protocol):
     def is_stuck(self) -> bool:
         """Whether its disk keeps it from taking what is committed, so that `sync` refuses."""
 
+    @property
+    def working_since(self) -> float:
+        """Since when it has seen its group commit with no break but an election. inf in a break."""
+
+    def on_resuming(self, notify: Callable[[], None]) -> None:
+        """Call `notify` at the end of each break, of which this process's start is the first."""
+
     def status(self) -> Status: ...
 
     async def hand_over(self, to: str | None = None) -> bool:

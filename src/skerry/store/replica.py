@@ -41,6 +41,8 @@ MAX_WAITING_READS = 16_384
 LOCAL_PATIENCE_S = 8.0
 REVIEW_EVERY_S = 0.2
 HAND_OVER_POLL_S = 0.01
+# In the longest waits for a leader's heartbeat, so that an election is no break in a group's work.
+BREAK_IN_ELECTIONS = 2.5
 HAND_OVER_LINES_PER_S = 0.1
 MAX_HAND_OVER_LINE_BURST = 5
 logger = logging.getLogger(__name__)
@@ -69,6 +71,9 @@ class Replica:
         self._readers_alarm = Alarm(self._expire_readers)
         self._known: tuple[str | None, bool, bool] = (None, False, False)
         self._leaderless_since = now
+        self._break_s = BREAK_IN_ELECTIONS * timing.election_s[1]
+        self._worked_at, self._resumed_at, self._awaited_index = -math.inf, math.inf, 0
+        self._on_resuming: list[Callable[[], None]] = []
         # It cannot keep up with its group just now, so requests should go to the others.
         self.is_unfit = self.is_recovering
         self._writer = LogWriter(runtime, files, self._synced)
@@ -123,6 +128,13 @@ class Replica:
     def is_stuck(self) -> bool:
         """Whether its disk keeps it from taking what is committed, so that a read would wait."""
         return self.raft.is_behind and self._disk_trouble() is not None
+
+    @property
+    def working_since(self) -> float:
+        return self._resumed_at if self._now() - self._worked_at <= self._break_s else math.inf
+
+    def on_resuming(self, notify: Callable[[], None]) -> None:
+        self._on_resuming.append(notify)
 
     def unavailable(self) -> Unavailable:
         group = self._rpc.group
@@ -347,6 +359,7 @@ class Replica:
         raft.is_late, raft.is_starved = strain.was_late_lately, strain.shed_share > 0
         self._log_hand_over()
         self._change_role(now)
+        self._note_work(now)
         self.compaction.check(now)
         self.is_unfit = not raft.leadership and (
             raft.recovery is not None
@@ -361,6 +374,17 @@ class Replica:
         due, set_for = raft.deadline, self._alarm.due
         if due < set_for or (due > set_for and set_for < now + 1.5 * timing.heartbeat_s):
             self._alarm.set(due, now)
+
+    def _note_work(self, now: float) -> None:
+        """A group with full disks has a leader and confirms reads, but commits nothing."""
+        log = self.raft.log
+        if self._leaderless_since == math.inf and log.commit >= min(self._awaited_index, log.last):
+            was_broken = now - self._worked_at > self._break_s
+            self._worked_at, self._awaited_index = now, log.last
+            if was_broken:
+                self._resumed_at = now
+                for notify in self._on_resuming:
+                    notify()
 
     def _log_hand_over(self) -> None:
         leadership = self.raft.leadership

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
-from skerry.directory.tokens import UnknownSigner
+from skerry.directory.tokens import InDoubt
 from skerry.monitoring.access import SCRAPE_PROJECT
 from skerry.monitoring.metrics import METRICS, Family
 from skerry.runtime.errors import NotFound, OutcomeUnknown, Unauthenticated, Unavailable
@@ -68,6 +68,7 @@ class MetricsRoutes:
                 "Metrics need an admin's token, or by basic authentication the name and password "
                 f"of a user with a role in project {SCRAPE_PROJECT}."
             )
+        await self._services.tokens.confirm(token)
         await self._services.monitoring.onlookers.require_scraper(self._homes.rpc.identity, token)
         return token
 
@@ -79,8 +80,8 @@ class MetricsRoutes:
             raise Unauthenticated("Cannot read the Authorization header.") from None
         key = hashlib.sha256(pair).digest()
         if key in self._logins:
-            with suppress(Unauthenticated, UnknownSigner):
-                return self._services.tokens.check(self._logins[key]).token
+            with suppress(Unauthenticated, InDoubt):
+                return (await self._services.tokens.confirm(self._logins[key])).token
         sign_in = self._services.directory.sign_in
         caller = await sign_in.with_password(name, password, SCRAPE_PROJECT)
         if len(self._logins) >= MAX_REMEMBERED_LOGINS:

@@ -122,6 +122,7 @@ class AuthRoutes:
                 raise wrong_credentials()
             project_id = await self._project_id(wanted)
             if auth.scope is None and user.default_project_id is not None:
+                await self._tokens.copy.standing.confirm()
                 project_id = self._default_project_id(user)
             return Login("password", user.id, identity.password.user.password, project_id)
         if identity.methods == ["token"] and identity.token:
@@ -155,6 +156,7 @@ class AuthRoutes:
         user = await self._resolve(User, credential.user)
         found = None
         if user is not None:
+            await self._tokens.copy.standing.confirm()
             found = await self._directory.credentials.id_of(user.id, credential.name)
         if found is None:
             raise wrong_credentials()

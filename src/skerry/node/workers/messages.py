@@ -109,6 +109,8 @@ class Lent(_Message):
     leader: str | None
     is_stuck: bool
     is_served: bool
+    # Whether the node may answer from its copy of the directory.
+    has_standing: bool
 
 
 class Answer(_Message):

@@ -29,10 +29,12 @@ Waiters = list[tuple[float, Then]]
 
 class BorrowedReplica:
     is_leader = is_recovering = False
+    working_since = math.inf
 
     def __init__(self, clock: Clock, line: Line) -> None:
         self.leader: str | None = None
         self.is_stuck, self._is_served, self.synced_from = False, False, -math.inf
+        self.has_standing = False
         self._now, self._line, self._borrower = clock.monotonic, line, Borrower()
         self._machine = self._borrower.machine
         self._to_level: Waiters = []
@@ -81,10 +83,11 @@ class BorrowedReplica:
     def _not_for_a_worker(self, *_: Any, **__: Any) -> NoReturn:
         raise AssertionError("only a node may do this")
 
-    status = hand_over = withdraw = write_now = _not_for_a_worker
+    status = hand_over = withdraw = write_now = on_resuming = _not_for_a_worker
 
     def take(self, lent: Lent) -> None:
         self.leader, self.is_stuck = lent.leader, lent.is_stuck
+        self.has_standing = lent.has_standing
         self._is_served = lent.is_served and lent.piece is not None and lent.piece.is_level
         confirmed_from, waiters = self._asked.pop(lent.number)
         if lent.piece is None:

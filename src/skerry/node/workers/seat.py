@@ -113,6 +113,7 @@ class Seat:
             self._take_report(message)
 
     def _follow(self, asked: messages.Follow) -> None:
+        self._node.tokens.copy.standing.renew()
         if asked.confirm_within_s is None:
             return self._lend(asked.number, None)
         self._lender.after_sync(partial(self._lend, asked.number), asked.confirm_within_s)
@@ -120,8 +121,9 @@ class Seat:
     def _lend(self, number: int, failure: Refused | None) -> None:
         piece = None if failure else self._lender.next_piece(self._place)
         packed, replica = PackedError.of(failure) if failure else None, self._replica
-        standing = replica.leader, replica.is_stuck, replica.is_served
-        self.line.send(messages.Lent(number, piece, packed, *standing))
+        standing = self._node.tokens.copy.standing
+        state = replica.leader, replica.is_stuck, replica.is_served, standing.is_level()
+        self.line.send(messages.Lent(number, piece, packed, *state))
 
     async def _answer(self, asked: messages.Question) -> None:
         errand.set(Errand(min(asked.deadline, asked.ends_at), asked.request_id))

@@ -3,7 +3,7 @@
 A request first waits until the copy is level with the node. That brings every revocation, every
 change to the directory and every note of a forwarded write that this endpoint has answered for, so
 a client cannot tell which process it has reached. A glance waits only for its confirmed read, which
-also levels the copy.
+also levels the copy. While the node may not answer from its own copy, it is passed every request.
 """
 
 import asyncio
@@ -89,6 +89,7 @@ class Worker:
         store = RelayedStore(self._replica, self._questions)
         self.services, self.api = start_worker_services(Homes(rpc, store, is_worker=True))
         self.api.usual_way = self._serve_once_level
+        self.api.may_glance = lambda: self._replica.has_standing
         self.services.listing.forwarded.on_added = self._share_note
         self.services.monitoring.trail.hand_on = self._share_entry
         before_serving(welcome.identity.name)
@@ -118,13 +119,15 @@ class Worker:
             left_s = began_at + TIMEOUT_S - self._now()
             self._replica.after_level(partial(self._begin, request, respond, began_at), left_s)
         else:
-            self._pass_on(request, respond)
+            self._pass_on(request, respond, began_at)
 
     def _begin(
         self, request: Request, respond: Respond, began_at: float, failure: Refused | None
     ) -> None:
         if failure:
             return respond(_refusal(failure, request))
+        if not self._replica.has_standing:
+            return self._pass_on(request, respond, began_at)
         self.api.serve(request, partial(self._finish, request, respond, began_at), began_at)
 
     def _finish(
@@ -138,12 +141,12 @@ class Worker:
         else:
             respond(response)
 
-    def _pass_on(self, request: Request, respond: Respond) -> None:
-        now, r = self._now(), request
+    def _pass_on(self, request: Request, respond: Respond, began_at: float) -> None:
+        r = request
         self._passed_count += 1
-        self._passed_on[self._passed_count] = now + TIMEOUT_S + GRACE_S, request, respond
+        self._passed_on[self._passed_count] = began_at + TIMEOUT_S + GRACE_S, request, respond
         sent = r.method, r.path, r.query, r.headers, r.body, r.base_url, r.id
-        self._line.send(messages.Handle(self._passed_count, now, sent))
+        self._line.send(messages.Handle(self._passed_count, began_at, sent))
 
     def _share_note(self, note: Note) -> None:
         self._line.send(messages.Noted(note))

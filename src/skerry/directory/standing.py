@@ -1,0 +1,216 @@
+"""Whether this node may answer from its copy of the directory, and who answers while it may not.
+
+The copy is level while two things hold. A quorum confirmed the replica a moment ago: a heartbeat
+would not do, as a woken process reads old ones. And since the group last began to work after a
+break, the copy has caught up with a region, or has found that it is cut off from them.
+
+Otherwise a question goes to a witness: another member of the group, or a region's, that is level.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+from skerry.directory import log
+from skerry.directory.procedures import READ_LOG
+from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.models.directory import Rollback
+from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
+from skerry.net.topology import Group, Identity
+from skerry.runtime.errands import deadline_within, time_left
+from skerry.runtime.errors import SkerryError, Unauthenticated, Unavailable
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
+
+TRUST_S = 1.0
+"""How long a confirmation counts. It is part of the 5 s in which a change shows everywhere."""
+PATIENCE_S = 5.0
+"""How long a request waits for the copy to be level: an election, and then a look at a region."""
+NEXT_AFTER_S = 0.25
+REGIONS_TO_ASK = 3
+LOOK_TIMEOUT_S = 2.0
+NO_HEADWAY_S = 5.0
+POLL_S = 0.02
+RETRY_S = 1.0
+
+_CAUGHT_UP = Procedure[int, None]("directory.caught_up", int, None)
+
+
+class Standing:
+    """A worker's is always level, as it is left a request only while its node's is."""
+
+    def __init__(self, homes: Homes) -> None:
+        self._homes, self._replica, self._now = homes, homes.replica, homes.runtime.clock.monotonic
+        self._confirmed_from = self._looked_from = -math.inf
+        self._is_renewing = False
+        self._must_look = asyncio.Event()
+        if not homes.is_worker:
+            self._replica.on_resuming(self._must_look.set)
+            homes.watch(Rollback, self._look_afresh)
+            homes.runtime.spawn(self._look_when_due(), "catch up with a region")
+        if homes.rpc.identity.role == "site":
+            homes.before_leading(_note_rollback)
+            homes.serve_write(_CAUGHT_UP, _end_rollback, homes.rpc.own_group)
+
+    def is_level(self) -> bool:
+        return self._homes.is_worker or (self._age_s() <= TRUST_S and self._has_looked())
+
+    def renew(self) -> None:
+        """Confirm ahead of time, so that a busy node's requests never wait for it."""
+        if not (self._homes.is_worker or self._is_renewing) and self._age_s() > TRUST_S / 2:
+            with suppress(SkerryError):
+                self._is_renewing = True
+                return self._replica.after_sync(partial(self._renewed, self._now()), PATIENCE_S)
+            self._is_renewing = False
+
+    async def confirm(self) -> None:
+        """Return once the copy is level, or raise Unavailable."""
+        if self.is_level():
+            return self.renew()
+        homes, asked_at = self._homes, self._now()
+        deadline = deadline_within(homes.runtime.clock, PATIENCE_S)
+        await homes.sync(PATIENCE_S)
+        self._confirmed_from = max(self._confirmed_from, asked_at)
+        while not self._has_looked():
+            if self._now() >= deadline:
+                raise Unavailable(
+                    f"{homes.group} is behind with the directory: it is catching up, or cannot "
+                    "write to its disks. Nothing was done. Try again, or use another site."
+                )
+            await asyncio.sleep(POLL_S)
+
+    def serve(
+        self,
+        question: Method[Request, Reply],
+        answer: Callable[[Identity, Request], Awaitable[Reply]],
+    ) -> None:
+        async def once_level(peer: Identity, request: Request) -> Reply:
+            await self.confirm()
+            if peer.name != self._homes.rpc.name and _has_forgotten(self._homes):
+                raise Unavailable(f"{self._homes.group} was restored, and is catching up.")
+            return await answer(peer, request)
+
+        self._homes.rpc.serve(question, once_level, any_node)
+
+    async def ask(self, question: Method[Request, Reply], request: Request) -> Reply:
+        """The answer of this node or of a witness, whichever is level first."""
+        homes, rpc = self._homes, self._homes.rpc
+        timeout_s = time_left(homes.runtime.clock, PATIENCE_S + NEXT_AFTER_S)
+        call = partial(rpc.call_group, method=question, request=request, timeout_s=timeout_s)
+        attempts = [partial(rpc.call, rpc.name, question, request, timeout_s)]
+        if others := [name for name in homes.topology.names_in(homes.group) if name != rpc.name]:
+            attempts.append(partial(call, homes.group, hedge_after_s=HEDGE_AFTER_S, members=others))
+        attempts += [partial(call, r.name, hedge_after_s=HEDGE_AFTER_S) for r in self._regions()]
+        return await first_answer(attempts, NEXT_AFTER_S, timeout_s)
+
+    def _age_s(self) -> float:
+        return self._now() - max(self._confirmed_from, self._replica.synced_from)
+
+    def _has_looked(self) -> bool:
+        return self._looked_from >= self._replica.working_since
+
+    def _renewed(self, asked_at: float, failure: SkerryError | None) -> None:
+        self._is_renewing = False
+        if failure is None:
+            self._confirmed_from = max(self._confirmed_from, asked_at)
+
+    def _look_afresh(self, _changes: object) -> None:
+        if is_rolled_back(self._homes.local):
+            self._looked_from = -math.inf
+            self._must_look.set()
+
+    def _regions(self) -> list[Group]:
+        homes = self._homes
+        others = [region for region in homes.topology.regions() if region.name != homes.group]
+        return homes.topology.nearest(homes.group, others)[:REGIONS_TO_ASK]
+
+    async def _look_when_due(self) -> None:
+        homes = self._homes
+        while await self._must_look.wait():
+            self._must_look.clear()
+            began_at, restored_at = self._now(), homes.local.restored_at
+            with suppress(Unavailable):
+                await self._await_feed()
+                if is_rolled_back(homes.local):
+                    with suppress(SkerryError):
+                        await homes.write(homes.group, _CAUGHT_UP, restored_at, LOOK_TIMEOUT_S)
+                        await homes.sync(LOOK_TIMEOUT_S)
+            self._looked_from = began_at
+            if is_rolled_back(homes.local):
+                asyncio.get_running_loop().call_later(RETRY_S, self._must_look.set)
+
+    async def _await_feed(self) -> None:
+        """Return once the copy has all that a region has now. Unavailable means a cut."""
+        homes = self._homes
+        origins = [r.number for r in homes.topology.regions() if r.founding]
+        own = homes.topology.group(homes.group)
+        if own.kind == "region":
+            origins = [origin for origin in origins if origin != own.number]
+        if not origins:
+            return
+        ends = [log.Cursor.past_the_end(homes.local, origin) for origin in origins]
+        reads = [
+            partial(homes.read, region.name, READ_LOG, ends, LOOK_TIMEOUT_S)
+            for region in self._regions()
+        ]
+        ahead = await first_answer(reads, NEXT_AFTER_S, LOOK_TIMEOUT_S)
+        held, give_up_at = None, math.inf
+        while any(log.position(homes.local, b.origin).settled < (b.settled or 0) for b in ahead):
+            if (now_held := [log.position(homes.local, origin) for origin in origins]) != held:
+                held, give_up_at = now_held, self._now() + NO_HEADWAY_S
+            elif self._now() > give_up_at:
+                raise Unavailable("The feed has stopped.")
+            await asyncio.sleep(POLL_S)
+
+
+async def first_answer(
+    attempts: Iterable[Callable[[], Awaitable[Reply]]], next_after_s: float, timeout_s: float
+) -> Reply:
+    """Each attempt begins when the one before has failed or is late. A 401 is an answer too."""
+    loop = asyncio.get_running_loop()
+    ends_at, waiting = loop.time() + timeout_s, list(attempts)
+    begun: list[asyncio.Future[Reply]] = []
+    try:
+        while (left_s := ends_at - loop.time()) > 0:
+            if waiting:
+                begun.append(asyncio.ensure_future(waiting.pop(0)()))
+            if not (running := [attempt for attempt in begun if not attempt.done()]):
+                break
+            wait_s = min(left_s, next_after_s) if waiting else left_s
+            await asyncio.wait(running, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+            for attempt in filter(asyncio.Future.done, running):
+                error = attempt.exception()
+                if isinstance(error, Unauthenticated) or not isinstance(error, SkerryError):
+                    return attempt.result()
+        failure = begun[0].exception() if begun and begun[0].done() else None
+        raise Unavailable(str(failure or "Nobody could answer for the directory in time."))
+    finally:
+        for attempt in begun:
+            if not attempt.cancel() and not attempt.cancelled():
+                attempt.exception()
+
+
+def is_rolled_back(reader: Reader) -> bool:
+    """At a site: whether a restore may have taken from its copy what no region has given back."""
+    rollback = reader.get(Rollback, reader.restored_at) if reader.restored_at else None
+    return rollback is not None and not rollback.has_caught_up
+
+
+def _has_forgotten(homes: Homes) -> bool:
+    return homes.rpc.identity.role == "region" and log.is_restoring(homes.local)
+
+
+def _note_rollback(tx: Transaction) -> None:
+    if tx.restored_at and tx.get(Rollback, tx.restored_at) is None:
+        for earlier in tx.query(Rollback).all():
+            tx.delete(earlier)
+        tx.put(Rollback(restored_at=tx.restored_at))
+
+
+def _end_rollback(tx: Transaction, restored_at: int) -> None:
+    if restored_at == tx.restored_at and is_rolled_back(tx):
+        tx.put(Rollback(restored_at=restored_at, has_caught_up=True))
