@@ -346,7 +346,7 @@ class Trial:
         if len(rest := self.cores[3 * given.cores :]) >= given.senders:
             os.sched_setaffinity(0, rest)
         else:
-            self.cores *= 3
+            self.cores *= 3 * given.cores
         self.lab("up", *SHAPE, f"--seed={given.seed}")
         self.pin()
         if given.agents:
