@@ -1,7 +1,6 @@
 """Puts the gateway on a socket: HTTP/1.1, with every size and wait bounded."""
 
 import asyncio
-import resource
 import socket
 import ssl
 import time
@@ -20,7 +19,7 @@ from skerry.api.messages import Request, Respond, Response
 from skerry.api.request_reader import CLOSES, STAYS_OPEN, Arrival, KnownHeads, RequestReader
 from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue
-from skerry.net.listener import Listener
+from skerry.net.listener import Listener, Lobby, share_of_files
 
 # It responds exactly once, either before it returns or later.
 Handle = Callable[[Request, Respond], None]
@@ -74,19 +73,18 @@ class HttpServer:
         self._connections = _Connections(project_of)
         self._handshakes = HandshakeQueue(HANDSHAKES_A_TURN)
         self._listener: Listener | None = None
-        self._adopting: set[asyncio.Task[None]] = set()
+        self._most_unready = share_of_files(MAX_CONNECTIONS, 4)
+        self._adopting = Lobby(self._welcome, self._most_unready)
 
     def listen(self, address: str) -> None:
-        self._listener = Listener(address, self._welcome, MAX_CONNECTIONS)
+        self._listener = Listener(address, self._welcome, self._most_unready)
         self.sockets = self._listener.sockets
 
     def adopt(self, plain: socket.socket) -> None:
         """Serve a connection that another process has accepted."""
-        if len(self._adopting) >= MAX_CONNECTIONS:
-            return plain.close()
-        plain.setblocking(False)
-        self._adopting.add(task := asyncio.create_task(self._welcome(plain)))
-        task.add_done_callback(self._adopting.remove)
+        if self._adopting.is_full:
+            self._adopting.make_way(0.0)
+        self._adopting.admit(plain)
 
     def count_active(self) -> int:
         """How many connections have had an answer since the last count."""
@@ -145,9 +143,7 @@ class _Connections:
         self.is_draining = False
         self.told_at = self.to_shed = 0.0
         self.active = self.counts_made = 0
-        # Clients must never take the descriptors that peers, agents and the log need.
-        files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._most = MAX_CONNECTIONS if files < 0 else min(MAX_CONNECTIONS, files // 2)
+        self._most = share_of_files(MAX_CONNECTIONS, 2)
         self._sweep()
 
     def add(self, connection: "_Connection") -> None:

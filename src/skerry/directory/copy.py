@@ -110,9 +110,9 @@ class Copy:
         """Return once the fleet map has every site that joined before the call."""
         await asyncio.gather(*map(self.catch_up, self._homes.topology.regions()))
 
-    def cursors(self, origins: list[Group]) -> list[Cursor]:
+    def cursors(self, origins: list[Group], wants_preview: bool = False) -> list[Cursor]:
         local = self._homes.local
-        return [Cursor.at(local, origin.number) for origin in origins]
+        return [Cursor.at(local, origin.number, wants_preview) for origin in origins]
 
     async def store(self, batches: list[LogBatch]) -> None:
         await self._homes.write(self._group.name, APPLY, batches, STEP_TIMEOUT_S)

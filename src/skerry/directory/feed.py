@@ -1,30 +1,33 @@
 """How changes travel: from their home to each other region, and from a region to its sites.
 
 Each leader keeps one long poll open for each source. Every region holds every log, so while a
-source is silent a stand-in poll asks another region; `log.py` makes the overlap harmless.
+source is silent the nearest other that answers stands in; `log.py` makes the overlap harmless.
 """
 
 import asyncio
-import itertools
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 from skerry.directory import log
 from skerry.directory.copy import Copy
 from skerry.directory.log import Cursor, LogBatch
+from skerry.directory.nearby import first_region, other_regions
+from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import Elsewhere, SkerryError
 
-HOLD_S = 2.0
+HOLD_S = 1.0
 """An empty answer this often is how a reader tells a quiet source from a lost one."""
-OVERDUE_S = 3.0
+OVERDUE_S = 2.0
 POLL_TIMEOUT_S = 12.0
 PACE_S = 0.4
 """The pause after a batch, so that a burst of changes costs each reader few transactions."""
 RETRY_S = 0.5
-MAX_STAND_INS = 3
 
 POLL = Method[list[Cursor], list[LogBatch]]("directory.poll", list[Cursor], list[LogBatch])
 
@@ -63,7 +66,7 @@ class FeedSource:
         if self._waiting:
             held = {position.origin: position for position in self._homes.local.query(LogPosition)}
             for news, cursors in self._waiting.items():
-                if not news.done() and any(c.is_behind(held.get(c.origin)) for c in cursors):
+                if not news.done() and any(c.has_news(held.get(c.origin)) for c in cursors):
                     news.set_result(None)
 
 
@@ -105,43 +108,48 @@ class FeedReader:
 
     async def _follow(self, subscription: _Subscription) -> None:
         while True:
-            await self._pull(self._source(subscription), subscription, is_stand_in=False)
+            with suppress(SkerryError):
+                await self._pull(subscription, partial(self._poll, subscription))
+                continue
+            await self._pause()
+
+    async def _poll(self, subscription: _Subscription, cursors: list[Cursor]) -> list[LogBatch]:
+        batches = await self._homes.rpc.call_group(
+            self._source(subscription), POLL, cursors, POLL_TIMEOUT_S, hedge_after_s=OVERDUE_S
+        )
+        subscription.heard_at = self._now()
+        return batches
 
     async def _stand_in(self, subscription: _Subscription) -> None:
-        homes, topology = self._homes, self._homes.topology
-        for turn in itertools.count():
+        homes, origins = self._homes, [origin.number for origin in subscription.origins]
+        while True:
             while (wait_s := subscription.heard_at + OVERDUE_S - self._now()) > 0:
-                await asyncio.sleep(max(wait_s, RETRY_S))
-            taken = (homes.group, self._source(subscription))
-            others = [region for region in topology.regions() if region.name not in taken]
-            if not others:
-                await asyncio.sleep(POLL_TIMEOUT_S)
-                continue
-            near = topology.nearest(homes.group, others)[:MAX_STAND_INS]
-            while await self._pull(near[turn % len(near)].name, subscription, is_stand_in=True):
-                if self._now() < subscription.heard_at + OVERDUE_S:
-                    break
-
-    async def _pull(self, source: str, subscription: _Subscription, is_stand_in: bool) -> bool:
-        """One poll and the pause after it. Returns whether the source answered."""
-        homes = self._homes
-        cursors = self._copy.cursors(subscription.origins)
-        try:
-            batches = await homes.rpc.call_group(
-                source, POLL, cursors, POLL_TIMEOUT_S, hedge_after_s=OVERDUE_S
-            )
-            if is_stand_in:
+                await asyncio.sleep(max(wait_s, PACE_S / 4))
+            with suppress(SkerryError):
+                regions = other_regions(homes, self._source(subscription))
+                region, ahead = await first_region(homes, regions, origins)
                 self._stood_in_at = self._now()
-            else:
-                subscription.heard_at = self._now()
-            if batches:
-                await self._copy.store(batches)
-        except SkerryError:
-            await asyncio.sleep(RETRY_S * homes.runtime.random.uniform(0.5, 1.5))
-            return False
-        if batches and batches[-1].settled is not None:
-            await asyncio.sleep(PACE_S)
-        return True
+                if ahead:
+                    read = partial(homes.read, region, READ_LOG, timeout_s=POLL_TIMEOUT_S)
+                    await self._pull(subscription, read)
+                    continue
+            await self._pause()
+
+    async def _pull(
+        self, subscription: _Subscription, read: Callable[[list[Cursor]], Awaitable[list[LogBatch]]]
+    ) -> None:
+        """Previews take turns with the entries in order, so that neither holds the other up."""
+        for wants_preview in (True, False):
+            if not (batches := await read(self._copy.cursors(subscription.origins, wants_preview))):
+                return
+            await self._copy.store(batches)
+            if batches[-1].settled is not None:
+                return await asyncio.sleep(PACE_S)
+            if not any(batch.early for batch in batches):
+                return
+
+    async def _pause(self) -> None:
+        await asyncio.sleep(RETRY_S * self._homes.runtime.random.uniform(0.5, 1.5))
 
     def _silence_s(self) -> float:
         """On a leader: how long since the quietest source, or any stand-in, answered."""

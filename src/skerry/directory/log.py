@@ -6,20 +6,32 @@ take the rest from any region, in any number of overlapping batches, and never n
 
 Old deletions are trimmed. A copy that may have missed some is not settled past them until it has
 been told which records survive, and has dropped every other that is as old.
+
+Tenants can write more than a link carries. So while a reader lacks more than a batch, the entries
+that only an admin can write, or that end somebody's access, are also sent ahead in a preview.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from hashlib import blake2b
+from itertools import chain
 
 import msgspec
 
 from skerry.mapper import Reader, Transaction, carried_over, encode_record, replace
 from skerry.models import directory as models
-from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition, LogTrim, Republication
+from skerry.models.directory import (
+    DirectoryRecord,
+    EarlyEntry,
+    LogEntry,
+    LogPosition,
+    LogTrim,
+    Republication,
+)
 
 MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
 """About a second and a half of the worst link between regions."""
+MAX_PREVIEW_SCAN = 2000
 TAG_BYTES = 8
 PURGE = "purge"
 """The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
@@ -43,6 +55,17 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         models.Membership,
     )
 }
+_URGENT = {
+    kind.schema.name
+    for kind in (
+        models.Project,
+        models.User,
+        models.Grant,
+        models.Revocation,
+        models.Flavor,
+        models.Membership,
+    )
+}
 _decode_key = msgspec.msgpack.Decoder(Key).decode
 
 
@@ -54,13 +77,17 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unsettled: int
     floor: int = 0
     """Its LogTrim's, until it is settled past that; then 0."""
+    previewed: int | None = None
+    """How far past `sequence` it has had previews. None if it wants none."""
 
     @classmethod
-    def at(cls, reader: Reader, origin: int) -> "Cursor":
+    def at(cls, reader: Reader, origin: int, wants_preview: bool = False) -> "Cursor":
         held, floor = position(reader, origin), trimmed_to(reader, origin)
-        return cls(
-            origin, held.sequence, held.sequence - held.settled, floor * (floor > held.settled)
-        )
+        # A copy's first load would only be sent twice.
+        wants_preview = wants_preview and held.settled > 0
+        ahead = max(held.previewed - held.sequence, 0) if wants_preview else None
+        unsettled = held.sequence - held.settled
+        return cls(origin, held.sequence, unsettled, floor * (floor > held.settled), ahead)
 
     @classmethod
     def past_the_end(cls, reader: Reader, origin: int) -> "Cursor":
@@ -75,6 +102,12 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return other is not None and (
             other.sequence > self.sequence or other.settled > self.settled
         )
+
+    def has_news(self, other: LogPosition | None) -> bool:
+        return self.is_behind(other) or (other is not None and self.lacks_preview(other.previewed))
+
+    def lacks_preview(self, through: int) -> bool:
+        return self.previewed is not None and through > self.sequence + self.previewed
 
 
 class LogBatch(msgspec.Struct, frozen=True, array_like=True):
@@ -92,6 +125,9 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
 
     Not their sequences: a reader that has changed sources may hold an older version than this one.
     """
+    early: list[EarlyEntry] = []
+    previewed: int = 0
+    """In a preview: `early` has every urgent entry that the reader lacked, up to this sequence."""
 
 
 def key_of(record: DirectoryRecord) -> Key:
@@ -161,6 +197,38 @@ def is_restoring(reader: Reader) -> bool:
 
 def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
     """At a region: what it has past these cursors, up to one batch's worth in all."""
+    batches = _in_order(reader, cursors)
+    is_whole = not batches or batches[-1].settled is not None
+    previews = []
+    for cursor in cursors:
+        held = position(reader, cursor.origin)
+        through = max(held.sequence, held.previewed)
+        if cursor.lacks_preview(through) and not (is_whole and through == held.sequence):
+            previews.append(_preview(reader, cursor, through))
+    return previews if any(preview.early for preview in previews) else previews + batches
+
+
+def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
+    origin, start = cursor.origin, cursor.sequence + (cursor.previewed or 0)
+    logged = reader.query(LogEntry).where(origin=origin, sequence__gt=start)
+    ahead = reader.query(EarlyEntry).where(origin=origin, sequence__gt=start)
+    entries: Iterable[LogEntry | EarlyEntry] = chain(logged, ahead)
+    early: list[EarlyEntry] = []
+    room_bytes = MAX_BATCH_BYTES // 4
+    for count, e in enumerate(entries, start=1):
+        is_ending = e.kind == models.ApplicationCredential.schema.name and e.body is None
+        if e.kind in _URGENT or is_ending:
+            early.append(
+                EarlyEntry(kind=e.kind, key=e.key, origin=origin, sequence=e.sequence, body=e.body)
+            )
+            room_bytes -= len(e.key) + len(e.body or b"")
+        if room_bytes <= 0 or len(early) >= MAX_BATCH_ENTRIES or count >= MAX_PREVIEW_SCAN:
+            through = e.sequence
+            break
+    return LogBatch(origin, cursor.sequence, [], None, early=early, previewed=through)
+
+
+def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
     batches: list[LogBatch] = []
     room_entries, room_bytes = MAX_BATCH_ENTRIES, MAX_BATCH_BYTES
     for cursor in cursors:
@@ -191,10 +259,22 @@ def _floor_for(reader: Reader, cursor: Cursor) -> int:
     return floor if floor > cursor.settled else 0
 
 
-def news(reader: Reader, batch: LogBatch) -> list[LogEntry]:
-    """The entries that `apply` would copy."""
-    held = position(reader, batch.origin).sequence
-    return [entry for entry in batch.entries if batch.after <= held < entry.sequence]
+def news(reader: Reader, batch: LogBatch) -> list[LogEntry | EarlyEntry]:
+    """The entries that would change a record here, in their turn or ahead of it."""
+    held = position(reader, batch.origin)
+    has_early = held.previewed > held.sequence
+
+    def is_new(entry: LogEntry | EarlyEntry) -> bool:
+        early = reader.get(EarlyEntry, entry.kind, entry.key) if has_early else None
+        return entry.sequence > max(held.sequence, early.sequence if early else 0)
+
+    entries: list[LogEntry | EarlyEntry] = [*batch.entries, *batch.early]
+    return list(filter(is_new, entries)) if batch.after <= held.sequence else []
+
+
+def was_deleted_early(reader: Reader, kind: type[DirectoryRecord], key: Key, after: int) -> bool:
+    early = reader.get(EarlyEntry, kind.schema.name, msgspec.msgpack.encode(key))
+    return early is not None and early.body is None and early.sequence > after
 
 
 def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
@@ -202,13 +282,15 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
     held = position(tx, batch.origin)
     if batch.after > held.sequence:
         return []
-    fresh = news(tx, batch)
-    for entry in fresh:
+    fresh = [entry for entry in batch.entries if entry.sequence > held.sequence]
+    for entry in news(tx, batch):
         # A kind from a later version is passed on to others, but not stored as a record.
         if kind := KINDS.get(entry.kind):
             _store(tx, kind, entry_key(entry), entry.body)
-        if keep_log:
+        if isinstance(entry, EarlyEntry):
             tx.put(entry)
+    for entry in fresh if keep_log else ():
+        tx.put(entry)
     # The log may end in a deletion that was trimmed.
     sequence = max(fresh[-1].sequence if fresh else held.sequence, batch.settled or 0)
     if batch.floor > held.settled:
@@ -216,12 +298,15 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
     settled, floor = max(held.settled, batch.settled or 0), trimmed_to(tx, batch.origin)
     if floor > held.settled and (batch.survivors is None or batch.floor < floor):
         settled = min(settled, floor - 1)
-    if (sequence, settled) != (held.sequence, held.settled):
-        tx.put(LogPosition(origin=batch.origin, sequence=sequence, settled=settled))
+    previewed = max(held.previewed, batch.previewed)
+    if (sequence, settled, previewed) != (held.sequence, held.settled, held.previewed):
+        tx.put(replace(held, sequence=sequence, settled=settled, previewed=previewed))
+        for early in tx.query(EarlyEntry).where(origin=held.origin, sequence__lte=sequence).all():
+            tx.delete(early)
     return fresh
 
 
-def entry_key(entry: LogEntry) -> Key:
+def entry_key(entry: LogEntry | EarlyEntry) -> Key:
     return _decode_key(entry.key)
 
 

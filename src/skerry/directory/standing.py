@@ -9,19 +9,25 @@ Otherwise a question goes to a witness: another member of the group, or a region
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
 from skerry.directory import log
-from skerry.directory.procedures import READ_LOG
+from skerry.directory.nearby import (
+    LOOK_TIMEOUT_S,
+    NEXT_AFTER_S,
+    first_answer,
+    first_region,
+    other_regions,
+)
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.directory import Rollback
 from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
-from skerry.net.topology import Group, Identity
+from skerry.net.topology import Identity
 from skerry.runtime.errands import deadline_within, time_left
-from skerry.runtime.errors import SkerryError, Unauthenticated, Unavailable
+from skerry.runtime.errors import SkerryError, Unavailable
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -30,9 +36,7 @@ TRUST_S = 1.0
 """How long a confirmation counts. It is part of the 5 s in which a change shows everywhere."""
 PATIENCE_S = 5.0
 """How long a request waits for the copy to be level: an election, and then a look at a region."""
-NEXT_AFTER_S = 0.25
 REGIONS_TO_ASK = 3
-LOOK_TIMEOUT_S = 2.0
 NO_HEADWAY_S = 5.0
 POLL_S = 0.02
 RETRY_S = 1.0
@@ -104,8 +108,9 @@ class Standing:
         attempts = [partial(rpc.call, rpc.name, question, request, timeout_s)]
         if others := [name for name in homes.topology.names_in(homes.group) if name != rpc.name]:
             attempts.append(partial(call, homes.group, hedge_after_s=HEDGE_AFTER_S, members=others))
-        attempts += [partial(call, r.name, hedge_after_s=HEDGE_AFTER_S) for r in self._regions()]
-        return await first_answer(attempts, NEXT_AFTER_S, timeout_s)
+        regions = other_regions(homes)[:REGIONS_TO_ASK]
+        attempts += [partial(call, r, hedge_after_s=HEDGE_AFTER_S) for r in regions]
+        return await first_answer(attempts, timeout_s)
 
     def _age_s(self) -> float:
         return self._now() - max(self._confirmed_from, self._replica.synced_from)
@@ -122,11 +127,6 @@ class Standing:
         if is_rolled_back(self._homes.local):
             self._looked_from = -math.inf
             self._must_look.set()
-
-    def _regions(self) -> list[Group]:
-        homes = self._homes
-        others = [region for region in homes.topology.regions() if region.name != homes.group]
-        return homes.topology.nearest(homes.group, others)[:REGIONS_TO_ASK]
 
     async def _look_when_due(self) -> None:
         homes = self._homes
@@ -152,12 +152,7 @@ class Standing:
             origins = [origin for origin in origins if origin != own.number]
         if not origins:
             return
-        ends = [log.Cursor.past_the_end(homes.local, origin) for origin in origins]
-        reads = [
-            partial(homes.read, region.name, READ_LOG, ends, LOOK_TIMEOUT_S)
-            for region in self._regions()
-        ]
-        ahead = await first_answer(reads, NEXT_AFTER_S, LOOK_TIMEOUT_S)
+        _, ahead = await first_region(homes, other_regions(homes), origins)
         held, give_up_at = None, math.inf
         while any(log.position(homes.local, b.origin).settled < (b.settled or 0) for b in ahead):
             if (now_held := [log.position(homes.local, origin) for origin in origins]) != held:
@@ -165,33 +160,6 @@ class Standing:
             elif self._now() > give_up_at:
                 raise Unavailable("The feed has stopped.")
             await asyncio.sleep(POLL_S)
-
-
-async def first_answer(
-    attempts: Iterable[Callable[[], Awaitable[Reply]]], next_after_s: float, timeout_s: float
-) -> Reply:
-    """Each attempt begins when the one before has failed or is late. A 401 is an answer too."""
-    loop = asyncio.get_running_loop()
-    ends_at, waiting = loop.time() + timeout_s, list(attempts)
-    begun: list[asyncio.Future[Reply]] = []
-    try:
-        while (left_s := ends_at - loop.time()) > 0:
-            if waiting:
-                begun.append(asyncio.ensure_future(waiting.pop(0)()))
-            if not (running := [attempt for attempt in begun if not attempt.done()]):
-                break
-            wait_s = min(left_s, next_after_s) if waiting else left_s
-            await asyncio.wait(running, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-            for attempt in filter(asyncio.Future.done, running):
-                error = attempt.exception()
-                if isinstance(error, Unauthenticated) or not isinstance(error, SkerryError):
-                    return attempt.result()
-        failure = begun[0].exception() if begun and begun[0].done() else None
-        raise Unavailable(str(failure or "Nobody could answer for the directory in time."))
-    finally:
-        for attempt in begun:
-            if not attempt.cancel() and not attempt.cancelled():
-                attempt.exception()
 
 
 def is_rolled_back(reader: Reader) -> bool:

@@ -44,6 +44,7 @@ MAX_DOUBTED_TOKENS = 1024
 ASK_EVERY_S = 1.0
 """Anybody can send a token that fits no key, so a node asks each home about them this seldom."""
 
+_Basis = User | Project | Grant | ApplicationCredential
 _CHECK = Method[str, None]("directory.check_token", str, None)
 
 
@@ -229,35 +230,31 @@ class Tokens:
     def _void_because(self, local: Reader, claims: Claims) -> str | None:
         user_id, project_id = claims.user_id, claims.project_id
 
-        def is_void(
-            record: User | Project | Grant | ApplicationCredential | None,
-            home_id: str,
-            seen: int,
-            version: int | None = None,
-        ) -> bool:
+        def is_void(kind: type[_Basis], key: log.Key, seen: int, version: int) -> bool:
+            record = local.get(kind, *key)
             if record is None or (isinstance(record, User | Project) and not record.enabled):
-                origin = home_of(self._homes.topology, home_id).number
+                origin = home_of(self._homes.topology, key[0]).number
                 if log.position(local, origin).settled >= seen:
                     return True
-            if record is None or isinstance(record, ApplicationCredential):
-                return False
-            return record.tokens_from > (seen if version is None else version)
+            if record is None:
+                return log.was_deleted_early(local, kind, key, version)
+            return not isinstance(record, ApplicationCredential) and record.tokens_from > version
 
-        if is_void(local.get(User, user_id), user_id, claims.user_sequence):
+        seen = claims.user_sequence
+        if is_void(User, (user_id,), seen, seen):
             return "its user was deleted or disabled, or has a new password"
         lineage = (*claims.audit_ids, *claims.between)
         if any(local.get(Revocation, user_id, audit_id) for audit_id in lineage):
             return "it was revoked"
-        if claims.credential_id is not None:
-            credential = local.get(ApplicationCredential, claims.credential_id)
-            if is_void(credential, user_id, claims.user_sequence):
-                return "its application credential was deleted"
+        credential_id = claims.credential_id
+        if credential_id and is_void(ApplicationCredential, (credential_id,), seen, seen):
+            return "its application credential was deleted"
         if project_id is not None:
             seen = claims.project_sequence
             of_project, of_grant = claims.versions or (seen, seen)
-            if is_void(local.get(Project, project_id), project_id, seen, of_project):
+            if is_void(Project, (project_id,), seen, of_project):
                 return "its project was deleted or disabled"
-            if is_void(local.get(Grant, project_id, user_id), project_id, seen, of_grant):
+            if is_void(Grant, (project_id, user_id), seen, of_grant):
                 return "its user lost a role in the project"
         return None
 

@@ -237,6 +237,19 @@ class LogPosition(Record, kw_only=True, frozen=True):
     sequence: int = 0
     settled: int = 0
     """A record made at or before this sequence is either here or deleted."""
+    previewed: int = 0
+    """The urgent entries up to this sequence have come, ahead of the others."""
+
+
+@model("directory_early", home="any", key=("kind", "key"), indexes=[("origin", "sequence")])
+class EarlyEntry(Record, kw_only=True, frozen=True):
+    """A LogEntry that was applied ahead of its turn. It is kept until that turn has come."""
+
+    kind: str
+    key: bytes
+    origin: int
+    sequence: int
+    body: bytes | None
 
 
 @model("directory_trim", home="any", key=("origin",))

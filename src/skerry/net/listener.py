@@ -7,25 +7,85 @@ until each connection that reaches its head has been abandoned (see journal/coll
 import asyncio
 import errno
 import logging
+import resource
 import socket
+from collections import Counter
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import NamedTuple
 
 from skerry.net.addresses import EVERY_INTERFACE, split_address
 
 BACKLOG = 1024
 ACCEPT_RETRY_S = 0.1
+FULL_RETRY_S = 0.02
+LEAST_WAIT_S = 0.3
+"""A handshake over the longest link. It bounds how fast a flood can push others out."""
 log = logging.getLogger(__name__)
 
 Welcome = Callable[[socket.socket], Coroutine[None, None, None]]
 
 
+class _Arrival(NamedTuple):
+    plain: socket.socket
+    host: str
+    at: float
+
+
+class Lobby:
+    """Connections that are not set up yet. `welcome` is given each socket to own.
+
+    Anybody can open them and say nothing, so a full lobby turns out those who have waited longest,
+    of the addresses that have most. It never turns a newcomer away.
+    """
+
+    def __init__(self, welcome: Welcome, most_at_once: int) -> None:
+        self._loop, self._welcome, self._most = asyncio.get_running_loop(), welcome, most_at_once
+        self._waiting: dict[asyncio.Task[None], _Arrival] = {}
+
+    def __len__(self) -> int:
+        return len(self._waiting)
+
+    @property
+    def is_full(self) -> bool:
+        return len(self._waiting) >= self._most
+
+    def admit(self, plain: socket.socket) -> None:
+        plain.setblocking(False)
+        host = ""
+        with suppress(OSError):
+            host = plain.getpeername()[0]
+        task = self._loop.create_task(self._welcome(plain))
+        self._waiting[task] = _Arrival(plain, host, self._loop.time())
+        task.add_done_callback(self._forget)
+
+    def make_way(self, after_s: float) -> None:
+        """Turn some out, if they have waited that long. They leave within a turn or two."""
+        seen: Counter[str] = Counter()
+        ranks = {}
+        for task, arrival in reversed(self._waiting.items()):
+            seen[arrival.host] += 1
+            ranks[task] = seen[arrival.host]
+        for task in sorted(ranks, key=ranks.__getitem__)[-(self._most // 8 or 1) :]:
+            if self._waiting[task].at <= self._loop.time() - after_s:
+                task.cancel()
+
+    def clear(self) -> None:
+        for task in self._waiting:
+            task.cancel()
+
+    def _forget(self, task: asyncio.Task[None]) -> None:
+        arrival = self._waiting.pop(task)
+        if task.cancelled():
+            arrival.plain.close()
+
+
 class Listener:
-    """`welcome` is given each socket to own, unless `most_at_once` others are being welcomed."""
+    """While its lobby is full, newcomers wait in the kernel's queue, and take no descriptor."""
 
     def __init__(self, address: str, welcome: Welcome, most_at_once: int) -> None:
         self.sockets = _bind(*split_address(address))
-        self._loop, self._welcome, self._most = asyncio.get_running_loop(), welcome, most_at_once
-        self._welcoming: dict[asyncio.Task[None], socket.socket] = {}
+        self._loop, self._lobby = asyncio.get_running_loop(), Lobby(welcome, most_at_once)
         for sock in self.sockets:
             self._watch(sock)
 
@@ -38,14 +98,16 @@ class Listener:
 
     def abort(self) -> None:
         self.close()
-        for task in self._welcoming:
-            task.cancel()
+        self._lobby.clear()
 
     def _watch(self, sock: socket.socket) -> None:
         if sock.fileno() >= 0:
             self._loop.add_reader(sock.fileno(), self._accept_waiting, sock)
 
     def _accept_waiting(self, sock: socket.socket) -> None:
+        if self._lobby.is_full:
+            self._lobby.make_way(LEAST_WAIT_S)
+            return self._rest(sock, FULL_RETRY_S)
         for _ in range(BACKLOG):
             try:
                 plain, _ = sock.accept()
@@ -53,21 +115,20 @@ class Listener:
                 return
             except OSError as error:
                 log.error("cannot accept a connection: %s", error)
-                self._loop.remove_reader(sock.fileno())
-                self._loop.call_later(ACCEPT_RETRY_S, self._watch, sock)
+                return self._rest(sock, ACCEPT_RETRY_S)
+            self._lobby.admit(plain)
+            if self._lobby.is_full:
                 return
-            if len(self._welcoming) >= self._most:
-                plain.close()
-                continue
-            plain.setblocking(False)
-            task = self._loop.create_task(self._welcome(plain))
-            self._welcoming[task] = plain
-            task.add_done_callback(self._forget)
 
-    def _forget(self, task: asyncio.Task[None]) -> None:
-        plain = self._welcoming.pop(task)
-        if task.cancelled():
-            plain.close()
+    def _rest(self, sock: socket.socket, pause_s: float) -> None:
+        self._loop.remove_reader(sock.fileno())
+        self._loop.call_later(pause_s, self._watch, sock)
+
+
+def share_of_files(most: int, divisor: int) -> int:
+    """Callers must never take the descriptors that peers, agents and the log need."""
+    files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return most if files < 0 else min(most, files // divisor)
 
 
 def _bind(host: str, port: int) -> list[socket.socket]:

@@ -14,7 +14,7 @@ from skerry.net import addresses
 from skerry.net.certificates import identity_in, ignore_dates
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.link import Link
-from skerry.net.listener import Listener
+from skerry.net.listener import Listener, share_of_files
 from skerry.net.tls_link import TlsLink, shake_hands
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
@@ -50,7 +50,7 @@ class TlsNetwork:
 
     async def listen(self, address: str, accept: Callable[[Link], None]) -> None:
         welcome = partial(self._welcome, accept)
-        self._listeners.append(Listener(address, welcome, MAX_HANDSHAKES))
+        self._listeners.append(Listener(address, welcome, share_of_files(MAX_HANDSHAKES, 16)))
 
     @property
     def ports(self) -> list[int]:

@@ -92,6 +92,8 @@ def endpoint(address: str) -> tuple[str, int]:
 
 def check_hosts(machine: Machine) -> None:
     """For a new machine only, so that a register with such a typo in it still opens."""
+    for spec in machine.hosts:
+        check_name(spec.name)
     for host, _ in map(endpoint, machine.addresses):
         try:
             address = ipaddress.ip_address(host)

@@ -31,8 +31,21 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
 
     switched, late = await crew.each([node for node in nodes if node.name in offers], switch)
     crew.tell(f"{len(switched)} of {len(nodes)} nodes sign with a new key")
+    if withdraw_old:
+        _withdraw_lapsing(crew, groups)
     await _publish_keys(crew, switched, only_signing_with if withdraw_old else signing_with)
     return full | failures | late
+
+
+def _withdraw_lapsing(crew: Crew, groups: list[Group]) -> None:
+    """This needs no word from a node, which may be out of reach, or lost and not yet replaced."""
+    with crew.register.transaction():
+        for member in (member for group in groups for member in crew.group(group.name).members):
+            if member.lapsing_token_keys:
+                group = crew.group(group_of(member.name))
+                crew.save(
+                    group.changing(member.name, lambda m: only_signing_with(m, *m.token_keys))
+                )
 
 
 def without_room(groups: list[Group]) -> Failures:

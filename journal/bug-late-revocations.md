@@ -1,0 +1,21 @@
+# Revocations arrived late, behind a tenant's images or a silent region
+
+Found by two models on real processes, one testing the directory and one checking recorded histories.
+
+**How it showed.** A disabled user went on launching for 14 to 21 s after another tenant registered 60 large images. With two
+regions frozen a change took 12 s, and with one region and one more node frozen, 5.5 s. The promise is 5 s.
+
+**Cause.** Each home has one ordered log, which a link carries at about 64 kB a second. And a reader whose source fell silent
+waited 3 s, and then tried other regions one at a time with a poll that looks the same whether its source is quiet or frozen.
+
+**Fix.** While a reader lacks more than a batch, every other answer is a preview: just the entries of projects, users, roles,
+revocations, flavors and the fleet map, and deleted credentials. They are applied at once, and remembered until their turn
+comes, so that a source which is behind cannot undo them. Pacing tenants would not have helped a copy that is behind after a cut.
+
+A source now answers every second and is overdue after two. The reader then asks the other regions how far they have got, a
+quarter of a second apart, and reads from the first to answer.
+
+**Cost.** An idle reader polls twice as often. A backlog's urgent entries are sent twice. Images, key pairs, server groups and
+new credentials still wait behind a backlog, and so does everything while the reader or its source runs 0.5.0.
+
+**Test.** `tests/directory/test_late_changes.py`.

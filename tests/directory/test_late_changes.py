@@ -1,0 +1,112 @@
+"""A change that ends access shows everywhere within 5 s, whatever else is slow or silent."""
+
+import random
+from itertools import combinations, count
+
+import pytest
+
+from experiments.listing.stand_ins import Wan
+from simulation.fleet import COMPUTE
+from simulation.world.network import End
+from skerry.directory.placement import home_of
+from skerry.directory.procedures import READ_LOG
+from skerry.models.directory import EarlyEntry, Image, User
+
+V3, FLAVORS, BOUND_S = "/identity/v3", f"{COMPUTE}/flavors", 5
+
+
+def tenants_of(fleet, region, number):
+    topology = fleet.operator.program.topology
+    names = (n for n in map("t{}".format, count()) if home_of(topology, n).name == region)
+    return [fleet.new_tenant(next(names)) for _ in range(number)]
+
+
+def disable(admin, user):
+    admin.request("PATCH", f"{V3}/users/{user.user_id}", {"user": {"enabled": False}}).expect(200)
+
+
+def statuses(fleet, client):
+    asked = [client.at(site).begin("GET", FLAVORS) for site in fleet.sites]
+    return {pending.result().status for pending in asked}
+
+
+def register_images(tenant, number):
+    text = random.Random(1).randbytes
+    for _ in range(number):
+        properties = {f"property-{n}": text(127).hex() for n in range(128)}
+        tenant.post("/image/v2/images", {"name": "bulky", **properties}).expect(201)
+
+
+def local(fleet, group):
+    return fleet.leader(group).program.homes.local
+
+
+@pytest.mark.slow
+def test_no_ending_waits_behind_a_tenants_images(wide, monkeypatch):
+    bulky, *leavers = tenants_of(wide, "region-01", 5)
+    disabled, deleted, revoked, demoted = leavers
+    wide.world.run_for(3)
+    monkeypatch.setattr(End, "_transmit", End._transmit)
+    Wan(wide.world, 0.01)
+    register_images(bulky, 150)
+    disable(wide.admin, disabled)
+    wide.admin.delete(f"{V3}/users/{deleted.user_id}").expect(204)
+    revoked.delete(f"{V3}/auth/tokens", {"x-subject-token": revoked.token}).expect(204)
+    role = f"{V3}/projects/{demoted.project_id}/users/{demoted.user_id}/roles/member"
+    wide.admin.delete(role).expect(204)
+    wide.world.run_for(BOUND_S)
+    assert local(wide, "site-008").query(Image).count() < 150
+    assert [statuses(wide, leaver) for leaver in leavers] == [{401}] * 4
+
+    wide.world.run_for(200)
+    for group in wide.groups:
+        copy = local(wide, group)
+        assert (copy.query(Image).count(), copy.query(EarlyEntry).count()) == (151, 0)
+
+
+def test_a_source_that_is_behind_does_not_undo_what_came_early(wide, monkeypatch):
+    (leaver,) = tenants_of(wide, "region-01", 1)
+    wide.world.run_for(3)
+    wide.cut("site-008")
+    node, region, operator = wide.leader("site-008"), wide.groups["region-01"], wide.operator
+    copy = node.program.tokens.copy
+
+    def read(wants_preview):
+        cursors = copy.cursors([region], wants_preview)
+        return operator.run(operator.program.read(region.name, READ_LOG, cursors))
+
+    wide.admin.request("PATCH", f"{V3}/users/{leaver.user_id}", {"user": {"email": "a"}})
+    older = read(wants_preview=False)
+    register_images(wide.tenant, 20)
+    wide.admin.delete(f"{V3}/users/{leaver.user_id}").expect(204)
+    for batches in (read(wants_preview=True), older):
+        node.run(copy.store(batches))
+        assert node.program.homes.local.get(User, leaver.user_id) is None
+
+
+def test_a_change_passes_two_frozen_regions(make_fleet):
+    fleet = make_fleet(sites=9, regions=3, replicas=1, hosts=1)
+    topology = fleet.operator.program.topology
+    frozen = min(combinations(fleet.regions, 2), key=lambda pair: topology.distance_ms(*pair))
+    (home,) = set(fleet.regions) - set(frozen)
+    (leaver,) = tenants_of(fleet, home, 1)
+    fleet.world.run_for(3)
+    for region in frozen:
+        for node in fleet.nodes(region):
+            node.pause()
+    disable(fleet.admin.at(fleet.groups[home].members[0].site), leaver)
+    fleet.world.run_for(BOUND_S)
+    assert statuses(fleet, leaver) == {401}
+
+
+@pytest.mark.parametrize("follower", [0, 1])
+def test_a_change_passes_a_frozen_region_and_a_frozen_member_of_the_next(wide, follower):
+    (leaver,) = tenants_of(wide, "region-02", 1)
+    wide.world.run_for(3)
+    wide.admin.put(f"{FLAVORS}/c1", {"flavor": {"description": "just heard"}}).expect(200)
+    wide.world.run_for(0.3)
+    for node in (*wide.nodes("region-01"), wide.followers("region-02")[follower]):
+        node.pause()
+    disable(wide.admin.at("site-008"), leaver)
+    wide.world.run_for(BOUND_S - 1)
+    assert statuses(wide, leaver) == {401}
