@@ -197,10 +197,10 @@ class Reads:
         versions = self._records.servers[row["id"]].since(since)
         for server in filter(None, versions):
             if shown == (server.name, server.flavor.vcpus, server.locked) and (
-                row["status"] == "UNKNOWN" or state == (server.status, server.task)
+                row["status"] == "UNKNOWN" or state == (server.status, server.shown_task)
             ):
                 return
-        truth = [s and (s.name, s.flavor.vcpus, s.locked, s.status, s.task) for s in versions]
+        truth = [s and (s.name, s.flavor.vcpus, s.locked, s.status, s.shown_task) for s in versions]
         raise Violation(promise, f"{row['id']} shows {shown + state}; since {since:.4f}: {truth}")
 
 

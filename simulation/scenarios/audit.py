@@ -120,9 +120,20 @@ class Audit:
         for claim in records.unknown_guests():
             if not claim.is_removal:
                 host = records.hosts[claim.host]
+                self._check_is_spare(host, claim.server_id)
                 with suppress(SkerryError):
                     operator.run(admin.remove_unknown_guest(None, host, claim.server_id))
         return records.unknown_guests() or [h for h in records.hosts.values() if not h.up]
+
+    def _check_is_spare(self, host: Host, server_id: str) -> None:
+        """A server that has a record keeps its newest copy, unless a fence gave that up."""
+        records, hypervisor = self._records, self._fleet.hypervisors[host.site]
+        server, spare = records.living.get(server_id), hypervisor.guest(host.name, server_id)
+        if server and spare and (host.name, server_id) not in records.under_fence:
+            copies = (hypervisor.guest(spec.name, server_id) for spec in hypervisor.hosts)
+            is_newest = all(copy.generation <= spare.generation for copy in copies if copy)
+            if is_newest and all(h.up for h in records.hosts.values() if h.site == host.site):
+                raise Violation("no live disk is erased", f"{spare} is unknown to {server}")
 
     def _unfence(self, host: Host, effects: Effects) -> None:
         """A fence stays while an affinity group has left members behind, so those are deleted."""

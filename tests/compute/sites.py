@@ -7,8 +7,8 @@ from simulation.fleet import Fleet
 from simulation.fleet.client import COMPUTE, Client
 from skerry.agent.fake import Faults
 from skerry.compute.host_admin import HostAdmin
-from skerry.compute.orders import Finding, HostChange, SettingsChange
-from skerry.mapper import Reader
+from skerry.compute.orders import Finding, HostChange, HostSpec, SettingsChange
+from skerry.mapper import Reader, replace
 from skerry.models.hosts import Guest, Host
 
 T = TypeVar("T")
@@ -22,6 +22,7 @@ class Site:
         self.world, self.tenant, self.admin = fleet.world, fleet.tenant, fleet.admin
         self.hypervisor, self.agent = fleet.hypervisors[name], fleet.agent(name)
         self.hosts = HostAdmin(fleet.operator.program)
+        self._switched_off: list[HostSpec] = []
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         return self.fleet.operator.run(work)
@@ -41,6 +42,29 @@ class Site:
 
     def misbehave(self, **faults: Any) -> None:
         self.hypervisor.faults = Faults(**faults)
+
+    def switch_off(self, host: str) -> None:
+        """It keeps its guests, and reads as up for 15 s more."""
+        self._set_hosts(off=[*self._switched_off, *self._specs(host)])
+
+    def switch_on(self, host: str, is_wiped: bool = False) -> None:
+        for guest in self.hypervisor.guests(host) if is_wiped else ():
+            self.hypervisor._place(host, replace(guest, power="absent"))
+        self._set_hosts(off=[spec for spec in self._switched_off if spec.name != host])
+
+    def _specs(self, host: str) -> list[HostSpec]:
+        return [spec for spec in self.hypervisor.hosts if spec.name == host]
+
+    def _set_hosts(self, off: list[HostSpec]) -> None:
+        every = sorted([*self.hypervisor.hosts, *self._switched_off], key=lambda spec: spec.name)
+        self.agent.kill()
+        self.hypervisor.hosts = [spec for spec in every if spec not in off]
+        self._switched_off = off
+        self.agent.start()
+
+    def powers_of(self, server_id: str) -> dict[str, str]:
+        """On the hosts that are on."""
+        return {host: guest.power for host, guest in self.guests_of(server_id).items()}
 
     def host_of(self, server_id: str) -> str:
         return self.admin.show(server_id).server["OS-EXT-SRV-ATTR:host"]

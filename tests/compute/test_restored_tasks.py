@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import IMAGE_ID
+from skerry.compute.claims import claims_of
 from skerry.compute.lifecycle import ARRIVING
 from skerry.mapper import replace
 from skerry.models.servers import Server
@@ -87,7 +88,7 @@ def fence_source(story):
 
 
 def stop_agent(story):
-    """A removal takes no time, so only this lets a backup catch one."""
+    """A confirmation takes no time, so only this lets a backup catch one."""
     story.settle()
     story.site.agent.kill()
 
@@ -96,9 +97,11 @@ def until_arriving(story):
     story.site.world.run_until(lambda: story.server.task == ARRIVING)
 
 
-def until_target_is_empty(story):
-    story.site.world.run_until(lambda: story.target not in story.site.guests_of(story.id))
-    story.site.world.run_for(0.5)
+def until_erasing(story):
+    story.site.misbehave(boot_ms=2000, change_ms=2000, remove_ms=2000)
+    story.site.world.run_until(
+        lambda: any(c.is_removal for c in claims_of(story.site.store, story.server))
+    )
 
 
 TASKS = {
@@ -117,12 +120,14 @@ TASKS = {
     "resize, unconfirmed": [crowd_source, GROW, Story.settle],
     "resize, confirming": [crowd_source, GROW, stop_agent, CONFIRM],
     "resize, reverting": [crowd_source, GROW, stop_agent, REVERT],
-    "resize, restarting": [crowd_source, GROW, REVERT, until_target_is_empty],
+    "resize, restarting": [crowd_source, GROW, REVERT, until_arriving],
     "migrate, leaving": [open_target, MIGRATE],
     "migrate, arriving": [open_target, MIGRATE, until_arriving],
     "migrate, confirming": [open_target, MIGRATE, stop_agent, CONFIRM],
     "migrate, reverting": [open_target, MIGRATE, stop_agent, REVERT],
-    "migrate, restarting": [open_target, MIGRATE, REVERT, until_target_is_empty],
+    "migrate, restarting": [open_target, MIGRATE, REVERT, until_arriving],
+    "migrate, erasing its source": [open_target, MIGRATE, CONFIRM, until_erasing],
+    "migrate, erasing its target": [open_target, MIGRATE, REVERT, until_erasing],
 }
 
 

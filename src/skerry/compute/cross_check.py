@@ -105,6 +105,13 @@ def _wait(reader: Reader, host: Host, claim: Claim) -> tuple[str | None, int]:
 def _claim(reader: Reader, claim: Claim) -> Iterator[Finding]:
     if claim.unknown:
         message = f"{claim.host} runs it, and no server accounts for it. Its room stays held."
+        if claim.guest and not claim.guest.is_on:
+            message = f"{claim.host} has it stopped, and no server uses it. Its room stays held."
+        if server := reader.get(Server, claim.server_id):
+            message = (
+                f"{claim.host} keeps an older copy of its disk, stopped. The server itself is on "
+                f"{server.host or 'no host'}. The copy's room and quota stay held."
+            )
         yield Finding("unknown_guest", claim.server_id, message)
         yield from _unclaimed(reader, claim.guest.address if claim.guest else None, claim.server_id)
     elif not claim.tombstone:

@@ -10,7 +10,7 @@ from skerry.compute.claims import host_named
 from skerry.directory import log
 from skerry.mapper import Reader
 from skerry.models.directory import ServerGroup
-from skerry.models.hosts import Claim
+from skerry.models.hosts import Claim, Stranded
 from skerry.models.servers import GroupRule, Server
 from skerry.runtime.errors import Conflict
 
@@ -51,17 +51,25 @@ class Members:
         return working if working or self._server_id else hosts
 
 
+def stranded_members(reader: Reader) -> list[Server]:
+    """They have no claim, and yet keep their groups at this site, as they may be started here."""
+    stranded = reader.query(Stranded).join("server_id", Server)
+    return [server for _, server in stranded if server.group]
+
+
+def is_bound_elsewhere(reader: Reader, server: Server, host: str) -> bool:
+    """Whether the server's affinity group runs on another host than that one."""
+    rule = server.group
+    if rule is None or rule.policy != "affinity" or is_deleted(reader, rule):
+        return False
+    return any(name != host for name in Members(reader, rule, server.id).binding_hosts())
+
+
 def left_behind(reader: Reader, host: str) -> list[str]:
     """The servers on this fenced host whose affinity group now runs on another."""
     grouped = reader.query(Claim).where(host=host).keep(lambda claim: bool(claim.group_id))
-    return [
-        server.id
-        for _, server in grouped.join("server_id", Server)
-        if (rule := server.group)
-        and rule.policy == "affinity"
-        and not is_deleted(reader, rule)
-        and Members(reader, rule, server.id).binding_hosts()
-    ]
+    members = (server for _, server in grouped.join("server_id", Server))
+    return [server.id for server in members if is_bound_elsewhere(reader, server, host)]
 
 
 def check_may_unfence(reader: Reader, host: str) -> None:

@@ -46,6 +46,8 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
     error: Annotated[str, msgspec.Meta(max_length=MAX_ERROR_LENGTH)] | None = None
     # The image that the guest's disk was made from, if that is not the instruction's.
     other_image_id: Annotated[str, msgspec.Meta(max_length=255)] | None = None
+    # After an error: the instruction took effect in part, as a rebuild does once its disk is made.
+    has_taken_effect: bool = False
 
 
 class Exchange(msgspec.Struct, frozen=True, array_like=True):

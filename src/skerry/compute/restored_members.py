@@ -9,7 +9,7 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.compute import claims
+from skerry.compute import claims, groups
 from skerry.compute.pin_recovery import CONFIRM, PROVEN, RETRY_S, Proof
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.hosts import Claim
@@ -28,6 +28,12 @@ def require_confirmed(reader: Reader, site: str) -> None:
         )
 
 
+def require_group_here(reader: Reader, server: Server) -> None:
+    """Before a server that has no guest is given one."""
+    if server.power == "absent" and server.group and server.group.policy == "affinity":
+        require_confirmed(reader, server.site)
+
+
 class RestoredMembers:
     """For site nodes."""
 
@@ -41,11 +47,15 @@ class RestoredMembers:
         return self._pins(reader), not _is_in_doubt(reader, self._homes.site)
 
     def _pins(self, reader: Reader) -> list[AffinityPin]:
-        members = {c.group_id: c for c in reader.query(Claim).where(group_id__gt="") if c.group_id}
+        held = reader.query(Claim).where(group_id__gt="")
+        members = {claim.group_id: claim.server_id for claim in held}
+        members |= {server.group_id: server.id for server in groups.stranded_members(reader)}
         pins = []
-        for group_id, claim in members.items():
-            server, ended = reader.get(Server, claim.server_id), reader.get(AffinityExit, group_id)
+        for server_id in members.values():
+            server = reader.get(Server, server_id)
             if server and server.group and server.group.policy == "affinity":
+                group_id = server.group.id
+                ended = reader.get(AffinityExit, group_id)
                 turn = ended.turn + 1 if ended else 0
                 pins.append(AffinityPin(group_id=group_id, site=self._homes.site, turn=turn))
         return pins
@@ -77,14 +87,18 @@ class RestoredMembers:
 
 def _take_out_of_group(group_id: str, tx: Transaction) -> bool:
     """One batch of the members. Returns whether any are left."""
-    members = tx.query(Claim).where(group_id=group_id)
-    for server_id in tx.while_room(dict.fromkeys(claim.server_id for claim in members)):
+    for server_id in tx.while_room(_members(tx, group_id)):
         server = tx.get(Server, server_id)
         assert server is not None, f"the claim of {server_id} outlived it"
         tx.put(replace(server, group=None, updated_at=tx.now_ms))
         for claim in claims.claims_of(tx, server):
             tx.put(replace(claim, group_id=None))
-    return tx.query(Claim).where(group_id=group_id).first() is not None
+    return bool(_members(tx, group_id))
+
+
+def _members(reader: Reader, group_id: str) -> list[str]:
+    placed = dict.fromkeys(c.server_id for c in reader.query(Claim).where(group_id=group_id))
+    return [*placed, *(s.id for s in groups.stranded_members(reader) if s.group_id == group_id)]
 
 
 def _is_in_doubt(reader: Reader, site: str) -> bool:

@@ -132,7 +132,7 @@ class ServerView:
         row = self._essentials(server)
         row.zone = server.site
         row.vm_state = server.vm_state
-        row.task_state = server.task
+        row.task_state = server.shown_task if server.move else server.task
         row.power_state = server.power_state
         launched = server.launched_at
         row.launched_at = None if launched is None else show_exact_time(launched)

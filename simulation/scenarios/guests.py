@@ -1,0 +1,264 @@
+"""One site's guests, while its hosts lose power and disks, and old backups are restored.
+
+Tenant and operator take turns, so the story is slow enough for a backup to outlive many moves. A
+second site spends whatever quota the first lets go of.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+from simulation.checks import Violation
+from simulation.checks.disks import Disks
+from simulation.fleet import Fleet, Layout
+from simulation.fleet.client import IMAGE_ID, flavor_id
+from simulation.fleet.desk import Desk
+from simulation.world import World
+from skerry.agent.fake import Faults
+from skerry.compute.host_admin import HostAdmin
+from skerry.compute.orders import HostChange, SettingsChange
+from skerry.models.hosts import Host
+from skerry.models.servers import Server
+from skerry.models.size import Size
+from skerry.node.repair import backups
+from skerry.runtime.errors import NotFound, SkerryError
+from skerry.store.operations import download_backup
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+TURNS = 50
+LIMIT = Size(instances=7, cores=12, ram_mb=11 * 1024)
+SITE, OTHER_SITE = "site-001", "site-002"
+# The longest lets a silent host be marked down, and the leader do its chores.
+PAUSES_S = (0.05, 0.3, 1.5, 4, 4, 4, 25)
+SETTLING_S = 30.0
+BOOKS = ("host_books", "quota_books", "leaked_claim", "leaked_address", "missing_claim")
+VERBS = {
+    "ACTIVE": ("migrate", "migrate", "resize", "resize", "os-stop", "soft", "hard", "rebuild"),
+    "SHUTOFF": ("os-start", "os-start", "migrate", "resize", "hard"),
+    "VERIFY_RESIZE": ("confirmResize", "revertResize"),
+    "ERROR": ("hard", "hard", "rebuild", "os-resetState", "os-stop"),
+}
+
+
+class GuestsScenario:
+    def __init__(self, world: World) -> None:
+        self._world, self._chance = world, world.random_for("scenario")
+        self._fleet = fleet = Fleet(world, Layout(sites=2, hosts=3, host_vcpus=8))
+        self._hypervisor = fleet.hypervisors[SITE]
+        self._specs = list(self._hypervisor.hosts)
+        self._disks = Disks(list(fleet.hypervisors.values()), LIMIT)
+        self._servers: list[str] = []
+        self._elsewhere: list[str] = []
+        self._backup: bytes | None = None
+
+    def run(self) -> Counter[str]:
+        with Desk.opened(self._fleet, lambda *_: None) as desk:
+            self._begin()
+            self._crew = desk.crew(log.info)
+            tally = self._play()
+            self._end()
+            return tally
+
+    def _begin(self) -> None:
+        fleet = self._fleet.start()
+        self._hosts = HostAdmin(fleet.operator.program)
+        self._tenant = fleet.new_tenant(
+            "owner", instances=LIMIT.instances, cores=LIMIT.cores, ram=LIMIT.ram_mb
+        )
+        self._configure(network="192.0.2.0/29", confirm_resize_after_s=self._chance.choice((0, 15)))
+        self._hypervisor.faults = Faults(boot_ms=1000, change_ms=1000, remove_ms=500)
+        self._servers += (self._tenant.boot(2, SITE, networks="auto") for _ in range(2))
+
+    def _play(self) -> Counter[str]:
+        weights = {
+            self._act: 26,
+            self._launch: 2,
+            self._spend_elsewhere: 3,
+            self._delete: 1,
+            self._back_up: 4,
+            self._restore: 4,
+            self._switch_power: 5,
+            self._fence: 4,
+            self._empty_host: 2,
+            self._remove_host: 1,
+            self._upset_hypervisor: 2,
+            self._wipe: 1,
+        }
+        tally: Counter[str] = Counter()
+        for turn in self._chance.choices(list(weights), list(weights.values()), k=TURNS):
+            try:
+                outcome = turn()
+            except SkerryError as error:
+                log.info("TURN %s is refused: %s", turn.__name__, error)
+            else:
+                if outcome:
+                    log.info("TURN %s: %s", turn.__name__, outcome)
+                    tally[f"turns: {turn.__name__[1:]}"] += 1
+            self._wait(self._chance.choice(PAUSES_S))
+        return tally
+
+    def _wait(self, seconds: float) -> None:
+        self._world.run_for(seconds)
+        if seconds < max(PAUSES_S):
+            return self._disks.check()
+        self._disks.check_at_rest()
+        for spec in self._hypervisor.hosts:
+            self._disks.heard(spec.name)
+
+    def _end(self) -> None:
+        self._hypervisor.faults = Faults()
+        self._configure(confirm_resize_after_s=0)
+        for host in sorted(self._disks.off):
+            self._switch(host)
+        self._wait(SETTLING_S)
+        for host in self._run(self._hosts.at_site(None, SITE)):
+            self._run(self._hosts.change(None, host, HostChange(fenced=False)))
+        self._wait(SETTLING_S)
+        findings = self._run(self._hosts.cross_check(None, SITE))
+        if wrong := [finding for finding in findings if finding.kind in BOOKS]:
+            raise Violation("the books balance", str(wrong))
+        for server in self._fleet.leader(SITE).program.homes.local.query(Server):
+            if server.task:
+                raise Violation("progress: every task ends", str(server))
+            guest = self._disks.copies(server.id).get(server.host or "")
+            if (guest.power if guest else "absent") != server.power:
+                raise Violation("guests match their servers", f"{server} has {guest}")
+
+    def _act(self) -> object:
+        chance, disks, admin = self._chance, self._disks, self._fleet.admin
+        server_id = chance.choice(self._servers)
+        if (reply := admin.show(server_id)).status != 200:
+            return None
+        shown, host = reply.server, reply.server["OS-EXT-SRV-ATTR:host"]
+        if shown["status"] == "ACTIVE":
+            disks.seen_built(server_id)
+        verb = chance.choice(VERBS.get(shown["status"], ("hard",)))
+        if host and self._host(host).fenced and chance.random() < 0.8:
+            verb = "evacuate"
+        action = {
+            "soft": ("reboot", {"type": "SOFT"}),
+            "hard": ("reboot", {"type": "HARD"}),
+            "resize": ("resize", {"flavorRef": flavor_id(chance.choice((1, 2, 4, 8)))}),
+            "rebuild": ("rebuild", {"imageRef": IMAGE_ID}),
+            "evacuate": ("evacuate", {}),
+            "os-resetState": ("os-resetState", {"state": "active"}),
+        }.get(verb, (verb, None))
+        live = disks.live_host(server_id)
+        if verb == "hard" and shown["OS-EXT-STS:power_state"] == 0:
+            disks.asked_to_build(server_id)
+        status = admin.act(server_id, *action).status
+        if status < 300 and verb == "revertResize" and live == host:
+            disks.given_up(server_id)
+        return server_id, shown["status"], host, action, status
+
+    def _launch(self) -> object:
+        reply = self._tenant.launch(self._chance.choice((1, 2, 4)), SITE, networks="auto")
+        if reply.status == 202:
+            self._servers.append(reply.id)
+        return reply.status == 202 and reply.id
+
+    def _spend_elsewhere(self) -> object:
+        tenant = self._tenant.at(OTHER_SITE)
+        if self._elsewhere and self._chance.random() < 0.5:
+            while self._elsewhere:
+                self._disks.deleted(self._elsewhere[-1])
+                tenant.destroy(self._elsewhere.pop()).expect(204)
+            return "all freed"
+        for cores in (4, 2, 1):
+            if (reply := tenant.launch(cores, OTHER_SITE)).status == 202:
+                self._elsewhere.append(reply.id)
+        return f"{len(self._elsewhere)} servers"
+
+    def _delete(self) -> object:
+        server_id = self._chance.choice(self._servers)
+        self._disks.deleted(server_id)
+        return server_id, self._tenant.destroy(server_id).status
+
+    def _back_up(self) -> object:
+        if self._backup is not None and self._chance.random() < 0.6:
+            return None
+        rpc = self._crew.rpc
+        self._backup = self._run(download_backup(rpc.runtime, rpc, SITE))
+        return "taken"
+
+    def _restore(self) -> object:
+        if self._backup is None:
+            return None
+        self._disks.restored()
+        self._run(backups.restore(self._crew, SITE, self._backup, even_if_serving=True))
+        return "done"
+
+    def _switch_power(self) -> object:
+        off = self._disks.off
+        may_go_off = len(off) < len(self._specs) - 1 and self._chance.random() < 0.6 ** len(off) / (
+            1 + len(off)
+        )
+        host = self._chance.choice([s.name for s in self._specs if (s.name in off) != may_go_off])
+        self._switch(host)
+        if host not in off:
+            self._world.run_for(self._chance.choice((0, 5)))
+            self._run(self._hosts.change(None, self._host(host), HostChange(fenced=False)))
+        return host, "off" if host in off else "on"
+
+    def _switch(self, host: str) -> None:
+        agent = self._fleet.agent(SITE)
+        agent.kill()
+        self._disks.off ^= {host}
+        self._hypervisor.hosts = [s for s in self._specs if s.name not in self._disks.off]
+        agent.start()
+
+    def _fence(self) -> object:
+        if host := self._host_that_is_off():
+            self._disks.fenced(host)
+            self._run(self._hosts.change(None, self._host(host), HostChange(fenced=True)))
+        return host
+
+    def _empty_host(self) -> object:
+        host = self._host(self._chance.choice(self._specs).name)
+        if host.fenced:
+            return host.name, self._run(self._hosts.evacuate(None, host))
+        emptied = self._run(self._hosts.drain(None, host))
+        self._run(self._hosts.change(None, host, HostChange(disabled=False)))
+        return host.name, emptied
+
+    def _remove_host(self) -> object:
+        if (host := self._host_that_is_off()) and self._host(host).fenced:
+            self._run(self._hosts.remove(None, self._host(host)))
+            return host
+        return None
+
+    def _upset_hypervisor(self) -> object:
+        failing = self._chance.choice(((), (), ("*",), (self._chance.choice(self._specs).name,)))
+        kind = self._chance.choice(("boot_fails_on", "change_fails_on"))
+        self._hypervisor.faults = Faults(
+            boot_ms=1000, change_ms=1000, remove_ms=500, **{kind: failing}
+        )
+        return kind, failing
+
+    def _wipe(self) -> object:
+        if host := self._host_that_is_off():
+            self._disks.wipe(host)
+        return host
+
+    def _host_that_is_off(self) -> str | None:
+        return self._chance.choice(sorted(self._disks.off)) if self._disks.off else None
+
+    def _host(self, name: str) -> Host:
+        for host in self._run(self._hosts.at_site(None, SITE)):
+            if host.name == name:
+                return host
+        raise NotFound(f"{name} has been removed.")
+
+    def _configure(self, **settings: Any) -> None:
+        self._run(self._hosts.configure(None, SITE, SettingsChange(**settings)))
+
+    def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        return self._fleet.operator.run(work)
+
+
+def run(world: World) -> Counter[str]:
+    return GuestsScenario(world).run()

@@ -1,0 +1,203 @@
+"""Of two copies of a disk, one is erased only once the other is known to be there."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE, IMAGE_ID
+from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
+
+# A dead host reads as up for the first of these, and as down after the second.
+DEAD_FOR = pytest.mark.parametrize("dead_for_s", [1, 25])
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(hosts=3)
+
+
+@pytest.fixture
+def server_id(site):
+    return site.admin.boot(2, f"{site.name}:{HOST_1}", networks="auto")
+
+
+def migrate(site, server_id):
+    site.admin.act(server_id, "migrate", {"host": HOST_2}).expect(202)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+
+
+def fail_to_evacuate(site, server_id):
+    site.change(HOST_1, fenced=True)
+    site.misbehave(boot_fails_on=("*",))
+    site.admin.act(server_id, "evacuate", {}).expect(200)
+    site.admin.wait_for(server_id, "ERROR")
+
+
+@DEAD_FOR
+def test_a_revert_to_a_dead_host_keeps_the_guest(site, server_id, dead_for_s):
+    migrate(site, server_id)
+    site.switch_off(HOST_1)
+    site.world.run_for(dead_for_s)
+    site.admin.act(server_id, "revertResize").expect(202 if dead_for_s == 1 else 409)
+    site.world.run_for(5)
+    site.change(HOST_1, fenced=True)
+    site.world.run_for(5)
+    assert (site.powers_of(server_id), site.host_of(server_id)) == ({HOST_2: "running"}, HOST_2)
+
+
+def test_a_revert_whose_guest_does_not_start_keeps_both_copies(site, server_id):
+    migrate(site, server_id)
+    site.misbehave(change_fails_on=(HOST_1,))
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.world.run_for(5)
+    assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
+
+    site.misbehave()
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert site.powers_of(server_id) == {HOST_1: "running"}
+    site.assert_books_balance()
+
+
+def test_a_revert_shows_one_task_and_never_runs_both_copies(site, server_id):
+    migrate(site, server_id)
+    site.misbehave(change_ms=1000, remove_ms=1000)
+    site.admin.act(server_id, "revertResize").expect(202)
+    stages = []
+    while (shown := site.admin.show(server_id).server)["status"] != "ACTIVE":
+        assert (shown["status"], shown["OS-EXT-STS:task_state"]) == (
+            "REVERT_RESIZE",
+            "resize_reverting",
+        )
+        if (powers := tuple(site.powers_of(server_id).values())) not in stages:
+            stages.append(powers)
+        site.world.run_for(0.3)
+    assert stages[:3] == [("stopped", "running"), ("stopped", "stopped"), ("running", "stopped")]
+
+
+@DEAD_FOR
+@pytest.mark.parametrize("by_timer", [False, True])
+def test_a_confirmation_onto_a_dead_host_keeps_the_old_disk(site, server_id, dead_for_s, by_timer):
+    migrate(site, server_id)
+    site.world.run_for(11)
+    site.switch_off(HOST_2)
+    site.world.run_for(dead_for_s)
+    if by_timer:
+        site.configure(confirm_resize_after_s=1)
+    else:
+        site.admin.act(server_id, "confirmResize").expect(204 if dead_for_s == 1 else 409)
+    site.world.run_for(30)
+    disk = site.guests_of(server_id)[HOST_1]
+
+    site.change(HOST_2, fenced=True)
+    site.admin.act(server_id, "evacuate", {}).expect(200)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert (disk.power, site.powers_of(server_id)) == ("stopped", {HOST_1: "running"})
+
+
+@pytest.mark.parametrize(
+    ("action", "lost", "kept"),
+    [("confirmResize", HOST_2, HOST_1), ("revertResize", HOST_1, HOST_2)],
+)
+def test_a_copy_is_kept_if_the_other_is_lost_while_the_step_waits(
+    site, server_id, action, lost, kept
+):
+    migrate(site, server_id)
+    site.switch_off(lost)
+    site.admin.act(server_id, action).expect(202, 204)
+    site.world.run_for(5)
+    site.switch_on(lost, is_wiped=True)
+    site.world.run_for(10)
+    assert (list(site.guests_of(server_id)), site.host_of(server_id)) == ([kept], kept)
+    status = site.admin.show(server_id).server["status"]
+    assert status == ("ERROR" if action == "confirmResize" else "ACTIVE")
+
+
+@pytest.mark.parametrize("is_off", [False, True])
+@pytest.mark.parametrize("status", ["ACTIVE", "SHUTOFF"])
+def test_a_server_whose_evacuation_built_nothing_returns_to_its_disk(
+    site, server_id, is_off, status
+):
+    if status == "SHUTOFF":
+        site.admin.act(server_id, "os-stop").expect(202)
+        site.admin.wait_for(server_id, status)
+    if is_off:
+        site.switch_off(HOST_1)
+    fail_to_evacuate(site, server_id)
+    site.switch_on(HOST_1)
+    site.world.run_for(30)
+    assert site.powers_of(server_id) == {HOST_1: "stopped"}
+
+    site.change(HOST_1, fenced=False)
+    site.admin.wait_for(server_id, status)
+    assert (list(site.guests_of(server_id)), site.host_of(server_id)) == ([HOST_1], HOST_1)
+    site.assert_books_balance()
+
+
+def test_a_hard_reboot_after_a_failed_evacuation_prefers_the_old_disk(site, server_id):
+    fail_to_evacuate(site, server_id)
+    site.misbehave()
+    site.change(HOST_1, fenced=False)
+    site.world.run_until(lambda: site.host(HOST_1).up)
+    site.admin.act(server_id, "reboot", {"type": "HARD"}).expect(202)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert site.powers_of(server_id) == {HOST_1: "running"}
+
+
+@pytest.mark.parametrize("is_built", [False, True])
+def test_a_host_that_returns_during_an_evacuation_keeps_its_copy_stopped(site, server_id, is_built):
+    site.switch_off(HOST_1)
+    site.change(HOST_1, fenced=True)
+    site.misbehave(boot_ms=10_000, boot_fails_on=() if is_built else ("*",))
+    site.admin.act(server_id, "evacuate", {"host": HOST_3}).expect(200)
+    site.switch_on(HOST_1)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(5)
+    assert site.powers_of(server_id) == {HOST_1: "stopped"}
+    site.world.run_for(30)
+    assert site.powers_of(server_id) == {HOST_3 if is_built else HOST_1: "running"}
+    site.assert_books_balance()
+
+
+def test_a_kept_copy_goes_when_its_server_is_deleted(site, server_id):
+    fail_to_evacuate(site, server_id)
+    site.admin.destroy(server_id).expect(204)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(5)
+    assert (site.guests_of(server_id), cores_used(site.admin)) == ({}, 0)
+    site.assert_books_balance()
+
+
+def test_an_affinity_member_keeps_its_disk_but_stays_off_while_its_group_is_elsewhere(site):
+    group = {"server_group": {"name": "together", "policy": "affinity"}}
+    group_id = site.admin.post(f"{COMPUTE}/os-server-groups", group).json["server_group"]["id"]
+    moved, stranded = (site.admin.boot(1, f"{site.name}:{HOST_1}", group=group_id) for _ in "ab")
+    fail_to_evacuate(site, stranded)
+    site.misbehave()
+    site.admin.act(moved, "evacuate", {}).expect(200)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(30)
+    assert site.powers_of(stranded) == {HOST_1: "stopped"}
+    assert site.admin.show(stranded).server["status"] == "ERROR"
+
+
+@pytest.mark.parametrize(
+    "action",
+    [
+        ("reboot", {"type": "SOFT"}),
+        ("reboot", {"type": "HARD"}),
+        ("os-stop", None),
+        ("migrate", None),
+        ("resize", {"flavorRef": "c4"}),
+    ],
+)
+def test_a_step_that_waited_makes_no_blank_disk_in_place_of_a_lost_one(site, server_id, action):
+    site.switch_off(HOST_1)
+    site.admin.act(server_id, *action).expect(202)
+    site.switch_on(HOST_1, is_wiped=True)
+    assert b"no longer has its guest" in site.admin.wait_for(server_id, "ERROR").body
+    site.world.run_for(5)
+    assert (site.guests_of(server_id), cores_used(site.admin)) == ({}, 2)
+
+    site.admin.act(server_id, "rebuild", {"imageRef": IMAGE_ID}).expect(202)
+    site.admin.wait_for(server_id, "ACTIVE")
+    site.assert_books_balance()

@@ -1,0 +1,195 @@
+"""Servers moved, or hosts were fenced, between a backup and its restore."""
+
+import pytest
+
+from simulation.fleet.client import IMAGE_ID
+from skerry.runtime.errors import Conflict
+from tests.compute.sites import HOST_1, HOST_2, HOST_3
+from tests.compute.test_real_hosts import SOUND, set_drivers
+from tests.compute.test_restore import back_up, kinds, restore
+
+
+@pytest.fixture
+def site(make_site):
+    site = make_site(hosts=3)
+    site.configure(network="192.0.2.0/29")
+    return site
+
+
+@pytest.fixture
+def server_id(site):
+    return site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
+
+
+def do(site, server_id, action, argument=None, status="ACTIVE"):
+    site.admin.act(server_id, action, argument).expect(200, 202, 204)
+    site.admin.wait_for(server_id, status)
+
+
+def migrate(site, server_id, host):
+    do(site, server_id, "migrate", {"host": host}, "VERIFY_RESIZE")
+
+
+def evacuate_from(site, server_id, host):
+    site.switch_off(host)
+    site.change(host, fenced=True)
+    do(site, server_id, "evacuate", {})
+
+
+def running(site):
+    guests = (
+        guest for host in site.hypervisor.hosts for guest in site.hypervisor.guests(host.name)
+    )
+    return [guest for guest in guests if guest.power == "running"]
+
+
+def test_a_move_in_the_backup_does_not_confirm_itself_over_the_live_disk(site, server_id):
+    site.configure(confirm_resize_after_s=40)
+    migrate(site, server_id, HOST_2)
+    backup = back_up(site)
+    evacuate_from(site, server_id, HOST_2)
+    live = site.guests_of(server_id)
+
+    restore(site, backup)
+    site.world.run_for(70)
+    assert site.guests_of(server_id) == live
+    assert (site.admin.show(server_id).server["status"], site.host_of(server_id)) == (
+        "ACTIVE",
+        HOST_1,
+    )
+
+
+def test_a_move_whose_ends_have_swapped_keeps_the_newer_copy(site, server_id):
+    migrate(site, server_id, HOST_2)
+    backup = back_up(site)
+    do(site, server_id, "confirmResize")
+    migrate(site, server_id, HOST_1)
+
+    restore(site, backup)
+    for _ in range(10):
+        site.admin.act(server_id, "confirmResize").expect(409, 503)
+        site.world.run_for(0.5)
+    assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
+    assert (site.host_of(server_id), kinds(site)) == (HOST_1, {server_id: "unknown_guest"})
+
+
+def test_a_revert_in_the_backup_ends_on_the_copy_that_was_started(site, server_id):
+    migrate(site, server_id, HOST_2)
+    site.misbehave(change_ms=2000, remove_ms=60_000)
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.world.run_for(3)
+    backup = back_up(site)
+    site.world.run_for(3)
+
+    restore(site, backup)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert (site.powers_of(server_id)[HOST_1], site.host_of(server_id)) == ("running", HOST_1)
+
+
+def test_a_server_follows_the_guest_that_a_drain_moved(site, server_id):
+    backup = back_up(site)
+    site.run(site.hosts.drain(None, site.host(HOST_1)))
+    site.world.run_for(5)
+    ((host, guest),) = site.guests_of(server_id).items()
+
+    restore(site, backup)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert (site.host_of(server_id), site.guests_of(server_id)) == (host, {host: guest})
+    site.assert_books_balance()
+
+
+@pytest.mark.parametrize("is_in_the_backup", [True, False])
+def test_the_copy_that_an_evacuation_left_is_stopped_and_kept(site, is_in_the_backup):
+    backup = back_up(site)
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
+    backup = back_up(site) if is_in_the_backup else backup
+    evacuate_from(site, server_id, HOST_1)
+    (new_host,) = site.guests_of(server_id)
+
+    restore(site, backup)
+    site.switch_on(HOST_1)
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {HOST_1: "stopped", new_host: "running"}
+
+
+@pytest.mark.parametrize("returns_late", [False, True])
+def test_a_guest_that_was_deleted_under_a_fence_does_not_share_its_address(
+    site, server_id, returns_late
+):
+    backup = back_up(site)
+    site.switch_off(HOST_1)
+    site.change(HOST_1, fenced=True)
+    site.admin.destroy(server_id).expect(204)
+    later = [site.admin.boot(networks="auto") for _ in range(5)]
+
+    site.agent.kill()
+    restore(site, backup)
+    if returns_late:
+        site.agent.start()
+        site.world.run_for(5)
+    site.switch_on(HOST_1)
+    site.world.run_for(10)
+    assert sorted(guest.server_id for guest in running(site)) == sorted(later)
+    assert site.powers_of(server_id) == {HOST_1: "stopped"}
+
+
+def test_a_guest_that_is_evacuated_after_a_restore_is_erased_when_its_host_returns(site, server_id):
+    backup = back_up(site)
+    do(site, server_id, "os-stop", status="SHUTOFF"), do(site, server_id, "os-start")
+    site.switch_off(HOST_1)
+    restore(site, backup)
+    site.change(HOST_1, fenced=True)
+    site.world.run_for(10)
+    do(site, server_id, "evacuate", {})
+
+    site.switch_on(HOST_1)
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {site.host_of(server_id): "running"}
+
+
+def test_no_step_starts_on_a_guest_whose_host_has_yet_to_be_heard(site, server_id):
+    backup = back_up(site)
+    do(site, server_id, "reboot", {"type": "HARD"})
+    forgotten = site.guests_of(server_id)[HOST_1].generation
+    site.switch_off(HOST_1)
+    restore(site, backup)
+    site.change(HOST_1, fenced=True), site.change(HOST_1, fenced=False)
+    site.world.run_for(10)
+    site.admin.act(server_id, "rebuild", {"imageRef": IMAGE_ID}).expect(503)
+
+    site.switch_on(HOST_1)
+    site.world.run_for(5)
+    do(site, server_id, "rebuild", {"imageRef": IMAGE_ID})
+    assert site.guests_of(server_id)[HOST_1].generation > forgotten
+
+
+def test_a_fence_in_the_backup_proves_nothing(site, server_id):
+    site.change(HOST_1, fenced=True)
+    backup = back_up(site)
+    site.change(HOST_1, fenced=False)
+    site.switch_off(HOST_1)
+
+    restore(site, backup)
+    site.world.run_for(10)
+    site.admin.launch(networks="auto").expect(503)
+    with pytest.raises(Conflict, match="since its site was restored"):
+        site.run(site.hosts.evacuate(None, site.host(HOST_1)))
+    site.change(HOST_1, fenced=True)
+    site.world.run_for(10)
+    do(site, server_id, "evacuate", {"host": HOST_3})
+
+
+def test_a_real_disk_that_grew_after_the_backup_stays_counted_and_shown(site):
+    set_drivers(site, SOUND, SOUND, SOUND)
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    backup = back_up(site)
+    do(site, server_id, "resize", {"flavorRef": "c2"}, "VERIFY_RESIZE")
+    do(site, server_id, "confirmResize")
+
+    restore(site, backup)
+    site.world.run_for(10)
+    do(site, server_id, "reboot", {"type": "HARD"})
+    flavor = site.admin.show(server_id).server["flavor"]
+    assert (flavor["vcpus"], flavor["disk"], site.host(HOST_1).used.disk_gb) == (1, 20, 20)
+    migrate(site, server_id, HOST_2)
+    assert site.guests_of(server_id)[HOST_2].shape.disk_gb == 20
