@@ -18,7 +18,7 @@ from simulation.forks import Died, in_forks
 from simulation.knobs import shrunk_limits
 from simulation.world import World
 
-SCENARIOS = ("store", "failover", "fleet", "quota")
+SCENARIOS = ("store", "failover", "fleet", "quota", "guests")
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
 FAILOVER_EVERY = 5
@@ -37,6 +37,8 @@ class Seed(NamedTuple):
             return cls("fleet", number)
         if number % FLEET_EVERY == FLEET_EVERY // 2:
             return cls("quota", number)
+        if number % FLEET_EVERY in (FLEET_EVERY // 4, FLEET_EVERY * 3 // 4):
+            return cls("guests", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)
 
     @property

@@ -11,6 +11,7 @@ from simulation.planted import (
     Bug,
     in_deadlines,
     in_fleet,
+    in_guests,
     in_listings,
     in_quota,
     in_repairs,
@@ -23,6 +24,7 @@ BUGS = {
     for bug in (
         *in_store.BUGS,
         *in_fleet.BUGS,
+        *in_guests.BUGS,
         *in_listings.BUGS,
         *in_quota.BUGS,
         *in_repairs.BUGS,
@@ -31,7 +33,7 @@ BUGS = {
         *in_deadlines.IN_STORE,
     )
 }
-MOST_SEEDS = {"store": 3000, "fleet": 600, "quota": 600}
+MOST_SEEDS = {"store": 3000, "fleet": 600, "quota": 600, "guests": 600}
 
 
 def hunt(bug: Bug, jobs: int) -> tuple[int, Verdict | None]:
