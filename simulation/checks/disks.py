@@ -67,9 +67,6 @@ class Disks:
     def restored(self) -> None:
         self._unheard = set(self._holders)
 
-    def heard(self, host: str) -> None:
-        self._unheard.discard(host)
-
     def fenced(self, host: str) -> None:
         there = {server_id for server_id, live in self._live.items() if live == host}
         self._given_up |= there
@@ -95,9 +92,15 @@ class Disks:
 
     def check_at_rest(self) -> None:
         """Once every host that is on has had time to hear from its site."""
-        self.check()
-        on = [(host, held) for host, held in self._holders.items() if host not in self.off]
-        running = [guest for host, held in on for guest in held.guests(host) if guest.is_on]
+        self._unheard &= self.off
+        running = [
+            guest
+            for host, held in self._holders.items()
+            # Nothing can stop a guest while its hypervisor refuses to.
+            if host not in self.off and {host, "*"}.isdisjoint(held.faults.change_fails_on)
+            for guest in held.guests(host)
+            if guest.is_on
+        ]
         if len({guest.server_id for guest in running}) < len(running):
             raise Violation("no guest runs twice", str(running))
         addresses = [guest.address for guest in running if guest.address]

@@ -103,11 +103,9 @@ class GuestsScenario:
 
     def _wait(self, seconds: float) -> None:
         self._world.run_for(seconds)
-        if seconds < max(PAUSES_S):
-            return self._disks.check()
-        self._disks.check_at_rest()
-        for spec in self._hypervisor.hosts:
-            self._disks.heard(spec.name)
+        self._disks.check()
+        if seconds >= max(PAUSES_S):
+            self._disks.check_at_rest()
 
     def _end(self) -> None:
         self._hypervisor.faults = Faults()

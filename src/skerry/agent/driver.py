@@ -49,9 +49,9 @@ class Driver(Protocol):
         """Create, change or remove the guest, or raise GuestFailure.
 
         `setup` comes with a guest that is to be created or rebuilt, if it has one. A host with
-        real guests gets a `blueprint` with all but a removal. A guest that does not fit must be
-        refused, whatever the records say. The call is cancelled when a newer instruction comes,
-        and must have taken effect wholly or not at all by the time that `settle` returns.
+        real guests gets a `blueprint` with all but a removal or a setting aside. A guest that does
+        not fit must be refused, whatever the records say. The call is cancelled when a newer
+        instruction comes, and must have taken effect wholly or not at all once `settle` returns.
 
         A driver must refuse `wanted.options` that it cannot honour, not ignore them.
         """

@@ -29,7 +29,7 @@ from skerry.agent.libvirt.staging import Staging
 from skerry.compute.lifecycle import ARRIVING, STEPS
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
-from skerry.models.hosts import Guest, GuestOptions, Hypervisor, Ratios
+from skerry.models.hosts import SETTING_ASIDE, Guest, GuestOptions, Hypervisor, Ratios
 from skerry.models.servers import Power, Shape
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
@@ -72,7 +72,7 @@ class LibvirtHypervisor:
         # The room that each guest's job may come to need, and the job. Its result is its error.
         self._jobs: dict[Key, tuple[Shape, asyncio.Task[str | None]]] = {}
         self._abandoned: set[Key] = set()
-        # Those that are to be removed, and so must not start again after the machine's restart.
+        # Those to be removed or set aside, which must not start again after the machine's restart.
         self._unwanted: set[Key] = set()
         self._awaiting_image: dict[str, int] = {}
         self._neighbours: Neighbours | None = None
@@ -146,11 +146,12 @@ class LibvirtHypervisor:
         blueprint: Blueprint | None = None,
     ) -> None:
         key = host, wanted.server_id
-        if wanted.power == "absent":
+        if wanted.power == "absent" or wanted.task == SETTING_ASIDE:
             self._unwanted.add(key)
             await self._await_daemon(may_give_up=False)
             await self.settle(*key)
-            await self._run(key, Shape(), self._remove(key))
+            work = self._remove(key) if wanted.power == "absent" else self._set_aside(key, wanted)
+            await self._run(key, Shape(), work)
             return
         assert blueprint is not None
         _check_supported(wanted, blueprint)
@@ -329,6 +330,11 @@ class LibvirtHypervisor:
         await self._call(self._domains.remove, *key)
         await self._call(self._files(key).remove)
         self._guests.pop(key, None)
+        self._unwanted.discard(key)
+
+    async def _set_aside(self, key: Key, stopped: Guest) -> None:
+        await self._call(self._domains.cut_power, *key)
+        await self._record(key, stopped)
         self._unwanted.discard(key)
 
     async def _look(self, key: Key) -> None:
