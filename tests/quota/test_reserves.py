@@ -253,14 +253,14 @@ def test_a_restored_site_gets_its_reserve_back_unasked(fleet, backed_up):
 
 
 @pytest.mark.parametrize("backed_up", ["before", "after"])
-def test_a_restored_region_has_its_backups_reserves(fleet, backed_up):
+def test_a_restored_region_has_its_latest_reserves(fleet, backed_up):
     tenant = fleet.new_tenant("web", cores=20)
     region = ledger_of(tenant)
     backup = back_up(fleet, region)
     reserve(tenant, FAR, 12).expect(200)
     restore(fleet, region, backup if backed_up == "before" else back_up(fleet, region))
     fleet.world.run_for(10)
-    assert len(fill(tenant, NEAR)) == (20 if backed_up == "before" else 8)
+    assert len(fill(tenant, NEAR)) == 8
 
 
 def test_a_retired_sites_reserve_is_freed(fleet):

@@ -2,6 +2,9 @@
 
 import pytest
 
+from skerry.directory import log
+from skerry.mapper import replace
+from skerry.models.directory import Project
 from skerry.quota.ledger import IDLE_REMIND_S
 from skerry.quota.rights import read_rights
 from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove
@@ -84,7 +87,17 @@ def test_what_a_retired_site_held_goes_to_the_reserve_with_no_launch(fleet, tena
     assert launches_when_cut(tenant, FAR) == 4
 
 
-def test_reserves_that_a_restore_brings_back_past_the_limit_can_be_given_up(fleet):
+def test_reserves_that_a_restore_brings_back_past_the_limit_can_be_given_up(fleet, monkeypatch):
+    """A leader of 0.5.0 copied only the limit into the project's record."""
+    append = log.append
+
+    def without_an_era(tx, origin, kind, key, record):
+        is_project = isinstance(record, Project)
+        return append(
+            tx, origin, kind, key, replace(record, reserves_era=0) if is_project else record
+        )
+
+    monkeypatch.setattr(log, "append", without_an_era)
     tenant = fleet.new_tenant("web", cores=12)
     urls = [f"/fleet/v1/quotas/{tenant.project_id}/reserves/{site}" for site in (FAR, NEAR)]
     for site in (FAR, NEAR):

@@ -65,7 +65,7 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     """A copy of its ledger's, for a cut site to show and for a restored ledger to take back."""
     restored_at: int = 0
     """The latest restore of its region that it has been through."""
-    reserves: dict[str, Size] = field(default_factory=dict)
+    reserves: tuple[tuple[str, Size], ...] = ()
     reserves_era: int = 0
     """Its ledger's as they were in that era, for a restored ledger to take back."""
 

@@ -59,11 +59,14 @@ def read_ledger(reader: Reader, project_id: str) -> Ledger:
         ledger = Ledger(project_id=project_id, incarnation=restored_at if is_new else 0)
     if ledger.incarnation >= restored_at:
         return ledger
-    # The directory has taken its later changes back from the other regions.
+    # The directory has taken its later changes back from the other groups.
     project = reader.get(Project, project_id) if ledger.era.number < restored_at else None
-    limit = ledger.limit if project is None or project.limit is None else project.limit
-    # A higher one may have been lost, and rights minted up to it.
-    return replace(ledger, limit=limit, enforced=NO_LIMIT)
+    if project and project.limit is not None:
+        ledger = replace(ledger, limit=project.limit)
+    if project and project.reserves_era > ledger.era.number:
+        ledger = replace(ledger, reserves=dict(project.reserves))
+    # A higher limit may have been lost, and rights minted up to it.
+    return replace(ledger, enforced=NO_LIMIT)
 
 
 def has_work(reader: Reader, project_id: str) -> bool:
@@ -130,6 +133,19 @@ class Books:
     @property
     def _has_forgotten(self) -> bool:
         return self.ledger.incarnation < self._tx.restored_at
+
+    @property
+    def _may_drain_uncounted(self) -> bool:
+        """It does not know how much is out, and sites may keep all that they hold."""
+        return self._has_forgotten and self.ledger.era.keeps is Keeps.ALL
+
+    @property
+    def _first_drain(self) -> Keeps:
+        return Keeps.RESERVE if self.ledger.reserves else Keeps.NOTHING
+
+    def _counted_so_far(self) -> Size:
+        era = self.ledger.era.number
+        return sum((a.balance for a in self._accounts() if a.counted_era == era), NOTHING)
 
     @property
     def reserved(self) -> Size:
@@ -201,6 +217,8 @@ class Books:
         )
         if may_have_spared and is_newly_over:
             self._begin_era()
+        if self._may_drain_uncounted and not limit.covers(before.limit):
+            self._begin_era(self._first_drain)
 
     def set_reserve(self, site: str, reserve: Size) -> None:
         others = {name: size for name, size in self.ledger.reserves.items() if name != site}
@@ -211,6 +229,8 @@ class Books:
 
     def remind(self) -> None:
         self._is_reminding = True
+        if self._may_drain_uncounted and not self.ledger.limit.covers(self._counted_so_far()):
+            self._begin_era(self._first_drain)
         uncounted = uncounted_sites(self._tx, self.ledger)
         if any(map(self._is_awaited_in_vain, uncounted)) or self._owes_what_may_be_lost():
             self._begin_era()
@@ -413,7 +433,7 @@ class Books:
         if is_within:
             wanted = Keeps.ALL if unminted.covers(sum(owed.values(), NOTHING)) else Keeps.RESERVE
         elif keeps is Keeps.ALL:
-            wanted = Keeps.RESERVE if ledger.reserves else Keeps.NOTHING
+            wanted = self._first_drain
         else:
             wanted = keeps if ledger.is_counting else Keeps.NOTHING
         if wanted is not keeps:

@@ -88,7 +88,7 @@ class RegionQuota:
         homes.while_leading(self._publish_missing_limits)
 
     async def _publish_missing_limits(self) -> None:
-        """Those set by version 0.3.0."""
+        """Limits and reserves that an earlier version set."""
         homes, after = self._homes, ""
         while rows := homes.local.query(Project).where(id__gt=after).limit(ROWS_A_TURN).all():
             with suppress(SkerryError):
@@ -99,15 +99,19 @@ class RegionQuota:
             await asyncio.sleep(CHECK_EVERY_S)
 
     def _is_unpublished(self, reader: Reader, project: Project) -> bool:
-        is_homed_here = self._is_homed_here(project.id)
-        return is_homed_here and read_ledger(reader, project.id).limit != project.limit
+        if not self._is_homed_here(project.id):
+            return False
+        ledger = read_ledger(reader, project.id)
+        return (ledger.limit, ledger.reserves) != (project.limit, dict(project.reserves))
 
     def _publish(self, project_ids: list[str], tx: Transaction) -> None:
         origin = self._homes.topology.group(self._homes.group).number
         for project in filter(None, (tx.get(Project, project_id) for project_id in project_ids)):
             if self._is_unpublished(tx, project) and not log.is_restoring(tx):
-                limit = read_ledger(tx, project.id).limit
-                log.append(tx, origin, Project, (project.id,), replace(project, limit=limit))
+                ledger = read_ledger(tx, project.id)
+                copy = replace(project, limit=ledger.limit, reserves=tuple(ledger.reserves.items()))
+                copy = replace(copy, reserves_era=ledger.era.number)
+                log.append(tx, origin, Project, (project.id,), copy)
 
     async def _take_up(self) -> None:
         """Wake every ledger that has work left. After a restore that is every project's."""
@@ -132,9 +136,7 @@ class RegionQuota:
         def edit(books: Books) -> None:
             books.set_limit(change.applied_to(books.ledger.limit))
 
-        ledger = self._change(tx, change.project_id, edit)
-        self._publish([change.project_id], tx)
-        return Limits.of(tx, ledger)
+        return Limits.of(tx, self._change(tx, change.project_id, edit))
 
     def _set_reserve(self, tx: Transaction, change: ReserveChange) -> None:
         require(self._tokens, tx, change.token, "admin")
@@ -161,6 +163,7 @@ class RegionQuota:
                 "Nothing was changed. Shrink a reserve, or raise the limit."
             )
         books.close()
+        self._publish([project_id], tx)
         self._runner.follow_up(step)
         return books.ledger
 

@@ -39,6 +39,13 @@ class Limits(msgspec.Struct, frozen=True):
     """The sites that keep a lowered limit pending."""
     restored_at: int = 0
     """Of the ledger's region."""
+    is_recounting: bool = False
+    """The ledger was restored, and cannot say what it enforces until every site has answered."""
+
+    @property
+    def in_force(self) -> Size:
+        """For a client that reads one number, and would take -1 for no limit at all."""
+        return self.requested if self.is_recounting else self.enforced
 
     @property
     def is_pending(self) -> bool:
@@ -47,9 +54,9 @@ class Limits(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, reader: Reader, ledger: Ledger) -> "Limits":
         blocked_by = uncounted_sites(reader, ledger) if ledger.enforced != ledger.limit else ()
-        return cls(
-            shown(ledger.limit), shown(ledger.enforced), tuple(blocked_by), reader.restored_at
-        )
+        limits = shown(ledger.limit), shown(ledger.enforced)
+        is_recounting = ledger.incarnation < reader.restored_at
+        return cls(*limits, tuple(blocked_by), reader.restored_at, is_recounting)
 
 
 class Holding(msgspec.Struct, frozen=True):

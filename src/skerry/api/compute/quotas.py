@@ -53,7 +53,7 @@ async def show(call: Call) -> Response:
         if (known := last_known_limits(call.services, project_id)) is None:
             raise
         limits = known
-    return _reply(_quota_set(call, limits.enforced) | {"id": project_id}, limits)
+    return _reply(_quota_set(call, limits.in_force) | {"id": project_id}, limits)
 
 
 async def show_defaults(call: Call) -> Response:
@@ -67,7 +67,7 @@ async def show_usage(call: Call) -> Response:
     limits = found.usage.limits
     rows = {
         name: {"limit": limit, "in_use": used.get(name, 0), "reserved": 0}
-        for name, limit in _quota_set(call, limits.enforced).items()
+        for name, limit in _quota_set(call, limits.in_force).items()
     }
     reply = use_response(call.request, {"quota_set": rows | {"id": project_id}}, found)
     reply.headers |= _pending(limits)
@@ -89,7 +89,7 @@ async def update(call: Call) -> Response:
     if changes and not is_forced:
         await _check_use_fits(call, changes)
     limits = await _set(call, changes)
-    return _reply(_quota_set(call, limits.enforced), limits)
+    return _reply(_quota_set(call, limits.in_force), limits)
 
 
 async def reset(call: Call) -> Response:
@@ -101,13 +101,15 @@ async def show_limits(call: Call) -> Response:
     whose = query(call.request, _Whose)
     project_id = whose.tenant_id or whose.project_id or call.request.caller.project_id
     found, used = await _usage(call, project_id)
-    quota_set = _quota_set(call, found.usage.limits.enforced)
+    quota_set = _quota_set(call, found.usage.limits.in_force)
     absolute = {
         label: quota_set[name] for label, name in _LIMIT_LABELS.items() if name in quota_set
     } | {label: used.get(name, 0) for label, name in _USE_LABELS.items() if name in quota_set}
     if call.version < 39:
         absolute["maxImageMeta"] = MAX_PROPERTIES
-    return use_response(call.request, {"limits": {"rate": [], "absolute": absolute}}, found)
+    reply = use_response(call.request, {"limits": {"rate": [], "absolute": absolute}}, found)
+    reply.headers |= _pending(found.usage.limits)
+    return reply
 
 
 _LIMIT_LABELS = {

@@ -1,0 +1,93 @@
+"""What a ledger keeps, shows and enforces after its region went back, while a site is cut."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, settle_at
+from tests.quota.test_restored_projects import REGION, by_restore, either_way, tenant_homed_in
+
+UNUSED = "site-009"
+
+
+def reserves_of(tenant):
+    return f"/fleet/v1/quotas/{tenant.project_id}/reserves"
+
+
+def reserve(tenant, site, cores):
+    size = {"instances": cores, "cores": cores, "ram": 1024 * cores}
+    tenant.fleet.admin.put(f"{reserves_of(tenant)}/{site}", {"reserve": size}).expect(200)
+
+
+@either_way
+def test_a_reserve_set_since_the_backup_is_still_kept(fleet, prepare):
+    tenant = tenant_homed_in(fleet, REGION, "edge", cores=10)
+    go_back = prepare(fleet, REGION)
+    reserve(tenant, FAR, 4)
+    fleet.world.run_for(SETTLE_S)
+    go_back()
+    fleet.world.run_for(SETTLE_S)
+    assert len(fill(tenant, NEAR)) == 6
+    fleet.cut(FAR)
+    assert len(fill(tenant, FAR, until=503)) == 4
+
+
+@either_way
+def test_a_reserve_deleted_since_the_backup_stays_deleted(fleet, prepare):
+    tenant = tenant_homed_in(fleet, REGION, "edge", cores=10)
+    reserve(tenant, FAR, 4)
+    go_back = prepare(fleet, REGION)
+    fleet.admin.delete(f"{reserves_of(tenant)}/{FAR}").expect(204)
+    fleet.world.run_for(SETTLE_S)
+    go_back()
+    fleet.world.run_for(SETTLE_S)
+    assert len(fill(tenant, NEAR)) == 10
+
+
+def restored_with_a_site_cut(fleet, cores):
+    tenant = tenant_homed_in(fleet, REGION, "web", cores=cores)
+    settle_at(tenant, NEAR, servers=1)
+    go_back = by_restore(fleet, REGION)
+    fleet.cut(UNUSED)
+    go_back()
+    fleet.world.run_for(20)
+    return tenant
+
+
+def test_a_limit_reads_as_it_was_set_while_it_is_counted_again(fleet):
+    tenant = restored_with_a_site_cut(fleet, cores=10)
+    path = f"{COMPUTE}/os-quota-sets/{tenant.project_id}"
+    plain, detail = (tenant.get(url).expect(200) for url in (path, f"{path}/detail"))
+    assert plain.json["quota_set"]["cores"] == detail.json["quota_set"]["cores"]["limit"] == 10
+    assert "cores=10" in plain.headers["skerry-pending-limits"]
+    absolute = tenant.get(f"{COMPUTE}/limits").expect(200).json["limits"]["absolute"]
+    assert absolute["maxTotalCores"] == 10
+
+
+def test_sites_that_answer_stop_at_a_limit_that_is_lowered_meanwhile(fleet):
+    tenant = restored_with_a_site_cut(fleet, cores=40)
+    assert UNUSED in fleet.admin.set_limits(tenant.project_id, cores=2).expect(504).body.decode()
+    assert fill(tenant, NEAR, until=503) == []
+    fleet.heal()
+    fleet.world.run_for(15)
+    assert len(fill(tenant, NEAR)) == 1
+
+
+def test_a_site_that_was_down_when_the_limit_was_lowered_stops_at_it_too(fleet):
+    tenant = tenant_homed_in(fleet, REGION, "web", cores=40)
+    settle_at(tenant, NEAR, servers=1)
+    go_back = by_restore(fleet, REGION)
+    fleet.cut(UNUSED)
+    (node := fleet.leader(NEAR)).kill()
+    fleet.admin.set_limits(tenant.project_id, cores=2).expect(504)
+    go_back()
+    fleet.world.run_for(20)
+    node.start()
+    fleet.world.run_for(10)
+    assert fill(tenant, NEAR, until=503) == []
+
+
+@pytest.mark.parametrize("cores", [40, 50])
+def test_they_go_on_spending_under_a_limit_that_is_kept_or_raised(fleet, cores):
+    tenant = restored_with_a_site_cut(fleet, cores=40)
+    fleet.admin.set_limits(tenant.project_id, cores=cores).expect(504)
+    tenant.at(NEAR).launch(1, NEAR).expect(202)
