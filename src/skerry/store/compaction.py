@@ -11,11 +11,13 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from msgspec.structs import replace
+
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
 from skerry.runtime.errors import SkerryError, cause_of
 from skerry.store.files import ReplicaFiles
-from skerry.store.machine import Machine
+from skerry.store.machine import Machine, decode_effect
 from skerry.store.raft import Raft
 from skerry.store.snapshot import Snapshot, SnapshotHead, chunks_of, pieces_of
 from skerry.store.transfer import Exports, download
@@ -87,8 +89,20 @@ class Compaction:
             limit = max(limit, self._slack * FLOOD_GROWTH * MIN_LOG_FILE_BYTES)
         return self._files.log_bytes > limit
 
-    def _capture(self) -> Snapshot:
-        return Snapshot(self._head(), self._machine.tables.values.copy())
+    def _capture(self, whole_log: bool) -> Snapshot:
+        """The commit index reaches the disk only with a later write, so a restart forgets some."""
+        head, values, log = self._head(), self._machine.tables.values.copy(), self._raft.log
+        if not whole_log:
+            return Snapshot(head, values)
+        effects = [decode_effect(e.data) for e in log.entries_after(head.base.index) if e.data]
+        for key, value in (write for effect in effects for write in effect.writes.items()):
+            if value is None:
+                values.pop(key, None)
+            else:
+                values[key] = value
+        floor_ms = max([head.stamp_floor_ms, *(effect.stamp_ms for effect in effects)])
+        base = log.base_at(log.last)
+        return Snapshot(replace(head, base=base, stamp_floor_ms=floor_ms, keys=len(values)), values)
 
     def _head(self) -> SnapshotHead:
         return SnapshotHead(

@@ -56,8 +56,8 @@ async def download_backup(runtime: Runtime, rpc: Rpc, group: str) -> bytes:
 
 
 async def salvage_backup(runtime: Runtime, rpc: Rpc, member: str) -> bytes:
-    """One replica's state, for a group that has lost its majority. It may lack the last writes."""
-    snapshot, pieces = await download(runtime, rpc, member)
+    """All that one replica has, for a group that has lost its majority. It may have been behind."""
+    snapshot, pieces = await download(runtime, rpc, member, whole_log=True)
     if not snapshot.head.base.index:
         raise Conflict(f"{member} holds no data. Try another member, or an older backup.")
     return b"".join(pieces)

@@ -21,6 +21,8 @@ EXPORT_LINGER_S = 60.0
 class PieceRequest(msgspec.Struct, frozen=True):
     transfer: int
     number: int
+    # With the entries that it does not know to be committed, for a group that has lost the others.
+    whole_log: bool = False
 
 
 PIECE: Method[PieceRequest, bytes] = Method("store.snapshot_piece", PieceRequest, bytes)
@@ -38,7 +40,7 @@ class _Export:
 class Exports:
     """Frozen copies of the state that others are downloading, one for each of them."""
 
-    def __init__(self, runtime: Runtime, rpc: Rpc, capture: Callable[[], Snapshot]) -> None:
+    def __init__(self, runtime: Runtime, rpc: Rpc, capture: Callable[[bool], Snapshot]) -> None:
         self._runtime, self._capture = runtime, capture
         self._exports: dict[str, _Export] = {}
         rpc.serve(PIECE, self._serve, lambda peer: rpc.own_group(peer) or operators(peer))
@@ -58,7 +60,7 @@ class Exports:
             self._exports.pop(peer.name, None)
             if len(self.indexes(now)) >= MAX_EXPORTS:
                 raise Overloaded("Too many snapshots are being downloaded. Try again in a minute.")
-            snapshot = self._capture()
+            snapshot = self._capture(request.whole_log)
             pieces = snapshot.pieces(self._runtime.secret_bytes(SALT_BYTES))
             self._exports[peer.name] = _Export(request.transfer, snapshot.head.base.index, pieces)
         export = self._exports.get(peer.name)
@@ -71,13 +73,15 @@ class Exports:
         return next(export.pieces, b"")
 
 
-async def download(runtime: Runtime, rpc: Rpc, member: str) -> tuple[Snapshot, list[bytes]]:
-    """A member's applied state, checked, and the bytes that it came as."""
+async def download(
+    runtime: Runtime, rpc: Rpc, member: str, *, whole_log: bool = False
+) -> tuple[Snapshot, list[bytes]]:
+    """A member's state, checked, and the bytes that it came as."""
     transfer = runtime.random.getrandbits(62)
     pieces: list[bytes] = []
     reader: SnapshotReader | None = None
     while piece := await rpc.call(
-        member, PIECE, PieceRequest(transfer, len(pieces)), PIECE_TIMEOUT_S
+        member, PIECE, PieceRequest(transfer, len(pieces), whole_log), PIECE_TIMEOUT_S
     ):
         pieces.append(piece)
         if reader:
