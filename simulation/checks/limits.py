@@ -1,11 +1,13 @@
 """Which limits may be in force for a project, judged only by the admin's calls and their answers.
 
 A call may count from when it is sent, unless it is refused. It stops counting once a call that was
-sent after its answer has been acknowledged.
+sent after its answer has been acknowledged. If its region then goes back in time, it counts again,
+unless a group that the region is sure to ask holds that later call's limit.
 """
 
 import math
 from collections import defaultdict
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from simulation.world import World
@@ -31,8 +33,6 @@ class Limits:
     def __init__(self, world: World) -> None:
         self._world = world
         self._settings: dict[str, list[Setting]] = defaultdict(list)
-        self._restored: list[Setting] = []
-        self._is_restoring = False
 
     def begin(self, key: str, limits: dict[str, int]) -> None:
         """What holds until an admin sets something else."""
@@ -50,7 +50,7 @@ class Limits:
     def acknowledged(self, project_id: str, setting: Setting) -> None:
         now = setting.answered_at = self._world.now
         setting.is_acknowledged = True
-        for earlier in () if self._is_restoring else self._settings[project_id]:
+        for earlier in self._settings[project_id]:
             if earlier.answered_at < setting.sent_at:
                 earlier.void_at = min(earlier.void_at, now)
 
@@ -60,24 +60,17 @@ class Limits:
     def refused(self, setting: Setting) -> None:
         setting.answered_at = setting.void_at = self._world.now
 
-    def restore_began(self, backup_began: float) -> None:
-        """Whatever counted since a region's backup may count again, as if it were sent anew."""
-        self._is_restoring = True
-        for project_id in self._settings:
-            for limits in self.possible(project_id, backup_began):
-                self._restored.append(self.sent(project_id, limits))
+    def went_back(self, since: float, surviving: Mapping[str, dict[str, int]]) -> None:
+        """What counted since then is as if sent anew, unless it precedes the one that survives."""
+        now = self._world.now
+        for key, settings in self._settings.items():
+            safe_from = _last_safe(settings, surviving.get(key))
+            again = [s for s in settings if s.void_at >= since and s.answered_at >= safe_from]
+            settings += [Setting(setting.limits, now, now) for setting in again]
 
-    def restore_ended(self) -> None:
-        self._is_restoring = False
-        while self._restored:
-            self.timed_out(self._restored.pop())
-
-    def outlive_the_first(self, project_id: str) -> None:
-        """Another region knows a later limit. If any was acknowledged, the first cannot return."""
-        settings = self._settings[project_id]
-        if any(s.is_acknowledged for s in settings) and settings[0].sent_at == -math.inf:
-            for setting in (s for s in settings if s.limits is settings[0].limits):
-                setting.void_at = min(setting.void_at, self._world.now)
+    def reserved_sites(self, project_id: str) -> list[str]:
+        prefix = reserve_key(project_id, "")
+        return [key.removeprefix(prefix) for key in self._settings if key.startswith(prefix)]
 
     def possible(self, project_id: str, since: float) -> list[dict[str, int]]:
         """Those that may have been in force at some moment from then until now."""
@@ -95,3 +88,10 @@ class Limits:
     def of_unit(self, project_id: str, unit: str, since: float) -> list[float]:
         values = (limits[unit] for limits in self.possible(project_id, since))
         return [math.inf if value == -1 else value for value in values]
+
+
+def _last_safe(settings: list[Setting], surviving: dict[str, int] | None) -> float:
+    """When the last acknowledged call was sent that cannot be lost."""
+    kept = next((setting for setting in settings if setting.limits == surviving), None)
+    safe = [s for s in settings if kept and (s is kept or s.answered_at < kept.sent_at)]
+    return max((setting.sent_at for setting in safe if setting.is_acknowledged), default=-math.inf)

@@ -6,6 +6,7 @@ restore passes. Enrolment, certificates and the restart of a process are played 
 
 import asyncio
 import sqlite3
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -21,14 +22,16 @@ from simulation.world import Process
 from simulation.world.process import EPOCH_S
 from skerry.directory.membership import Memberships
 from skerry.net.rpc import operators
-from skerry.net.topology import Identity, Member, group_of
+from skerry.net.topology import Group, Identity, Member, group_of
 from skerry.node.care import orders, restoring
 from skerry.node.care.agents import AgentMailbox, take_orders
+from skerry.node.care.briefing import Briefings
 from skerry.node.care.caretaker import ACT_AFTER_S
 from skerry.node.install import register, token_keys
 from skerry.node.install.inventory import Machine
 from skerry.node.operator import CALLS_AT_ONCE, Operator
 from skerry.node.repair.crew import Crew
+from skerry.node.version import VERSION
 from skerry.runtime.errors import Conflict
 
 # Short, so that commands often give up half-way and are run again.
@@ -52,7 +55,7 @@ class _Operator(Operator):
         self.runtime, self.homes = process.runtime, process.program
         self.rpc, self.topology = self.homes.rpc, self.homes.topology
         self._memberships = Memberships(self.homes)
-        self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
+        self._turns, self.is_current = asyncio.Semaphore(CALLS_AT_ONCE), True
 
 
 class Desk:
@@ -62,11 +65,13 @@ class Desk:
         self._fleet, self._folder, self._on_restore = fleet, folder, on_restore
         self.register = _Register(folder)
         self._backup = b""
+        # What each node keeps of the map for its next start.
+        self._learnt: dict[str, list[Group]] = defaultdict(list)
         with self.register.transaction():
             for group in fleet.groups.values():
                 self.register.put_group(group)
                 for member in group.members:
-                    self._enrolled(Machine(member.name, group.kind, member.site, member.lan))
+                    self.enrolled(Machine(member.name, group.kind, member.site, member.lan))
                     self._look_after(fleet[member.name])
         self.register.mark_published(self.register.groups())
         for site in fleet.sites:
@@ -93,7 +98,7 @@ class Desk:
         key = signing_key(name).public_key().public_bytes_raw()
         group = self.register.group(machine.group)
         crew.save(group.changing(name, lambda member: token_keys.signing_with(member, key)))
-        self._enrolled(machine)
+        self.enrolled(machine)
         self.share_map(machine.group)
         if name not in fleet.world.processes:
             self._look_after(fleet.add_node(Member(name, machine.site, "", "")))
@@ -105,7 +110,7 @@ class Desk:
         """Processes that start from now on know the group as the register has it."""
         self._fleet.groups[group] = self.register.group(group)
 
-    def _enrolled(self, machine: Machine) -> None:
+    def enrolled(self, machine: Machine) -> None:
         self.register.put_machine(machine)
         self.register.db.execute("UPDATE machines SET enrolled_at=0 WHERE name=?", (machine.name,))
 
@@ -127,9 +132,14 @@ class Desk:
                 except OSError:
                     await asyncio.sleep(RESTART_AFTER_S)
             program = await start(process)
+            for learnt in self._learnt[node.name]:
+                program.homes.topology.put(learnt)
+            briefings = Briefings(data_dir)
+            program.homes.before_leading(partial(briefings.store, program.homes))
             if why := restoring.why_held(data_dir):
                 program.homes.replica.withdraw(why)
-            program.homes.rpc.serve(orders.CARE, partial(self._obey, node, data_dir), operators)
+            obey = partial(self._obey, node, data_dir, briefings)
+            program.homes.rpc.serve(orders.CARE, obey, operators)
             if process.identity.role == "site":
                 AgentMailbox(program.homes)
             return program
@@ -137,14 +147,17 @@ class Desk:
         node.main = main
 
     async def _obey(
-        self, node: Process, data_dir: Path, _: Identity, order: orders.Order
+        self, node: Process, data_dir: Path, briefings: Briefings, _: Identity, order: orders.Order
     ) -> orders.Report:
         homes = node.program.homes
         try:
             match order:
                 case orders.Learn(groups):
+                    self._learnt[node.name] += groups
                     for group in groups:
                         homes.topology.put(group)
+                case orders.Brief():
+                    briefings.keep(order)
                 case orders.Upload(offset, data):
                     restoring.receive(data_dir, offset, data)
                 case orders.CheckUpload(sha256):
@@ -160,7 +173,7 @@ class Desk:
             raise Conflict(f"{node.name} cannot use its files: {error.strerror}.") from None
         blank = {"life": 0, "generation": 0, "expires_at": 0.0, "map_version": 0}
         now = node.runtime.clock.wall()
-        return orders.Report(version="", issuer="", trusts=[], now=now, **blank)
+        return orders.Report(version=VERSION, issuer="", trusts=[], now=now, **blank)
 
 
 def _send_maps_to(agent: Process) -> None:

@@ -14,12 +14,13 @@ import logging
 from collections import Counter
 from contextlib import nullcontext
 from functools import partial
+from operator import attrgetter
 from typing import ClassVar
 
 from msgspec.structs import replace
 
 from simulation.checks.answers import Effects, Reads
-from simulation.checks.limits import Limits
+from simulation.checks.limits import UNITS, Limits, reserve_key
 from simulation.checks.records import Records
 from simulation.checks.replication import KeyChange, TrueLog
 from simulation.faults import KINDS, Storm, Target
@@ -36,7 +37,11 @@ from simulation.scenarios.tenants import Tenants
 from simulation.scenarios.workers import WorkerFaults
 from simulation.world import Process, World
 from skerry.agent.fake import Faults
+from skerry.models.directory import Project
+from skerry.models.quota import DEFAULT_LIMIT, NOTHING
+from skerry.models.size import Size
 from skerry.net.topology import group_of
+from skerry.quota.usage import shown
 from skerry.store.snapshot import read_snapshot
 from skerry.store.tables import RESTORED_AT, REVISION_LEAD
 
@@ -138,7 +143,7 @@ class FleetScenario:
         world.run_for(DIRECTORY_SPREAD_S if self.style == "wan" else self.chance.uniform(0, 2))
         targets = self._targets()
         logged_in = [fleet.admin, seekers.owner, *clients]
-        repairs = Repairs(
+        self.repairs = repairs = Repairs(
             fleet, desk, targets, records, logged_in, self._watch, tenants.scatter_spare_groups
         )
         storm = self._storm(list(targets.values()), repairs)
@@ -194,6 +199,24 @@ class FleetScenario:
         self.records.rewind(group, [(key, before.get(key), after.get(key)) for key in keys])
         if group in self.fleet.regions:
             self.admins.region_went_back(after)
+            self.records.limits.went_back(self.repairs.doomed_since, self._surviving_limits())
+
+    def _surviving_limits(self) -> dict[str, dict[str, int]]:
+        """The latest that any region holds, or so many sites that one of them must answer."""
+        sites = [name for name in self.fleet.sites if name not in self.repairs.word.given_up]
+        held = {name: _projects(self.true_logs[name].values) for name in self.true_logs}
+        surviving = {}
+        for project_id in {project_id for projects in held.values() for project_id in projects}:
+            copies = [held[name][project_id] for name in sites if project_id in held[name]]
+            copies.sort(key=attrgetter("sequence"), reverse=True)
+            sure = copies[len(sites) // 2 :]
+            sure += filter(None, (held[name].get(project_id) for name in self.fleet.regions))
+            if project := max(sure, key=attrgetter("sequence"), default=None):
+                surviving[project_id] = _amounts(shown(project.limit or DEFAULT_LIMIT))
+                for site in self.records.limits.reserved_sites(project_id):
+                    reserve = dict(project.reserves).get(site, NOTHING)
+                    surviving[reserve_key(project_id, site)] = _amounts(reserve)
+        return surviving
 
     def _storm(self, targets: list[Target], repairs: Repairs) -> Storm:
         own = {
@@ -266,6 +289,15 @@ class FleetScenario:
         hypervisor.faults = replace(delays, **{f"{chance.choice(verbs)}_fails_on": (failing,)})
         storm.note("%s at %s", hypervisor.faults, hypervisor.hosts[0].name)
         storm.later(lambda: setattr(hypervisor, "faults", Faults()), shortest_s=0.5)
+
+
+def _projects(values: Values) -> dict[str, Project]:
+    rows = (row for key, row in values.items() if key.startswith(Project.schema.primary.prefix))
+    return {project.id: project for project in map(Project.schema.decode, filter(None, rows))}
+
+
+def _amounts(size: Size) -> dict[str, int]:
+    return {unit: getattr(size, unit) for unit in UNITS}
 
 
 def _is_recovered(node: Process) -> bool:

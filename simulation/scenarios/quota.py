@@ -13,13 +13,13 @@ from simulation.fleet import Client, Layout
 from simulation.fleet.desk import Desk
 from simulation.scenarios.admins import MOST_INSTANCES
 from simulation.scenarios.audit import Audit
-from simulation.scenarios.fleet import STRAGGLERS_S, FleetScenario, Values
+from simulation.scenarios.fleet import STRAGGLERS_S, FleetScenario
 from simulation.scenarios.load import Load
 from simulation.scenarios.projects import Projects
 from simulation.scenarios.repairs import Repairs
 from simulation.world import World
 from skerry.models.directory import Project
-from skerry.models.quota import DEFAULT_LIMIT, Account, Ledger, Pair, Rights
+from skerry.models.quota import Account, Ledger, Pair, Rights
 
 STORM_S = 30.0
 MEAN_FAULT_GAP_S = 4.0
@@ -53,6 +53,7 @@ class QuotaScenario(FleetScenario):
         load.start(projects.habits, MEAN_REQUEST_GAP_S)
         targets = self._targets()
         repairs = Repairs(fleet, desk, targets, records, [], self._watch, projects.burst)
+        self.repairs = repairs
         repairs.on_doomed_time = projects.come_and_go
         kinds = {"cut_site": self._cut_site, "cut_sites_apart": self._cut_sites_apart}
         storm = Storm(world, list(targets.values()), kinds, MEAN_FAULT_GAP_S, 1.0)
@@ -75,16 +76,6 @@ class QuotaScenario(FleetScenario):
         audit.eventually("a deleted project leaves nothing", self._rows_of_no_project)
         audit.check_replicas(self.true_logs)
         return load.tally + storm.counts + Counter(servers=len(records.servers))
-
-    def _went_back(self, group: str, before: Values, after: Values) -> None:
-        """A region takes back from the others each limit that they hold."""
-        super()._went_back(group, before, after)
-        others = set(self.fleet.regions) - {group} if group in self.fleet.regions else ()
-        for key, row in (item for name in others for item in self.true_logs[name].values.items()):
-            if row and key.startswith(Project.schema.primary.prefix):
-                project = Project.schema.decode(row)
-                if project.limit != DEFAULT_LIMIT:
-                    self.records.limits.outlive_the_first(project.id)
 
     def _can_be_filled(self, tenant: Client) -> bool:
         """A restore may have taken away its project, its role, or every limit that was set."""

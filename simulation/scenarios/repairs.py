@@ -19,6 +19,7 @@ from simulation.fleet.desk import Desk
 from simulation.fleet.layout import member
 from simulation.world import Pending, Process
 from skerry.directory import claims
+from skerry.directory.taking_back import Word
 from skerry.net.topology import group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import backups, removal, replicas
@@ -29,6 +30,8 @@ log = logging.getLogger(__name__)
 
 RETRY_S = 0.3
 PIN_ROUNDS = 4
+# Only then does a lone region undo a deletion, which is where quota is hardest to keep.
+GIVES_UP_SITES = 0.6
 # The audit needs this many.
 FEWEST_SITES = 3
 
@@ -49,13 +52,15 @@ class Repairs:
         pin_groups: Callable[[], None],
     ) -> None:
         self._fleet, self._world, self._desk, self._targets = fleet, fleet.world, desk, targets
-        self._records, self._limits, self._on_new_node = records, records.limits, on_new_node
+        self._records, self._on_new_node = records, on_new_node
         self._chance = fleet.world.random_for("repairs")
         self._crew = desk.crew(partial(log.info, "REPAIR %s"))
         # Tokens die with the node that signed them, and the clients do not log in again.
         self._signers = {claims.parse(client.token).claims.signer for client in clients}
         self._serial, self._pin_groups = 0, pin_groups
         self.under_way: str | None = None
+        # Of the latest restore or accepted loss: how far back it may go, and the operator's word.
+        self.doomed_since, self.word = 0.0, Word()
         # Called as a region begins the time that a restore or an accepted loss will take back.
         self.on_doomed_time: Callable[[], None] = lambda: None
 
@@ -158,10 +163,11 @@ class Repairs:
         self, group: str, since: float, command: Command, *arguments: Any, **options: Any
     ) -> Steps:
         """Run a command that may undo what the group has done since that moment."""
+        self.doomed_since, self.word, sites = since, Word(), tuple(self._fleet.sites)
         if group in self._fleet.regions:
-            self._limits.restore_began(since)
-        yield from self._insist(command, group, *arguments, **options)
-        self._limits.restore_ended()
+            is_undoing = self._chance.random() < GIVES_UP_SITES
+            self.word = Word(given_up=sites) if is_undoing else Word(trusted=sites)
+        yield from self._insist(command, group, *arguments, word=self.word, **options)
 
     def _replace_any(self, _: Storm, group: str) -> Steps:
         node = self._chance.choice(self._targets[group].nodes)

@@ -10,6 +10,7 @@ from skerry.directory.placement import home_of
 from skerry.models.directory import Project
 from skerry.store import restore_replica, restored_revision
 from skerry.store.operations import download_backup
+from tests.quota.test_repair import give_up_sites
 
 REGION = "region-01"
 PROJECTS = "/identity/v3/projects"
@@ -77,7 +78,8 @@ def test_it_takes_its_later_changes_back_from_another_region_before_it_decides(w
     wide.tenant.at("site-008").get(f"{COMPUTE}/flavors").expect(200)
 
 
-def test_with_no_other_region_every_site_goes_back_with_it(fleet):
+def test_with_no_other_region_every_site_that_is_given_up_goes_back_with_it(fleet):
+    give_up_sites(fleet)
     deleted, made = back_up_then_change_then_restore(fleet)
     fleet.world.run_for(15)
 
@@ -92,6 +94,7 @@ def test_sites_go_back_with_it_although_its_clock_was_ahead_when_they_last_heard
         for node in fleet.nodes(REGION):
             node.wall_skew_s = skew_s
 
+    give_up_sites(fleet)
     deleted, _ = back_up_then_change_then_restore(fleet, after_backup=partial(set_clocks, 3600))
     set_clocks(0)
     fleet.world.run_for(15)

@@ -24,7 +24,7 @@ from skerry.node.install.machine import MachineKeys
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
 from skerry.node.process import boot_memory_path
-from skerry.runtime.errors import Forbidden, Invalid, Unauthenticated, Unavailable
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, Unauthenticated, Unavailable
 from tests.lab.waiting import eventually
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "inventory.csv"
@@ -170,3 +170,11 @@ def test_a_fleet_is_installed_and_grown_with_the_commands_in_the_manual(tmp_path
     assert {stat.S_IMODE(key.stat().st_mode) for key in tmp_path.rglob("*.key")} == {0o600}
     unit = (tmp_path / "oslo/node-1/skerry-oslo-node-1.service").read_text()
     assert f'-m skerry node run "{tmp_path}/oslo/node-1/skerry.toml"' in unit
+
+
+@pytest.mark.parametrize("version", ["", "0.5.0"])
+def test_a_machine_with_an_older_version_is_refused_and_keeps_its_token(register, version):
+    application = MachineKeys().application(issue_secret(register, NODE))
+    with pytest.raises(Conflict, match="older version"):
+        redeem(register, replace(application, version=version))
+    assert redeem(register, application).founders

@@ -6,10 +6,14 @@ from typing import Any
 
 import pytest
 
+from simulation.fleet import Fleet, Layout
+from simulation.fleet import desk as simulated_desk
+from simulation.world import World
 from skerry.lab import launch
 from tests.lab.real_fleet import RealFleet
 from tests.operations import last_release
 from tests.operations.desk import Desk
+from tests.operations.simulated import Office
 
 
 @pytest.fixture
@@ -45,3 +49,16 @@ def make_old_desk(
         yield lambda **settings: stack.enter_context(
             last_release.old_desk(built_release, tmp_path, **settings)
         )
+
+
+@pytest.fixture
+def make_office(world: World) -> Iterator[Callable[..., Office]]:
+    """Starts a simulated fleet with its operator. Takes the fields of simulation.fleet.Layout."""
+    with ExitStack() as stack:
+
+        def make(**layout: int) -> Office:
+            fleet = Fleet(world, Layout(**layout))
+            desk = simulated_desk.Desk.opened(fleet, on_restore=lambda *_: None)
+            return Office(fleet, stack.enter_context(desk))
+
+        yield make

@@ -25,6 +25,7 @@ RIGHTS = {
     "store.members": OPERATOR,
     "store.find_leader": OPERATOR,
     "monitoring.books": OPERATOR,
+    "directory.give_word": OPERATOR,
     "store.snapshot_piece": OPERATOR | PEER,
     # Inside one group.
     "raft": PEER,
@@ -114,6 +115,8 @@ RIGHTS = {
     "directory.find": NODES,
     "directory.find_named": NODES,
     "directory.check_token": NODES,
+    "directory.position": REGIONS,
+    "directory.take_back": REGIONS,
     "directory.groups": NODES | OPERATOR,
     "directory.fetch": NODES | OPERATOR,
     "directory.claimant": NODES | OPERATOR,

@@ -4,7 +4,7 @@ import pytest
 
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
-from skerry.node.repair.backup_files import HEADER, decrypt, encrypt, refuse_if_behind
+from skerry.node.repair.backup_files import HEADER, decrypt, encrypt, refuse_if_behind, save
 from skerry.runtime.errors import Conflict, Invalid
 from skerry.store import frames
 from skerry.store.messages import Base
@@ -72,3 +72,15 @@ def test_a_backup_in_a_later_format_is_not_taken_for_a_damaged_one(register, tmp
         paths = saved(tmp_path, encrypt(register, snapshot_at(20)))
     with pytest.raises(Invalid, match="the version of Skerry that wrote it"):
         refuse_if_behind(register, snapshot_at(10), paths)
+
+
+def test_a_survivor_that_is_behind_a_backup_elsewhere_never_gets_the_latest_name(
+    register, tmp_path_factory
+):
+    nightly, other = map(tmp_path_factory.mktemp, ("nightly", "other"))
+    fuller = save(register, snapshot_at(20), nightly, is_salvaged=False)
+    with pytest.raises(Conflict, match=f"holds less than {fuller}"):
+        save(register, snapshot_at(10), other, is_salvaged=True)
+    fuller.unlink()
+    assert save(register, snapshot_at(10), other, is_salvaged=True).name.startswith("behind-oslo.")
+    assert save(register, snapshot_at(20), other, is_salvaged=True).name.startswith("oslo.")

@@ -6,6 +6,7 @@ import pytest
 
 from skerry.node.install.register import Register
 from tests.lab.waiting import PATIENCE_S, eventually
+from tests.operations.desk import free_address
 
 pytestmark = pytest.mark.slow
 SITE, REGION = "site-002", "region-01"
@@ -63,3 +64,21 @@ def test_a_survivor_that_is_behind_the_latest_backup_is_not_salvaged(desk, tmp_p
     salvage = ("group", "backup", "--from", nodes[2], "--to", backups)
     eventually(lambda: f"holds less than {file}" in desk.refusal(*salvage))
     assert [str(path) for path in backups.iterdir()] == [file]
+
+
+def test_an_old_directory_founds_no_group_again_while_the_fleet_is_down(desk, tmp_path):
+    rows = [f"late,{REGION},node,node-{n},{free_address()},http://{free_address()}" for n in "123"]
+    (inventory := tmp_path / "late.csv").write_text(
+        "\n".join(["site,region,kind,name,address,api", *rows])
+    )
+    assert desk.attempt("fleet", "import", inventory).returncode == 0
+    old = shutil.copytree(desk.folder.fleet, tmp_path / "old")
+    desk.enrol("late/node-1")
+    desk.publish()
+    desk.lab.kill(REGION, *(f"site-00{number}" for number in (1, 2, 3)))
+    log = tmp_path / "serve.log"
+    desk.spawn("fleet", "serve", "--fleet", old, log=log)
+    eventually(lambda: "listening" in log.read_text())
+    (token,) = desk.run("fleet", "token", "late/node-1", "--fleet", old).values()
+    refused = desk.attempt("enrol", tmp_path / "twin", stdin=token)
+    assert refused.returncode != 0 and "may have been founded" in refused.stderr

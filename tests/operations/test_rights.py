@@ -12,6 +12,7 @@ import skerry
 from simulation.fleet import Fleet, Layout
 from simulation.world import World
 from skerry.directory import claims
+from skerry.directory.taking_back import GIVE_WORD
 from skerry.mapper import Procedure, replace
 from skerry.net.rpc import Method
 from skerry.node.care.agents import AgentMailbox
@@ -47,7 +48,7 @@ def fleet():
         # A real process adds these two, as they need files. No order is carried out here.
         config, path = SimpleNamespace(token_key=None), SimpleNamespace(absolute=str)
         for node in (fleet[SITE], fleet[REGION]):
-            node.call(NodeCaretaker, node.program, None, config, path, None)
+            node.call(NodeCaretaker, node.program, None, config, path, None, None)
         fleet[SITE].call(AgentMailbox, fleet[SITE].program.homes)
         group = {"server_group": {"name": "together", "policy": "affinity"}}
         made = fleet.tenant.post("/compute/v2.1/os-server-groups", group).expect(200)
@@ -170,6 +171,7 @@ def test_a_call_for_a_user_checks_the_token_where_it_runs(fleet, methods, name):
 @pytest.mark.parametrize("name", [name for name, row in RIGHTS.items() if row <= OPERATOR | PEER])
 def test_another_site_cannot_make_the_calls_of_operators_and_peers(fleet, methods, name):
     rogue, site = fleet[ROGUE], fleet[SITE]
+    written_at = "region-01" if name == GIVE_WORD.name else "site-001"
     homes, dropped = rogue.program.homes, site.runtime.counts["messages_dropped"]
     if name in site.program.homes.rpc._messages:
         rogue.call(homes.rpc.send, SITE, methods[name], None)
@@ -179,6 +181,6 @@ def test_another_site_cannot_make_the_calls_of_operators_and_peers(fleet, method
         if name in site.program.store._reads:
             rogue.run(homes.read("site-001", methods[name], None))
         elif isinstance(methods[name], Procedure):
-            rogue.run(homes.write("site-001", methods[name], None))
+            rogue.run(homes.write(written_at, methods[name], None))
         else:
             rogue.run(homes.rpc.call(SITE, methods[name], None, 5))

@@ -7,6 +7,7 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory.membership import Memberships
+from skerry.directory.taking_back import Word, take_word
 from skerry.mapper import replace
 from skerry.models.quota import Account, Ledger, Pair, Rights
 from skerry.models.size import Size
@@ -38,6 +39,19 @@ def retire(fleet, site):
 def back_up(fleet, group):
     operator = fleet.operator
     return operator.run(download_backup(operator.runtime, operator.program.rpc, group))
+
+
+def give_up_sites(fleet):
+    """As `--give-up-sites` would, whenever a region goes back in time."""
+    word = Word(given_up=tuple(fleet.sites))
+    for node in (node for region in fleet.regions for node in fleet.nodes(region)):
+
+        async def briefed(process, main=node.main):
+            program = await main(process)
+            program.homes.before_leading(lambda tx: take_word(tx, word))
+            return program
+
+        node.main = briefed
 
 
 def restore(fleet, group, backup):
@@ -141,11 +155,13 @@ def test_restored_ledger_does_not_grant_the_same_rights_twice(fleet, had_a_ledge
 
 @pytest.mark.parametrize(("saved", "later"), [(8, 24), (24, 8)])
 @pytest.mark.parametrize("is_answered", [True, False])
-@pytest.mark.parametrize("regions", [1, 2])
-def test_restored_ledger_enforces_exactly_the_last_limit_that_any_region_has(
-    make_fleet, regions, saved, later, is_answered
+@pytest.mark.parametrize(("regions", "asks_sites"), [(1, False), (1, True), (2, False)])
+def test_restored_ledger_enforces_exactly_the_last_limit_that_any_group_it_asks_has(
+    make_fleet, regions, asks_sites, saved, later, is_answered
 ):
     fleet = make_fleet(sites=10, regions=regions, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
+    if not asks_sites:
+        give_up_sites(fleet)
     tenant = fleet.new_tenant("rewound", cores=saved)
     region = ledger_of(tenant)
     settle_at(tenant, NEAR)
@@ -157,7 +173,7 @@ def test_restored_ledger_enforces_exactly_the_last_limit_that_any_region_has(
     restore(fleet, region, backup)
     fleet.heal()
     fleet.world.run_for(SETTLE_S + 8)
-    held, limit = usage(tenant).used.cores, saved if regions == 1 else later
+    held, limit = usage(tenant).used.cores, later if regions > 1 or asks_sites else saved
     assert held + len(fill(tenant, FAR)) + len(fill(tenant, NEAR)) == limit
     assert fleet.admin.set_limits(tenant.project_id, cores=30).status == 200
     assert len(fill(tenant, FAR)) == 30 - limit
@@ -165,6 +181,7 @@ def test_restored_ledger_enforces_exactly_the_last_limit_that_any_region_has(
 
 def test_restored_limit_below_what_is_in_use_stops_launches_until_it_fits(make_fleet):
     fleet = make_fleet(sites=10, regions=1, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
+    give_up_sites(fleet)
     tenant = fleet.new_tenant("over", cores=8)
     backup = back_up(fleet, region := ledger_of(tenant))
     fleet.admin.set_limits(tenant.project_id, cores=24).expect(200)

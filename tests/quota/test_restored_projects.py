@@ -11,7 +11,7 @@ from skerry.models.quota import Rights
 from skerry.monitoring.doctor import diagnose
 from tests.compute.test_bad_disks import accept_loss
 from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove, settle_at, usage
-from tests.quota.test_repair import back_up, restore
+from tests.quota.test_repair import back_up, give_up_sites, restore
 
 REGION = "region-01"
 ONE, TWO = "site-002", "site-004"
@@ -129,8 +129,9 @@ def test_the_doctor_names_a_limit_that_a_restored_region_has_yet_to_enforce(flee
 
 @pytest.fixture
 def lone_region(make_fleet):
-    """No other region can give back a change, so going back undoes a deletion."""
-    return make_fleet(sites=5, regions=1, replicas=1, index_nodes=1)
+    """No other group is asked to give back a change, so going back undoes a deletion."""
+    give_up_sites(fleet := make_fleet(sites=5, regions=1, replicas=1, index_nodes=1))
+    return fleet
 
 
 @either_way

@@ -1,7 +1,7 @@
 """`skerry group backup` and `skerry group restore`."""
 
-import datetime
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -10,16 +10,19 @@ from skerry.cli.output import json_option
 from skerry.cli.repairs import (
     confirm,
     finish,
+    finish_going_back,
     group_argument,
     groups_argument,
     publishes_map,
     run_alone,
     wait_option,
     with_crew,
+    word_from,
+    word_options,
     yes_option,
 )
-from skerry.node.private_files import make_private_directory, write_private
-from skerry.node.repair import backup_files, backups, replicas
+from skerry.node.private_files import make_private_directory
+from skerry.node.repair import backup_files, backups, replicas, versions
 from skerry.node.repair.crew import Crew, Failures
 from skerry.runtime.errors import SkerryError
 from skerry.store.operations import download_backup, salvage_backup
@@ -63,21 +66,22 @@ def backup(
         for found in crew.groups(
             [replicas.node_named(crew, survivor).group] if survivor else names
         ):
-            stamp = datetime.datetime.now(datetime.UTC).strftime("%Y%m%dT%H%M%SZ")
-            path = make_private_directory(directory) / f"{found.name}.{stamp}.backup"
+            make_private_directory(directory)
             try:
                 if survivor:
+                    runs = await versions.of_machines(crew, [crew.register.machine(survivor)])
+                    versions.require_present(runs, "Backing up a lone replica")
                     data = await salvage_backup(rpc.runtime, rpc, survivor)
-                    earlier = directory.glob(f"{found.name}.*.backup")
-                    backup_files.refuse_if_behind(crew.register, data, earlier)
                 else:
                     data = await download_backup(rpc.runtime, rpc, found.name)
+                path = backup_files.save(crew.register, data, directory, is_salvaged=bool(survivor))
             except SkerryError as error:
                 failures[found.name] = error.message
             else:
-                write_private(path, backup_files.encrypt(crew.register, data))
                 files[found.name] = str(path)
                 crew.tell(f"{found.name}: {len(data):,} bytes")
+                if not path.name.startswith(f"{found.name}."):
+                    crew.tell("An earlier backup holds more. Restore that one, if you have it.")
 
     with_crew(fleet_dir, work)
     finish(as_json, "\n".join(files.values()) or "No backup was taken.", failures, files=files)
@@ -91,6 +95,7 @@ def backup(
 @wait_option
 @group_argument
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@word_options
 # It takes a working group back in time. It is off because every write since the backup is lost,
 # also if a finished restore is repeated. Give it to undo harm (journal/interrupted-repairs.md).
 @click.option("--discard-current", is_flag=True, help="Even if the group is serving.")
@@ -102,11 +107,12 @@ def restore(
     name: str,
     file: Path,
     discard_current: bool,
+    **word: Any,
 ) -> None:
     """Put every replica of GROUP back to the backup in FILE.
 
     All its nodes must be running, with or without data. Each keeps its present files in its data
-    directory, under before-restore-*.
+    directory, under before-restore-*. If the command is interrupted, run it again as it was.
 
     \b
     Example:
@@ -115,10 +121,15 @@ def restore(
     confirm(yes, f"Have {name} forget all that it did after {file.name} was taken?")
     run_alone(fleet_dir)
     data = file.read_bytes()
-    with_crew(
+    done = with_crew(
         fleet_dir,
-        lambda crew: backups.restore(crew, name, data, even_if_serving=discard_current),
+        lambda crew: backups.restore(
+            crew, name, data, even_if_serving=discard_current, word=word_from(crew, **word)
+        ),
         patience_s,
     )
-    next_steps = "`skerry doctor` names whatever the backup did not know."
-    finish(as_json, f"{name} is restored. {next_steps}", restored=name)
+    text = f"{name} is restored."
+    if done.was_resumed:
+        text += " This finished an earlier restore of that file, and kept what was done since."
+    text += " `skerry doctor` names whatever the backup did not know."
+    finish_going_back(as_json, text, done.unheard, restored=name, resumed=done.was_resumed)

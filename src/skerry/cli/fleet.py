@@ -22,6 +22,7 @@ from skerry.node.install.old_register import OldRegister
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
 from skerry.node.operator import operate
+from skerry.node.repair import versions
 from skerry.node.repair.crew import Crew
 from skerry.runtime.errors import SkerryError
 
@@ -235,12 +236,18 @@ async def _serve(crew: Crew, address: str) -> None:
     stopping = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stopping.set)
+    versions.refuse_too_old(await versions.of_nodes(crew))
     async with enrolment_service(
-        crew.register, address, lambda grant: tell(f"enrolled {grant.machine.name}")
+        crew.register,
+        address,
+        lambda grant: tell(f"enrolled {grant.machine.name}"),
+        may_found=lambda: crew.operator.is_current,
     ):
         tell(f"listening on {address}")
         while not stopping.is_set():
             try:
+                if not crew.operator.is_current:
+                    await crew.operator.refuse_if_old()
                 if await crew.operator.publish():
                     said = ""
                 state = "the running fleet has every change"

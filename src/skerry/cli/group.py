@@ -13,11 +13,14 @@ from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import (
     confirm,
     finish,
+    finish_going_back,
     group_argument,
     groups_argument,
     publishes_map,
     wait_option,
     with_crew,
+    word_from,
+    word_options,
     yes_option,
 )
 from skerry.monitoring.health import health_of
@@ -79,11 +82,19 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
 @yes_option
 @wait_option
 @group_argument
+@publishes_map
+@word_options
 # It brings a group back with no backup. It is off because acknowledged writes may be lost. Give it
 # when the replica that has them will not return in time (journal/vouching.md).
 @click.option("--accept-loss", is_flag=True, help="Go on even with a disk known to be damaged.")
 def vouch(
-    fleet_dir: Path, as_json: bool, yes: bool, patience_s: int, name: str, accept_loss: bool
+    fleet_dir: Path,
+    as_json: bool,
+    yes: bool,
+    patience_s: int,
+    name: str,
+    accept_loss: bool,
+    **word: Any,
 ) -> None:
     """Let GROUP serve again after a power cut that one replica did not survive.
 
@@ -94,12 +105,17 @@ def vouch(
     Example:
       skerry group vouch oslo
     """
+    if any(word.values()) and not accept_loss:
+        raise click.UsageError("--give-up, --give-up-sites and --trust need --accept-loss.")
     confirm(yes, f"Are the disks at {name} as they were when it stopped, and no older copies?")
-    vouched = with_crew(
-        fleet_dir, lambda crew: replicas.vouch(crew, name, accept_loss=accept_loss), patience_s
+    vouched, unheard = with_crew(
+        fleet_dir,
+        lambda c: replicas.vouch(c, name, accept_loss=accept_loss, word=word_from(c, **word)),
+        patience_s,
+        sends_map=accept_loss,
     )
     done = f"Vouched for {', '.join(vouched)}." if vouched else "Nothing needed vouching for."
-    finish(as_json, f"{done} {name} is serving.", vouched=vouched)
+    finish_going_back(as_json, f"{done} {name} is serving.", unheard, vouched=vouched)
 
 
 @group.command("hand-over")

@@ -12,7 +12,7 @@ from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Emptied, HostChange
 from skerry.models.hosts import Host
-from skerry.node.repair import removal
+from skerry.node.repair import removal, versions
 from skerry.node.repair.crew import PATIENCE_S, Crew
 
 T = TypeVar("T")
@@ -177,6 +177,7 @@ def _empty(
     begin: Callable[[HostAdmin, Host], Awaitable[Emptied]],
 ) -> None:
     async def work(crew: Crew, admin: HostAdmin, found: Host) -> Emptied:
+        versions.refuse_too_old(await versions.of_nodes(crew, [crew.site(found.site)]))
         begun = await begin(admin, found)
         crew.tell(f"{len(begun.moving)} servers are leaving {name}")
         failed: dict[str, str] = {}

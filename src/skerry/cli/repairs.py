@@ -11,10 +11,11 @@ from typing import TypeVar
 import click
 
 from skerry.cli.output import echo_json, echo_table, progress
+from skerry.directory.taking_back import Word
 from skerry.node.install.register import Register
 from skerry.node.operator import operate
 from skerry.node.private_files import lock_directory
-from skerry.node.repair.crew import PATIENCE_S, Crew
+from skerry.node.repair.crew import PATIENCE_S, Crew, listed
 
 T = TypeVar("T")
 
@@ -50,14 +51,55 @@ publishes_map = click.option(
 )
 
 
+def word_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Each lets a region that went back in time go on where it would wait, or lose more than it
+    must, so none is on by default (journal/bug-restore-undoes-what-others-hold.md)."""
+    for option in (
+        click.option(
+            "--trust",
+            "trusted",
+            metavar="SITE",
+            multiple=True,
+            help="A region: believe this site's later changes, though no region's node is there.",
+        ),
+        click.option(
+            "--give-up-sites",
+            is_flag=True,
+            help="A region: undo the later changes that only sites hold.",
+        ),
+        click.option(
+            "--give-up",
+            "given_up",
+            metavar="GROUP",
+            multiple=True,
+            help="A region: do not wait for this group, and undo the changes that only it holds.",
+        ),
+    ):
+        command = option(command)
+    return command
+
+
+def word_from(
+    crew: Crew, given_up: tuple[str, ...], give_up_sites: bool, trusted: tuple[str, ...]
+) -> Word:
+    sites = [site.name for site in crew.operator.topology.sites() if give_up_sites]
+    return Word((*given_up, *sites), trusted)
+
+
 def with_crew(
-    fleet_dir: Path, work: Callable[[Crew], Awaitable[T]], patience_s: float = PATIENCE_S
+    fleet_dir: Path,
+    work: Callable[[Crew], Awaitable[T]],
+    patience_s: float = PATIENCE_S,
+    *,
+    sends_map: bool = True,
 ) -> T:
+    """`sends_map` is for a command with `publishes_map` that does so only with some option."""
+
     async def run() -> T:
         meta = click.get_current_context().meta
         async with operate(fleet_dir, even_if_old=meta.get(_EVEN_IF_OLD, False)) as operator:
             crew = Crew(operator, progress(), patience_s)
-            if _EVEN_IF_OLD in meta:
+            if _EVEN_IF_OLD in meta and sends_map:
                 await operator.refuse_if_old()
             return await work(crew)
 
@@ -93,3 +135,9 @@ def finish(as_json: bool, text: str, failures: Mapping[str, str] = {}, **facts: 
             echo_table(("not done", "cause"), sorted(failures.items()))
     if failures:
         raise click.exceptions.Exit(1)
+
+
+def finish_going_back(as_json: bool, text: str, unheard: list[str], **facts: object) -> None:
+    if unheard:
+        text += f" It did without {listed(unheard)}: changes that no other group held are undone."
+    finish(as_json, text, {}, unheard=unheard, **facts)

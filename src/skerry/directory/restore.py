@@ -1,34 +1,23 @@
 """A region that was restored from a backup, while the fleet holds copies of what it forgot.
 
-It decides nothing until it has taken its own log back from the other regions. Then it logs every
-record again, and tells all copies to drop whatever is older. So a change that some region had
-survives, and one that only sites had is undone there too, as a site's word cannot be trusted.
+It decides nothing until it has taken its own log back from the other groups (`taking_back.py`).
+Then it logs every record again, and tells all copies to drop whatever is older. So a change
+survives unless only groups that it did without had it, and is then undone there too.
+
+The operator has told its nodes the whole fleet map. That goes into the log in the same step, so
+no copy ever hears of a revoked machine or a retired site as a member again.
 """
 
 import asyncio
-import logging
 
 from skerry.directory import log
-from skerry.directory.copy import STEP_TIMEOUT_S, Copy
+from skerry.directory.copy import Copy
 from skerry.directory.placement import home_of
-from skerry.directory.procedures import READ_LOG
+from skerry.directory.taking_back import RETRY_S, Search, search_of
 from skerry.mapper import Homes, Transaction, replace
-from skerry.models.directory import (
-    DirectoryRecord,
-    LogEntry,
-    Membership,
-    NameClaim,
-    Project,
-    Republication,
-)
+from skerry.models.directory import LogEntry, Membership, NameClaim, Project, Republication
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError
-
-PATIENCE_S = 30.0
-"""How long to wait for the remaining regions, once one has answered."""
-RETRY_S = 1.0
-
-logger = logging.getLogger(__name__)
 
 
 class Restorer:
@@ -39,36 +28,15 @@ class Restorer:
 
     async def _run(self) -> None:
         homes = self._homes
+        if log.is_restoring(homes.local) and not homes.local.row(
+            Republication, homes.local.restored_at
+        ):
+            await Search(homes, self._copy).run()
         while log.is_restoring(homes.local):
-            if homes.local.get(Republication, homes.local.restored_at) is None:
-                await self._ask_every_region()
             try:
                 await homes.write_now(self._republish_some)
             except SkerryError:
                 await asyncio.sleep(RETRY_S)
-
-    async def _ask_every_region(self) -> None:
-        homes, clock = self._homes, self._homes.runtime.clock
-        silent = [region for region in homes.topology.regions() if region.name != homes.group]
-        give_up_at = float("inf")
-        while silent and clock.monotonic() < give_up_at:
-            for region in list(silent):
-                try:
-                    await self._take_back_from(region)
-                    give_up_at = min(give_up_at, clock.monotonic() + PATIENCE_S)
-                    await self._copy.catch_up(region)  # Its records may hold names settled here.
-                    silent.remove(region)
-                except SkerryError as error:
-                    logger.warning(
-                        "restoring the directory: waiting for %s: %s", region.name, error
-                    )
-                    await asyncio.sleep(RETRY_S)
-
-    async def _take_back_from(self, region: Group) -> None:
-        while batches := await self._homes.read(
-            region.name, READ_LOG, self._copy.cursors([self._region]), STEP_TIMEOUT_S
-        ):
-            await self._copy.store(batches)
 
     def _republish_some(self, tx: Transaction) -> None:
         origin = self._region.number
@@ -80,13 +48,21 @@ class Restorer:
         for entry in tx.while_room(entries):
             if kind := log.KINDS.get(entry.kind):
                 key = log.entry_key(entry)
-                record = self._assuming_opened(tx.get(kind, *key))
-                if isinstance(record, Project):
-                    record = replace(record, restored_at=tx.restored_at)
+                match record := tx.get(kind, *key):
+                    case Project():
+                        record = replace(record, restored_at=tx.restored_at)
+                    case Membership():
+                        record = self._as_mapped(tx, record)
                 log.append(tx, origin, kind, key, record)
             else:
                 tx.delete(entry)
         if entries:
+            return
+        groups = self._unrecorded_groups(tx)
+        for group in tx.while_room(groups):
+            record = self._as_mapped(tx, Membership(name=group.name, group=group))
+            log.append(tx, origin, Membership, (group.name,), record)
+        if groups:
             return
         names = self._unclaimed_names(tx)
         for claim in tx.while_room(names):
@@ -95,13 +71,32 @@ class Restorer:
             log.append_purge(tx, origin, progress.floor)
             tx.put(replace(progress, is_done=True))
 
-    def _assuming_opened(self, record: DirectoryRecord | None) -> DirectoryRecord | None:
-        """With no other founding region, nobody can say which sites opened after the backup."""
+    def _unrecorded_groups(self, tx: Transaction) -> list[Group]:
+        """One with no version has never changed, and is as the map file has it."""
         topology = self._homes.topology
-        if not isinstance(record, Membership) or sum(r.founding for r in topology.regions()) > 1:
-            return record
-        site = topology.group(record.name)
-        return replace(record, has_opened=True) if site.must_open and site.is_enrolled else record
+        return [
+            group
+            for group in topology.groups()
+            if group.version
+            and home_of(topology, group.name).name == self._region.name
+            and not tx.row(Membership, group.name)
+        ]
+
+    def _as_mapped(self, tx: Transaction, record: Membership) -> Membership:
+        """The map has the latest version of the group that this node has heard of."""
+        group = self._homes.topology.group(record.name)
+        has_opened = record.has_opened or self._may_have_opened(tx, group)
+        return replace(record, group=group, has_opened=has_opened)
+
+    def _may_have_opened(self, tx: Transaction, site: Group) -> bool:
+        """Unknown to the groups that answered. Any founding region would have known."""
+        topology, search = self._homes.topology, search_of(tx)
+        unheard = {*search.silent, *search.given_up}
+        founders = {region.name for region in topology.regions() if region.founding}
+        if not (site.must_open and site.is_enrolled) or founders - unheard - {self._region.name}:
+            return False
+        witnesses = founders.union(other.name for other in topology.served_sites()) - {site.name}
+        return site.name not in unheard or not witnesses.isdisjoint(unheard)
 
     def _unclaimed_names(self, tx: Transaction) -> list[NameClaim]:
         owners = {}

@@ -1,7 +1,11 @@
 """Going through a group's quota books, a page at a time, for the doctor."""
 
+from functools import partial
+
 from msgspec import Struct
 
+from skerry.directory.log import is_restoring
+from skerry.directory.taking_back import search_of
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.quota import NOTHING, Account, Ledger, Pair, Rights
 from skerry.models.size import Size
@@ -36,12 +40,16 @@ INSPECT = Procedure[Inspection, Inspected]("monitoring.books", Inspection, Inspe
 
 
 def serve_books(homes: Homes) -> None:
-    inspect = _inspect_ledgers if homes.rpc.identity.role == "region" else _inspect_pairs
+    is_region = homes.rpc.identity.role == "region"
+    inspect = partial(_inspect_ledgers, homes.group) if is_region else _inspect_pairs
     homes.serve_read(INSPECT, inspect, operators)
 
 
-def _inspect_ledgers(reader: Reader, asked: Inspection) -> Inspected:
+def _inspect_ledgers(region: str, reader: Reader, asked: Inspection) -> Inspected:
     page, rows = Inspected([], []), 0
+    if is_restoring(reader) and not asked.after_project:
+        message = f"Its directory and quotas answer 503. {search_of(reader).obstacle}"
+        page.troubles.append(Trouble("critical", "restoring", region, message))
     for ledger in reader.query(Ledger).where(project_id__gt=asked.after_project):
         project_id = ledger.project_id
         accounts = reader.query(Account).where(project_id=project_id).all()

@@ -29,6 +29,7 @@ ADVICE = {
     "index": "Listings use another index node meanwhile. If it lasts, check its link.",
     "stranded_rights": "They return when it does. If it is gone for good: `skerry site retire`.",
     "pending_limit": "The limit takes effect once those sites are reached or retired.",
+    "restoring": "To give an option, run its `group restore` or `vouch --accept-loss` again.",
     "unchecked": "Run the doctor again once it answers.",
     "down": "Start its agent and libvirt. If it is dead, `skerry host fence` and `evacuate`.",
     "fake_host": "Give it the libvirt driver, as docs/guests.md says, or disable it.",

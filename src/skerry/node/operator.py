@@ -28,6 +28,8 @@ STATUS_TIMEOUT_S = 2.0
 # Of sites, and of regions. Each has a copy of the whole map.
 ASKED_OF_A_KIND = 3
 MAP_TIMEOUT_S = 4.0
+# In the operator's directory, from the first time that it reached the fleet.
+HAS_RUN = "admin-created"
 
 
 class Operator:
@@ -39,6 +41,8 @@ class Operator:
         self.homes = Homes(self.rpc, client_store(self.runtime, self.rpc))
         self._memberships = Memberships(self.homes)
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
+        # Whether the register can be taken to know which groups have been founded.
+        self.is_current = even_if_old or not (register.path / HAS_RUN).exists()
 
     async def refuse_if_old(self) -> None:
         """Before a command acts. It passes if nobody answers, as in a fleet that is new or down."""
@@ -53,6 +57,7 @@ class Operator:
             kinds = self.topology.regions(), self.topology.sites()
             maps = await _all(map_at(g) for groups in kinds for g in groups[:ASKED_OF_A_KIND])
             refuse_old_register(self.register, chain.from_iterable(maps))
+            self.is_current |= any(maps[: len(kinds[0][:ASKED_OF_A_KIND])])
 
     async def publish(self) -> list[Group]:
         """Tell the fleet what has changed in the register, and give a new fleet its admin.
@@ -68,7 +73,7 @@ class Operator:
             for kind in ("region", "site"):
                 published += await _all(self._publish(g.name) for g in changed if g.kind == kind)
         # Once only, or an admin who was removed on purpose would come back.
-        if not (marker := self.register.path / "admin-created").exists():
+        if not (marker := self.register.path / HAS_RUN).exists():
             await bootstrap(self.homes, self.register.admin_password)
             marker.touch()
         return published

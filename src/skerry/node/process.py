@@ -30,6 +30,7 @@ from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Topology, group_of
 from skerry.node.care import keyring
 from skerry.node.care.agents import AgentMailbox, take_orders
+from skerry.node.care.briefing import Briefings
 from skerry.node.care.caretaker import Caretaker, NodeCaretaker
 from skerry.node.care.fleet_map import load_topology
 from skerry.node.care.https import HttpsKeys
@@ -169,12 +170,14 @@ async def _node(
     disk, boot_memory = DirectoryDisk(config.data_dir), open_boot_memory(config)
     group = group_of(network.identity.name)
     await restore_if_released(runtime, config.data_dir, boot_memory, group)
-    held = why_held(config.data_dir)
+    briefings = Briefings(config.data_dir)
     node = await start_node(
-        runtime, network, disk, boot_memory, topology, signing_key, config.listen, withdrawn=held
+        *(runtime, network, disk, boot_memory, topology, signing_key, config.listen),
+        withdrawn=why_held(config.data_dir),
+        before_leading=briefings.store,
     )
     node.monitoring.trail.keep_in(config.data_dir / "audit")
-    caretaker = NodeCaretaker(node, network, config, path, https)
+    caretaker = NodeCaretaker(node, network, config, path, https, briefings)
     if isinstance(node, SiteNode):
         AgentMailbox(node.homes)
         if config.api is not None:

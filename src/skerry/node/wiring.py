@@ -1,6 +1,8 @@
 """Builds a node's services on whatever clock, network and disk it is given."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -17,8 +19,9 @@ from skerry.compute.key_life import clear_away
 from skerry.compute.service import Compute
 from skerry.compute.settings import unheard_host
 from skerry.directory import Directory, Tokens
+from skerry.directory.taking_back import serve_taking_back
 from skerry.listing import RegionListing, SiteListing
-from skerry.mapper import Homes
+from skerry.mapper import Homes, Transaction
 from skerry.models.servers import LaunchKey
 from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network
@@ -65,6 +68,7 @@ async def start_node(
     listen: str | None = None,
     password_cost: int = 14,
     withdrawn: str | None = None,
+    before_leading: Callable[[Homes, Transaction], None] | None = None,
 ) -> SiteNode | RegionNode:
     """Start the member that the network's certificate names, listening on its `lan` address.
 
@@ -78,8 +82,11 @@ async def start_node(
     homes = Homes(rpc, store)
     if withdrawn:
         homes.replica.withdraw(withdrawn)
+    if before_leading:
+        homes.before_leading(partial(before_leading, homes))
     tokens = Tokens(homes, signing_key)
     directory = Directory(homes, tokens, password_cost=password_cost)
+    serve_taking_back(homes)
     monitoring = Monitoring(homes, tokens)
     shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode

@@ -17,15 +17,16 @@ from skerry.net.certificates import NO_END, identity_in, key_from_pem
 from skerry.net.rpc import Rpc, operators
 from skerry.net.tls import TlsNetwork
 from skerry.node.care import fleet_map, keyring, orders, restoring
+from skerry.node.care.briefing import Briefings
 from skerry.node.care.https import HttpsKeys
 from skerry.node.care.keyring import next_to
 from skerry.node.care.orders import CARE, Order, Report
 from skerry.node.config import NodeConfig, ProcessConfig, load_config
 from skerry.node.install.web_certificates import new_web_key
 from skerry.node.private_files import rename_durably, write_private
+from skerry.node.version import VERSION
 from skerry.node.wiring import Node
 from skerry.node.workers.pool import Pool
-from skerry.node.workers.processes import VERSION
 from skerry.runtime.charges import stop_sampling
 from skerry.runtime.errors import Conflict, Invalid, SkerryError
 
@@ -173,9 +174,10 @@ class NodeCaretaker(Caretaker):
         config: NodeConfig,
         path: Path,
         https: HttpsKeys | None,
+        briefings: Briefings,
     ) -> None:
         super().__init__(node.homes.rpc, network, config, path)
-        self._node, self._token_key = node, config.token_key
+        self._node, self._token_key, self._briefings = node, config.token_key, briefings
         self.api: HttpServer | None = None
         self.workers: Pool | None = None
         self._use_https(https)
@@ -197,6 +199,8 @@ class NodeCaretaker(Caretaker):
                 await offload(keyring.make_next_key, self._token_key)
             case orders.UseTokenKey(public_key):
                 self._use_token_key(public_key)
+            case orders.Brief():
+                await offload(self._briefings.keep, order)
             case orders.Upload(offset, data):
                 await offload(restoring.receive, data_dir, offset, data)
             case orders.CheckUpload(sha256):

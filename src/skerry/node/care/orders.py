@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from skerry.compute.orders import HostSpec
+from skerry.directory.taking_back import Word
 from skerry.net.rpc import Method
 from skerry.net.topology import Group
 
@@ -47,6 +49,15 @@ class Restart(_Order, frozen=True):
     life: int
 
 
+class Brief(_Order, frozen=True):
+    """For the group's first leader, should a restore or an accepted loss begin at `revision`."""
+
+    revision: int
+    # A site's enrolled hosts, and the word for a region.
+    hosts: list[HostSpec]
+    word: Word
+
+
 class Upload(_Order, frozen=True):
     offset: int
     data: bytes
@@ -82,6 +93,7 @@ Order = (
     | MakeTokenKey
     | UseTokenKey
     | Restart
+    | Brief
     | Upload
     | CheckUpload
     | Hold

@@ -18,7 +18,8 @@ from skerry.net.topology import Identity
 from skerry.node.install.inventory import Machine
 from skerry.node.install.register import Register
 from skerry.node.install.token_keys import signing_with
-from skerry.runtime.errors import Invalid, Unauthenticated
+from skerry.node.version import VERSION, is_older
+from skerry.runtime.errors import Conflict, Invalid, Unauthenticated, Unavailable
 
 DEFAULT_TOKEN_MINUTES = 60
 MAX_TOKEN_MINUTES = 24 * 60
@@ -30,6 +31,8 @@ class Application(Struct, frozen=True):
     tls_key: bytes
     token_key: bytes
     api_key: bytes
+    # Releases up to 0.5.0 do not say.
+    version: str = ""
 
 
 class Grant(Struct, frozen=True):
@@ -53,7 +56,12 @@ def issue_secret(register: Register, name: str, minutes: float = DEFAULT_TOKEN_M
     return secret
 
 
-def redeem(register: Register, application: Application) -> Grant:
+def redeem(register: Register, application: Application, *, may_found: bool = True) -> Grant:
+    if is_older(application.version, VERSION):
+        raise Conflict(
+            f"This machine has an older version of Skerry than the operator's {VERSION}. "
+            "The token was not used. Install that version here, and try again."
+        )
     with register.transaction():
         row = register.db.execute(
             "SELECT body, founds, enrolled_at FROM machines "
@@ -66,6 +74,11 @@ def redeem(register: Register, application: Application) -> Grant:
                 "Make another with `skerry fleet token`."
             )
         machine = msgspec.json.decode(row[0], type=Machine)
+        if row[1] and not may_found:
+            raise Unavailable(
+                f"No region answers, so {machine.group} may have been founded from a later copy "
+                "of the operator's directory. The token was not used. Try again once one does."
+            )
         if row[2] is not None:
             register.put_group(register.group(machine.home).revoking(machine.name))
         try:

@@ -65,13 +65,16 @@ def parse_token(text: str) -> Token:
 
 @contextlib.asynccontextmanager
 async def enrolment_service(
-    register: Register, address: str, on_enrolled: Callable[[Grant], None]
+    register: Register,
+    address: str,
+    on_enrolled: Callable[[Grant], None],
+    may_found: Callable[[], bool] = lambda: True,
 ) -> AsyncIterator[None]:
     def enrol(request: Request) -> Response:
         try:
             if (request.method, request.path) != ("POST", PATH):
                 raise Invalid(f"This service takes only POST {PATH}, from `skerry enrol`.")
-            grant = redeem(register, request.json(Application))
+            grant = redeem(register, request.json(Application), may_found=may_found())
         except Refused as error:
             status = 400 if isinstance(error, Invalid) else 403
             return Response(status, error.message.encode(), content_type="text/plain")

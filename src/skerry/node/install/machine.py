@@ -21,6 +21,7 @@ from skerry.node.install.enrolment import Application, Grant
 from skerry.node.install.web_certificates import new_web_key
 from skerry.node.private_files import make_private_directory, write_private
 from skerry.node.process import open_boot_memory
+from skerry.node.version import VERSION
 from skerry.runtime import real_runtime
 from skerry.runtime.disk import DirectoryDisk
 from skerry.store import init_replica
@@ -37,7 +38,7 @@ class MachineKeys:
 
     def application(self, secret: bytes) -> Application:
         tls, token = (key.public_key().public_bytes_raw() for key in (self.tls, self.token))
-        return Application(secret, tls, token, self._api_public_pem)
+        return Application(secret, tls, token, self._api_public_pem, VERSION)
 
 
 async def install(

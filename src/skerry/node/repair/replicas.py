@@ -1,12 +1,18 @@
 """Changes to a group's replicas, and the operator's word on their disks."""
 
+from typing import NamedTuple
+
 from msgspec.structs import replace
 
+from skerry.directory.taking_back import Word
 from skerry.net.topology import Group, Member, group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.new_groups import check_addresses
 from skerry.node.install.token_keys import signing_with
+from skerry.node.repair import going_back, logbook
 from skerry.node.repair.crew import Crew, first_unwell, listed
+from skerry.node.repair.going_back import NO_WORD
+from skerry.node.repair.logbook import Leap
 from skerry.runtime.errors import Conflict, Invalid, NotFound, OutcomeUnknown, Unavailable
 from skerry.store.founding import leap
 from skerry.store.interface import Status
@@ -24,10 +30,21 @@ MIN_VOTERS = 3
 CALL_TIMEOUT_S = 10.0
 
 
-async def vouch(crew: Crew, name: str, *, accept_loss: bool) -> list[str]:
-    """Returns the members that were vouched for, once the group serves."""
-    crew.group(name)
-    statuses = await crew.statuses(name)
+class Vouched(NamedTuple):
+    members: list[str]
+    unheard: list[str]
+
+
+async def vouch(crew: Crew, name: str, *, accept_loss: bool, word: Word = NO_WORD) -> Vouched:
+    """Returns once the group serves."""
+    group = crew.group(name)
+    going_back.check_word(crew, group, word)
+    members = await _end_wait(crew, group, accept_loss, word)
+    return Vouched(members, await going_back.finish(crew, group, word) if accept_loss else [])
+
+
+async def _end_wait(crew: Crew, group: Group, accept_loss: bool, word: Word) -> list[str]:
+    statuses = await crew.statuses(name := group.name)
     heard = [status for status in statuses.values() if isinstance(status, Status)]
     if any(status.can_serve for status in heard):
         return []
@@ -56,10 +73,17 @@ async def vouch(crew: Crew, name: str, *, accept_loss: bool) -> list[str]:
             "writes may have made the others a majority by themselves. Nothing was changed. Start "
             "them; if they are lost, see `skerry group backup --from` and `skerry group restore`."
         )
-    highest = max(max(status.term, status.commit) for status in heard)
-    word = Vouch(accept_loss, leap(crew.rpc.runtime.clock.wall(), highest))
+    if accept_loss:
+        await going_back.check_versions(crew, group, word)
+    known = (max(status.term, status.commit) for status in heard)
+    highest = max(logbook.read(crew.register, name, Leap).revision, *known)
+    term = leap(crew.rpc.runtime.clock.wall(), highest)
+    logbook.write(crew.register, name, Leap(term))
+    if accept_loss:
+        nodes = [crew.register.machine(status.name) for status in heard]
+        await going_back.brief(crew, group, nodes, term, word)
     for status in waiting:
-        await crew.rpc.call(status.name, VOUCH, word, CALL_TIMEOUT_S)
+        await crew.rpc.call(status.name, VOUCH, Vouch(accept_loss, term), CALL_TIMEOUT_S)
     await crew.until_well(name, [status.name for status in heard])
     return [status.name for status in waiting]
 

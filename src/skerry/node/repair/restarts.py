@@ -6,10 +6,12 @@ alone, and nothing more is begun after a failure, so a bad version stops at one 
 
 import asyncio
 
-from skerry.net.topology import Group
+from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Inspect, Restart
 from skerry.node.install.inventory import Machine
+from skerry.node.repair import versions
 from skerry.node.repair.crew import Crew, Failures, first_unwell
+from skerry.node.version import VERSION, is_older
 from skerry.runtime.errors import SkerryError
 from skerry.store.interface import Status
 
@@ -26,6 +28,7 @@ class RollingRestart:
         self.dated: set[str] = set()
 
     async def run(self, groups: list[Group], at_once: int) -> None:
+        await self._check_versions(groups)
         # Sites first: a bad version costs least there.
         waiting = sorted(groups, key=lambda group: (group.kind != "site", group.name), reverse=True)
         while waiting and not (self.versions or self.failures):
@@ -36,6 +39,15 @@ class RollingRestart:
                 await self._restart_group(waiting.pop())
 
         await asyncio.gather(*(work() for _ in range(at_once)))
+
+    async def _check_versions(self, groups: list[Group]) -> None:
+        """An agent meets only its own site's nodes. Once those are new, a restart is its cure."""
+        crew = self._crew
+        versions.refuse_too_old(nodes := await versions.of_nodes(crew))
+        behind = {group_of(name) for name, found in nodes.items() if is_older(found, VERSION)}
+        machines = crew.machines(group for group in groups if group.name in behind)
+        agents = [machine for machine in machines if not machine.group]
+        versions.refuse_too_old(await versions.of_machines(crew, agents))
 
     async def _restart_group(self, group: Group) -> None:
         crew = self._crew

@@ -13,15 +13,14 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from importlib import metadata
 from pathlib import Path
 from typing import cast
 
 from skerry.node.care.https import HttpsKeys
+from skerry.node.version import VERSION
 
 # A replica that leads is itself full by the time that this many are.
 MOST_WORKERS = 6
-VERSION = metadata.version("skerry")
 # A busy node writes to a worker once a turn, and this must take all the entries of that turn.
 LINE_BUFFER_BYTES = 2 << 20
 NO_NEWS = b"="

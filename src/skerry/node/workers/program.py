@@ -16,7 +16,8 @@ import uvloop
 from skerry.api.server import HttpServer
 from skerry.node.logs import log_as
 from skerry.node.tuning import tune_memory
-from skerry.node.workers.processes import NO_NEWS, VERSION, SocketPipe
+from skerry.node.version import VERSION
+from skerry.node.workers.processes import NO_NEWS, SocketPipe
 from skerry.node.workers.worker import Worker
 from skerry.runtime import real_runtime
 from skerry.runtime.charges import start_sampling

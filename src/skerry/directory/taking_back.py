@@ -1,0 +1,198 @@
+"""How a region that went back in time finds the changes that it has forgotten.
+
+It waits for every other region, until the operator gives one up. It cannot wait for every site, as
+one is always cut, so it goes on without a few once half have answered.
+
+A site's word could make anybody an admin. So it counts only where a region's node stands, whose
+keys allow that anyway, or if the operator trusts it. If another site claims more, the region waits.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+from operator import attrgetter
+
+import msgspec
+
+from skerry.directory import log
+from skerry.directory.copy import STEP_TIMEOUT_S, Copy
+from skerry.directory.log import Cursor, LogBatch
+from skerry.directory.placement import home_of
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition
+from skerry.models.restores import TakingBack
+from skerry.net.rpc import operators
+from skerry.net.topology import Group, Identity, Topology
+from skerry.runtime.errors import SkerryError
+
+SITE_PATIENCE_S = 8.0
+"""With no other region to ask. It is longer than a site needs to elect a leader."""
+RETRY_S = 1.0
+GROUPS_AT_ONCE = 64
+
+
+class Word(msgspec.Struct, frozen=True):
+    """The operator's: groups that are not to be asked, and sites that are to be believed."""
+
+    given_up: tuple[str, ...] = ()
+    trusted: tuple[str, ...] = ()
+
+
+class Progress(msgspec.Struct, frozen=True):
+    search: TakingBack
+    is_done: bool
+
+
+GIVE_WORD = Procedure[Word, Progress]("directory.give_word", Word, Progress)
+_POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
+# Unlike READ_LOG, a region answers this while it is itself restoring, so two can at once.
+_TAKE_BACK = Procedure[list[Cursor], list[LogBatch]](
+    "directory.take_back", list[Cursor], list[LogBatch]
+)
+
+
+def search_of(reader: Reader) -> TakingBack:
+    return reader.get(TakingBack, reader.restored_at) or TakingBack(restored_at=reader.restored_at)
+
+
+def take_word(tx: Transaction, word: Word) -> Progress:
+    search, is_done = search_of(tx), not log.is_restoring(tx)
+    given_up, trusted = {*search.given_up, *word.given_up}, {*search.trusted, *word.trusted}
+    told = replace(search, given_up=tuple(sorted(given_up)), trusted=tuple(sorted(trusted)))
+    return Progress(search if is_done or told == search else tx.put(told), is_done)
+
+
+def serve_taking_back(homes: Homes) -> None:
+    if homes.rpc.identity.role == "region":
+        homes.serve_read(_TAKE_BACK, log.read, _is_region)
+        homes.serve_write(GIVE_WORD, take_word, operators)
+    else:
+        homes.serve_read(_TAKE_BACK, partial(_read_copy, homes.topology), _is_region)
+        homes.serve_read(_POSITION, log.position, _is_region)
+
+
+def _is_region(peer: Identity) -> bool:
+    return peer.role == "region"
+
+
+def _read_copy(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
+    """A site keeps no log, but its records are one whose deletions have all been trimmed."""
+    return [_as_log(topology, reader, cursor) for cursor in cursors[:1]]
+
+
+def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:
+    origin, settled = cursor.origin, log.position(reader, cursor.origin).settled
+    floor = settled if settled > cursor.settled else 0
+    records = sorted(_homed_in(topology, reader, origin), key=attrgetter("sequence"))
+    entries: list[LogEntry] = []
+    room_bytes = log.MAX_BATCH_BYTES
+    for record in (record for record in records if record.sequence > cursor.sequence):
+        if room_bytes <= 0 or len(entries) >= log.MAX_BATCH_ENTRIES:
+            return LogBatch(origin, cursor.sequence, entries, None, floor)
+        kind, key = record.schema.name, _packed_key(record)
+        body = reader.row(type(record), *log.key_of(record)) or b""
+        entries.append(
+            LogEntry(kind=kind, key=key, origin=origin, sequence=record.sequence, body=body)
+        )
+        room_bytes -= len(key) + len(body)
+    survivors = [log.tag_of(r.schema.name, _packed_key(r)) for r in records] if floor else None
+    return LogBatch(origin, cursor.sequence, entries, settled, floor, survivors)
+
+
+def _homed_in(topology: Topology, reader: Reader, origin: int) -> Iterator[DirectoryRecord]:
+    for kind in log.KINDS.values():
+        yield from reader.query(kind).keep(
+            lambda record: home_of(topology, log.key_of(record)[0]).number == origin
+        )
+
+
+def _packed_key(record: DirectoryRecord) -> bytes:
+    return msgspec.msgpack.encode(log.key_of(record))
+
+
+class Search:
+    """One leader's. The next begins again, and finds that most groups have nothing new."""
+
+    def __init__(self, homes: Homes, copy: Copy) -> None:
+        self._homes, self._copy, self._topology = homes, copy, homes.topology
+        self._region = homes.topology.group(homes.group)
+        self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
+        self._positions: dict[str, LogPosition] = {}
+        # The groups that have nothing more to give.
+        self._taken: set[str] = set()
+
+    async def run(self) -> None:
+        homes, clock = self._homes, self._homes.runtime.clock
+        patient_until = clock.monotonic() + SITE_PATIENCE_S
+        while True:
+            search = search_of(homes.local)
+            regions, sites = self._asked(search)
+            await asyncio.gather(*map(self._take_from_region, regions), *map(self._locate, sites))
+            doubted = await self._take_from_sites(sites, search)
+            silent = {g.name for g in (*regions, *sites)} - self._taken - {*doubted}
+            served = [site.name for site in sites if self._topology.may_have_served(site)]
+            can_do_without = (
+                (regions or clock.monotonic() >= patient_until)
+                and silent.isdisjoint(region.name for region in regions)
+                and 2 * len(silent.intersection(served)) <= len(served)
+            )
+            with suppress(SkerryError):
+                await homes.write_now(partial(_note, silent, doubted))
+                if not doubted and (can_do_without or not silent):
+                    return
+            await asyncio.sleep(RETRY_S)
+
+    def _asked(self, search: TakingBack) -> tuple[list[Group], list[Group]]:
+        regions, skipped = self._topology.regions(), {self._region.name, *search.given_up}
+        if not self._region.founding and any(region.founding for region in regions):
+            return [], []  # No record is homed here.
+        return (
+            [region for region in regions if region.is_enrolled and region.name not in skipped],
+            [site for site in self._topology.enrolled_sites() if site.name not in skipped],
+        )
+
+    async def _take_from_region(self, region: Group) -> None:
+        """Every log, as the others' records may hold names that are settled here."""
+        if region.name not in self._taken:
+            await self._take(region.name, self._topology.regions())
+
+    async def _locate(self, site: Group) -> None:
+        if site.name not in self._positions:
+            with suppress(SkerryError):
+                async with self._turns:
+                    self._positions[site.name] = await self._homes.read(
+                        site.name, _POSITION, self._region.number, STEP_TIMEOUT_S
+                    )
+
+    async def _take_from_sites(self, sites: list[Group], search: TakingBack) -> list[str]:
+        """Returns those that claim more, and are not believed."""
+        housing = (member.site for region in self._topology.regions() for member in region.members)
+        believed = {*housing, *search.trusted}
+        heard = [site.name for site in sites if site.name in self._positions]
+        for name in heard:
+            if name in believed and name not in self._taken and self._is_ahead(name):
+                await self._take(name, [self._region])
+        self._taken.update(name for name in heard if not self._is_ahead(name))
+        doubted = (name for name in heard if name not in self._taken and name not in believed)
+        return sorted(doubted, key=lambda name: self._positions[name].sequence, reverse=True)
+
+    def _is_ahead(self, site: str) -> bool:
+        return Cursor.at(self._homes.local, self._region.number).is_behind(self._positions[site])
+
+    async def _take(self, group: str, origins: list[Group]) -> None:
+        with suppress(SkerryError):
+            while batches := await self._homes.read(
+                group, _TAKE_BACK, self._copy.cursors(origins), STEP_TIMEOUT_S
+            ):
+                await self._copy.store(batches)
+                if batches[-1].settled is not None:
+                    break
+            self._taken.add(group)
+
+
+def _note(silent: set[str], doubted: list[str], tx: Transaction) -> None:
+    search = search_of(tx)
+    now = replace(search, silent=tuple(sorted(silent)), doubted=tuple(doubted))
+    if now != search:
+        tx.put(now)

@@ -1,0 +1,85 @@
+"""The steps that a restore and an accepted loss share, before the group goes back and after.
+
+Whatever it must know before it serves is on its nodes' disks first. So an interrupted command
+undoes nothing, and the last step can be taken at any time, any number of times.
+"""
+
+from skerry.directory.membership import Memberships
+from skerry.directory.placement import home_of
+from skerry.directory.taking_back import GIVE_WORD, Word
+from skerry.net.topology import Group, group_of
+from skerry.node.care.orders import Brief, Learn
+from skerry.node.install.inventory import Machine
+from skerry.node.repair import logbook, versions
+from skerry.node.repair.crew import Crew, Failures, listed
+from skerry.node.repair.logbook import Unfinished
+from skerry.runtime.errors import Invalid, Unavailable
+
+NO_WORD = Word()
+
+
+def check_word(crew: Crew, group: Group, word: Word) -> None:
+    if word != NO_WORD and group.kind != "region":
+        raise Invalid(f"{group.name} is a site, and only a region asks others for its changes.")
+    if group.name in word.given_up:
+        raise Invalid(f"{group.name} cannot give itself up. Name the groups that are silent.")
+    crew.groups(word.given_up)
+    for name in word.trusted:
+        crew.site(name)
+
+
+async def check_versions(crew: Crew, group: Group, word: Word) -> None:
+    """An older node could neither be briefed, nor give a region its changes back."""
+    found = await versions.of_nodes(crew)
+    versions.refuse_too_old(found)
+    asked = {g.name for g in crew.groups()} if group.kind == "region" else {group.name}
+    asked.difference_update(word.given_up)
+    needed = {name: version for name, version in found.items() if group_of(name) in asked}
+    versions.require_present(needed, f"Taking {group.name} back in time")
+
+
+async def brief(crew: Crew, group: Group, nodes: list[Machine], revision: int, word: Word) -> None:
+    """The group's own state may name members and keys that are long gone, and lack hosts."""
+    logbook.write(crew.register, group.name, Unfinished())
+    hosts = [host for machine in crew.machines([group]) for host in machine.hosts]
+    for order in (Learn(crew.register.groups()), Brief(revision, hosts, word)):
+        require_all((await crew.order_all(nodes, order))[1])
+
+
+def require_all(failures: Failures) -> None:
+    if failures:
+        raise Unavailable(
+            f"This needs every replica running, and {listed(failures)} is not ready: "
+            f"{next(iter(failures.values()))} No data was changed. Try again once it runs, with "
+            "this version. For a lost machine, run `skerry group replace`, and enrol and start "
+            "the new one."
+        )
+
+
+async def finish(crew: Crew, group: Group, word: Word) -> list[str]:
+    """Once it has a leader. Returns the groups that a region did without."""
+    if group.kind != "region":
+        return []
+    unheard: list[str] = []
+
+    async def obstacle() -> str | None:
+        progress = await crew.operator.homes.write(group.name, GIVE_WORD, word)
+        if not progress.is_done:
+            return progress.search.obstacle
+        unheard[:] = sorted({*progress.search.silent, *progress.search.given_up})
+        await _publish_what_differs(crew, group)
+        return None
+
+    await crew.until(f"the directory of {group.name}", obstacle)
+    return unheard
+
+
+async def _publish_what_differs(crew: Crew, region: Group) -> None:
+    """The map may have changed since the briefing, or a node that missed it may have led."""
+    recorded = await Memberships(crew.operator.homes).everything(region.name)
+    topology = crew.operator.topology
+    with crew.register.transaction():
+        own = [g for g in crew.register.groups() if home_of(topology, g.name).name == region.name]
+        differing = [crew.save(group) for group in own if group not in recorded]
+    if differing:
+        await crew.operator.publish()

@@ -1,0 +1,80 @@
+"""What is not safe beside an older release is refused, and changes nothing."""
+
+import pytest
+from msgspec.structs import replace
+
+from simulation.fleet.desk import Desk
+from skerry.directory.taking_back import Word
+from skerry.node.repair import backups
+from skerry.node.repair.restarts import RollingRestart
+from skerry.node.version import OLDEST_BESIDE, is_older
+from skerry.runtime.errors import Conflict
+from tests.lab.waiting import eventually
+from tests.operations import last_release
+from tests.operations.simulated import either_way
+
+REGION, SITE = "region-01", "site-001"
+
+
+@pytest.fixture
+def runs(monkeypatch):
+    """The version that a simulated node reports, by its name."""
+    versions, obey = {}, Desk._obey
+
+    async def report(desk, node, *order):
+        found = await obey(desk, node, *order)
+        return replace(found, version=versions.get(node.name, found.version))
+
+    monkeypatch.setattr(Desk, "_obey", report)
+    return versions
+
+
+def test_the_oldest_release_that_may_run_beside_this_one_is_the_one_that_is_tested():
+    assert OLDEST_BESIDE == last_release.VERSION
+    assert is_older("0.9.0", "0.10.0") and not is_older("0.6.0.dev1", "0.6.0")
+
+
+@either_way
+def test_a_region_goes_back_only_once_every_node_is_upgraded(runs, make_office, prepare):
+    office = make_office()
+    repair = prepare(office, REGION)()
+    runs["site-002/node-2"] = "0.5.0"
+    with pytest.raises(Conflict, match=r"0\.5\.0 at site-002/node-2\. Nothing was changed"):
+        office.run(repair)
+    assert office.fleet.current_leader(REGION) is None
+    office.run(repair, word=Word(given_up=("site-002",)))
+
+
+def test_a_site_goes_back_beside_the_last_release_but_not_on_it(runs, make_office):
+    office = make_office()
+    file = office.back_up(SITE)
+    for node, version in ((f"{SITE}/node-1", "0.5.0"), (f"{REGION}/node-1", "0.4.0")):
+        runs.clear()
+        runs[node] = version
+        with pytest.raises(Conflict, match=f"{version} at {node}"):
+            office.run(backups.restore, SITE, file, even_if_serving=True)
+    runs[f"{REGION}/node-1"] = "0.5.0"
+    office.run(backups.restore, SITE, file, even_if_serving=True)
+
+
+def test_no_group_is_restarted_while_another_is_two_releases_behind(runs, make_office):
+    office = make_office()
+    runs[f"{REGION}/node-3"] = "0.4.0"
+    with pytest.raises(Conflict, match=r"upgrade the whole fleet to 0\.5\.0"):
+        office.run(lambda crew: RollingRestart(crew).run(crew.groups([SITE]), 1))
+
+
+@pytest.mark.slow
+def test_the_last_releases_backup_is_restored_once_the_fleet_is_upgraded(make_old_desk, tmp_path):
+    desk = make_old_desk(sites=1, hosts=1)
+    file = desk.run("group", "backup", REGION, "--to", tmp_path / "backups")["files"][REGION]
+    tenant = desk.fleet.new_tenant("later", cores=1)
+    restore = ("group", "restore", REGION, file, "--yes", "--discard-current")
+    salvage = ("group", "backup", "--from", f"{REGION}/node-1", "--to", tmp_path / "backups")
+    for command in (restore, salvage):
+        assert f"{last_release.VERSION} at {REGION}/node-1" in desk.refusal(*command)
+    desk.install_present()
+    desk.run("restart")
+    desk.run(*restore)
+    eventually(lambda: tenant.launch(SITE).status == 202)
+    assert eventually(lambda: tenant.launch(SITE).expect(202, 403)).status == 403
