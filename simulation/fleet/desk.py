@@ -158,8 +158,8 @@ class Desk:
                         homes.topology.put(group)
                 case orders.Brief():
                     briefings.keep(order)
-                case orders.Upload(offset, data):
-                    restoring.receive(data_dir, offset, data)
+                case orders.Upload(offset, data, size):
+                    restoring.receive(data_dir, offset, data, size)
                 case orders.CheckUpload(sha256):
                     self._backup = restoring.check_upload(data_dir, homes.group, sha256)
                 case orders.Hold():
@@ -169,6 +169,8 @@ class Desk:
                     world = self._fleet.world
                     world.after(0.0, self._on_restore, homes.group, self._backup, revision)
                     world.after(ACT_AFTER_S, _restart, node, node.lives)
+                case orders.Abandon(revision) if restoring.abandon(data_dir, revision):
+                    self._fleet.world.after(ACT_AFTER_S, _restart, node, node.lives)
         except OSError as error:
             raise Conflict(f"{node.name} cannot use its files: {error.strerror}.") from None
         blank = {"life": 0, "generation": 0, "expires_at": 0.0, "map_version": 0}

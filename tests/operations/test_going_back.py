@@ -1,5 +1,6 @@
 """A restore and an accepted loss undo nothing that another group holds, and can be finished."""
 
+import asyncio
 from functools import partial
 
 import pytest
@@ -15,9 +16,11 @@ from skerry.directory.taking_back import Word
 from skerry.models.directory import Project
 from skerry.monitoring.doctor import diagnose
 from skerry.net.topology import Topology
+from skerry.node.care.orders import CheckUpload, Hold, Upload
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import backups, going_back
-from skerry.runtime.errors import Invalid, OutcomeUnknown
+from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown
+from skerry.store.interface import Status
 from tests.operations.simulated import by_restore, either_way
 
 REGION, SITE = "region-01", "site-001"
@@ -279,3 +282,40 @@ def test_a_word_that_makes_no_sense_is_refused(make_office, group, word):
     with pytest.raises(Invalid):
         office.run(backups.restore, group, office.back_up(group), even_if_serving=True, word=word)
     assert not office.fleet.leader(group).program.homes.local.restored_at
+
+
+@pytest.mark.parametrize("before", [CheckUpload, Hold])
+def test_a_group_that_serves_again_before_it_is_stopped_is_not_restored(
+    make_office, before, monkeypatch
+):
+    office = make_office()
+    fleet, file, order = office.fleet, office.back_up(SITE), office.crew.order
+    _, *others = fleet.nodes(SITE)
+    for node in others:
+        node.kill()
+    office.world.run_for(5)
+    waiting, going_on = [], []
+
+    async def slowly(machine, wanted):
+        if isinstance(wanted, Upload | before):
+            waiting.append(wanted)
+            while not going_on and (isinstance(wanted, before) or not others[0].running):
+                await asyncio.sleep(0.1)
+        return await order(machine, wanted)
+
+    monkeypatch.setattr(office.crew, "order", slowly)
+    if before is Hold:
+        # As if it were cut again for the second look.
+        monkeypatch.setattr(Status, "can_serve", False)
+    restoring = office.begin(backups.restore, SITE, file, even_if_serving=False)
+    office.world.run_until(lambda: waiting)
+    office.start(SITE)
+    office.world.run_until(lambda: isinstance(waiting[-1], before))
+    office.world.run_for(5)
+    server = fleet.tenant.boot(1, SITE)
+    going_on.append(True)
+    with pytest.raises(Conflict, match="is serving"):
+        restoring.result()
+    office.world.run_for(10)
+    fleet.tenant.show(server).expect(200)
+    assert not list(office.desk.register.path.rglob("backup.*"))

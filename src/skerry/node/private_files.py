@@ -18,12 +18,16 @@ def make_private_directory(path: Path) -> Path:
 def write_private(path: Path, data: bytes, *, sync: bool = True) -> None:
     """Replace the file in one step, so that no reader sees a part of it or a wider mode."""
     handle, draft = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
-    with open(handle, "wb") as file:
-        file.write(data)
-        if sync:
-            file.flush()
-            os.fsync(handle)
-    os.replace(draft, path)
+    try:
+        with open(handle, "wb") as file:
+            file.write(data)
+            if sync:
+                file.flush()
+                os.fsync(handle)
+        os.replace(draft, path)
+    except BaseException:
+        Path(draft).unlink(missing_ok=True)  # Or it would keep a full disk full.
+        raise
     if sync:
         sync_directory(path.parent)
 

@@ -201,8 +201,8 @@ class NodeCaretaker(Caretaker):
                 self._use_token_key(public_key)
             case orders.Brief():
                 await offload(self._briefings.keep, order)
-            case orders.Upload(offset, data):
-                await offload(restoring.receive, data_dir, offset, data)
+            case orders.Upload(offset, data, size):
+                await offload(restoring.receive, data_dir, offset, data, size)
             case orders.CheckUpload(sha256):
                 await offload(restoring.check_upload, data_dir, self._rpc.group, sha256)
                 await self._check_installation()
@@ -211,6 +211,9 @@ class NodeCaretaker(Caretaker):
                 self._node.homes.replica.withdraw(restoring.WHY_HELD)
             case orders.Restore(revision):
                 if await offload(restoring.release, data_dir, revision) and not self._is_leaving:
+                    self._leave()
+            case orders.Abandon(revision):
+                if await offload(restoring.abandon, data_dir, revision) and not self._is_leaving:
                     self._leave()
             case _:
                 await super()._carry_out(order)

@@ -61,6 +61,8 @@ class Brief(_Order, frozen=True):
 class Upload(_Order, frozen=True):
     offset: int
     data: bytes
+    # Of the whole backup.
+    size: int = 0
 
 
 class CheckUpload(_Order, frozen=True):
@@ -84,6 +86,15 @@ class Restore(_Order, frozen=True):
     revision: int
 
 
+class Abandon(_Order, frozen=True):
+    """Drop the upload, and the backup that is held for `revision`, and go on as before.
+
+    Send a revision only if no member can have restored, in this attempt or an unfinished one.
+    """
+
+    revision: int | None = None
+
+
 Order = (
     Inspect
     | Learn
@@ -98,6 +109,7 @@ Order = (
     | CheckUpload
     | Hold
     | Restore
+    | Abandon
 )
 
 

@@ -12,6 +12,7 @@ and the second restore would then drop what they had acknowledged. So the file h
 import hashlib
 import logging
 import os
+import shutil
 import tempfile
 from pathlib import Path
 
@@ -32,6 +33,9 @@ RELEASED = "backup.released"
 # Version 0.2.0 leaves this if a restore's restart also upgrades it. It lacks the common plan.
 UNPLANNED = "backup.pending"
 KEPT_PREFIX = "before-restore-"
+# The backup is on the disk twice as it is held, and again as it becomes the replica's snapshot.
+COPIES = 2
+SPARE_BYTES = 1 << 20
 WHY_HELD = "it is stopped for a restore; if that was interrupted, run `skerry group restore` again"
 
 log = logging.getLogger(__name__)
@@ -45,7 +49,15 @@ class _Plan(msgspec.Struct, frozen=True):
     backup: bytes
 
 
-def receive(data_dir: Path, offset: int, data: bytes) -> None:
+def receive(data_dir: Path, offset: int, data: bytes, size: int = 0) -> None:
+    if offset == 0:
+        _drop_upload(data_dir)
+        free, needed = shutil.disk_usage(data_dir).free, COPIES * size + SPARE_BYTES
+        if free < needed:
+            raise Conflict(
+                f"{data_dir} has {free:,} bytes free, and the restore needs {needed:,}. "
+                "Make room there, as by removing the before-restore-* of earlier ones."
+            )
     with open(os.open(data_dir / UPLOAD, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
         if not 0 <= offset <= file.seek(0, os.SEEK_END):
             raise Conflict("Part of the backup is missing. Run the command again.")
@@ -54,6 +66,12 @@ def receive(data_dir: Path, offset: int, data: bytes) -> None:
         file.truncate()
         file.flush()
         os.fsync(file.fileno())
+
+
+def _drop_upload(data_dir: Path) -> None:
+    """With any draft of the held file that a crash left."""
+    for file in (data_dir / UPLOAD, *data_dir.glob(f".{HELD_PREFIX}*")):
+        file.unlink(missing_ok=True)
 
 
 def check_upload(data_dir: Path, group: str, sha256: bytes) -> bytes:
@@ -97,9 +115,20 @@ def release(data_dir: Path, revision: int) -> bool:
     return is_held
 
 
+def abandon(data_dir: Path, revision: int | None) -> bool:
+    """Returns whether the replica was held for that revision, and so must be started again."""
+    _drop_upload(data_dir)
+    held = data_dir / f"{HELD_PREFIX}{revision}"
+    if is_held := held.exists():
+        held.unlink()
+        sync_directory(data_dir)
+    return is_held
+
+
 async def restore_if_released(
     runtime: Runtime, data_dir: Path, boot_memory: BootMemory, group: str
 ) -> None:
+    _drop_upload(data_dir)
     if (data_dir / UNPLANNED).exists():
         rename_durably(data_dir / UNPLANNED, data_dir / f"{HELD_PREFIX}0")
     released = data_dir / RELEASED
