@@ -11,7 +11,6 @@ import msgspec
 from skerry.compute import hosts
 from skerry.directory.taking_back import take_word
 from skerry.mapper import Homes, Transaction
-from skerry.models.hosts import Host
 from skerry.models.restores import Briefed
 from skerry.node.care.orders import Brief
 from skerry.node.private_files import write_private
@@ -48,6 +47,5 @@ class Briefings:
             take_word(tx, brief.word)
         # The site then waits to hear which guests these run, as it does for those that it knew.
         for spec in brief.hosts:
-            if not tx.row(Host, spec.name):
-                with suppress(Refused):  # Its agent was refused likewise, so it has no guest.
-                    hosts.register(tx, group, [spec])
+            with suppress(Refused):  # Its agent was refused likewise, so it has no guest.
+                hosts.expect(tx, group, [spec])
