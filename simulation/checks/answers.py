@@ -70,7 +70,7 @@ class Effects:
         is_undone = went_back_at >= began and not any(versions.since(went_back_at))
         if is_refusal(reply) and not is_undone:
             self._deletes_not_refused[server_id] -= 1
-            if is_going and rewound_at < 0:
+            if is_going and rewound_at < began:
                 self._check_deleted_on_request(server_id)
 
     def _server(self, before: Server | None, after: Server | None) -> None:

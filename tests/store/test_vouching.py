@@ -75,6 +75,19 @@ def test_an_accepted_loss_looks_like_a_restore_and_uses_no_revision_twice(group)
         assert replica.changes(TABLE, before + 20) is None
 
 
+@pytest.mark.parametrize("old_disk", [False, True], ids=["loss accepted", "word mistaken"])
+def test_a_group_acts_as_restored_once_when_its_loss_is_known(group, old_disk):
+    absent = lose_writes(group, writes=20, old_disk=old_disk)
+    revision = int(group.do("put", b"k=v"))
+    before = group.replica(group.leader()).view.restored_at
+    absent.start()
+    group.world.run_for(5)
+    group.settle()
+    (after,) = {group.replica(node).view.restored_at for node in group.nodes}
+    assert before == 0 < revision < after if old_disk else before == after > 0
+    assert group.values(absent)[TABLE + b"k"] == b"v"
+
+
 def test_a_true_word_is_no_restore(group):
     dead, rebooted, _ = group.roles()
     dead.power_off()

@@ -19,6 +19,7 @@ from skerry.store.election import Campaign, ElectionTimer
 from skerry.store.leadership import Leadership
 from skerry.store.log import BrokenInvariant
 from skerry.store.messages import (
+    LOSS_ACCEPTED,
     VOUCHED,
     Ack,
     Append,
@@ -277,6 +278,8 @@ class Raft:
         elif name == self.name:
             # An abandoned recovery announced a higher number than the one that this replica took.
             self._recover(now)
+        elif self.leadership and name == LOSS_ACCEPTED:
+            self._stand_down(now)  # The next leader tells the services before it serves.
         elif self.leadership:
             self.leadership.forget(name)
         elif self.campaign:
@@ -332,6 +335,10 @@ class Raft:
             if not self._predates_a_vouch(self.log.committed_position[0]):
                 raise BrokenInvariant(f"The group lacks entries committed here. {WENT_BACK}")
             self.has_diverged = True
+            known = self.state.incarnations
+            if self.log.committed_position[0] >= known.get(LOSS_ACCEPTED, 0):
+                # The operator's word was mistaken. The leader hears of it with the next message.
+                self.stable.learn_incarnations({LOSS_ACCEPTED: known[VOUCHED]})
         return self.has_diverged
 
     def _acknowledge(self, index: int, now: float, rejected_round: int = 0) -> None:

@@ -1,0 +1,22 @@
+# A mistaken vouch started no recount
+
+**Found by** a model, reading [what the vouch left open](vouching.md#what-remains). It showed in the simulator.
+
+**How it showed.** One disk was put back from a copy while the other replica that had the latest writes was away, and the
+operator vouched without `--accept-loss`. The absent replica returned and dropped its committed writes. The group had lost
+payments and claims, but never recounted its quota or compared its guests.
+
+**Cause.** Only the operator's option set `restored_at`.
+
+**Fix.** A replica that finds its committed entries contradicted, with no accepted loss to explain it, now announces the
+loss itself. The leader steps down when it hears, and the next one begins as after `--accept-loss`.
+
+**What remains.** Until that replica returns, nothing shows that the word was false, as with a majority of disks that went
+back. Nor does it show if the replica never learnt that the lost entries were committed.
+
+**Not taken.** Treating every vouch as a restore would close that. But after a power cut a host is often dead too, and a
+restored site launches nothing until each has reported, so an honest vouch would no longer end the wait.
+
+**Cost.** One election, and a restore's recount, after a mistaken vouch.
+
+**Test.** `test_a_group_acts_as_restored_once_when_its_loss_is_known` in `tests/store/test_vouching.py`.
