@@ -9,6 +9,8 @@ two disks were lost. After `group backup --from` the third and a restore, the li
 replica with no leader never applies a quiet group's last entry.
 
 **Fix.** The survivor applies the rest of its log to the copy that it sends, which is what an accepted loss keeps too.
+The first version did so always, and the restore under load failed: launches that the surviving leader had never
+committed came back as servers in ERROR. So a process that led the last term, and knows its commit index, sends only that.
 Syncing the commit index when idle would only have shortened the window, at the price of a sync.
 
 A survivor that was behind also got the latest name if the better backup was in another directory. The operator's directory

@@ -61,10 +61,9 @@ class Rights(Record, kw_only=True, frozen=True):
     """The stamp of the ledger's latest notice."""
     centre: Appointment = Appointment()
     has_seen_project: bool = True
-    """Only 0.4.0 reads it."""
     demand: float = 0.0
     launched_at_ms: int = 0
-    """Only 0.4.0 reads these two."""
+    """Nothing reads these three. They keep the places of the later fields in stored rows."""
     spared: Size = NOTHING
     spared_in: int = 0
     """What it need not burn in that era: any amount of the units that are within their limits."""

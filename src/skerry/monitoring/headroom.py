@@ -48,7 +48,7 @@ class Headroom(Struct, frozen=True):
     idle: Size
     reserve: Size
     is_reserve_held: bool = True
-    # None from a site that runs 0.4.0.
+    # None until the forecast has been made.
     could_launch: Forecast | None = None
     # The names of the images that it could boot there. None if the site's hosts need no data.
     images: tuple[str, ...] | None = None

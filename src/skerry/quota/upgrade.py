@@ -84,7 +84,7 @@ class _Loan(Record, kw_only=True, frozen=True):
 
 @model("quota_upgraded", home="any", key=("format",))
 class _Upgraded(Record, kw_only=True, frozen=True):
-    """It stays, as a node of 0.4.0 moves no rights without it."""
+    """Data that 0.4.0 stored has this row, which nothing reads."""
 
     format: int = 2
 

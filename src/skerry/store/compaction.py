@@ -92,7 +92,9 @@ class Compaction:
     def _capture(self, whole_log: bool) -> Snapshot:
         """The commit index reaches the disk only with a later write, so a restart forgets some."""
         head, values, log = self._head(), self._machine.tables.values.copy(), self._raft.log
-        if not whole_log:
+        # What it proposed itself and could not commit was promised to nobody.
+        knows_commit = self._raft.led_term == self._raft.state.term == head.base.term
+        if knows_commit or not whole_log:
             return Snapshot(head, values)
         effects = [decode_effect(e.data) for e in log.entries_after(head.base.index) if e.data]
         for key, value in (write for effect in effects for write in effect.writes.items()):

@@ -82,6 +82,8 @@ class Raft:
         self.is_behind = False
         # This term's leader or source lacks entries that are committed here.
         self.has_diverged = False
+        # The last term that this process led. In that one, it knows all that was acknowledged.
+        self.led_term = 0
         # Reads up to each ticket are linearizable once the entry at its position is applied.
         self.read_indexes: deque[tuple[int, Position]] = deque(maxlen=MAX_READ_INDEXES)
         # Tickets start at random, so that an answer to an earlier process matches none of them.
@@ -437,5 +439,5 @@ class Raft:
             self.campaign, self._owes_ack = None, False
             self._note_leader(self.name)
             self.leadership = Leadership(self.stable, self.timing, self._answer_reads, now)
-            self.stable.sync_through = math.inf
+            self.stable.sync_through, self.led_term = math.inf, self.state.term
             self._set_leader(self.name)
