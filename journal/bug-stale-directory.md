@@ -23,4 +23,5 @@ out an election, as other reads do. A cut site's node holds requests for up to 2
 cut and without a majority answers only `/healthz`, and a node that is not level refuses lists from the directory. Beside
 0.5.0, only upgraded nodes can be witnesses.
 
-**Test.** `tests/directory/test_stale_nodes.py`.
+**Test.** `tests/directory/test_stale_nodes.py`, and `tests/operations/test_dismissed_nodes.py` for a node that was removed or
+revoked and keeps running.

@@ -32,6 +32,7 @@ RIGHTS = {
     "store.forward": PEER,
     "quota.to_leader": PEER,
     "directory.apply": PEER,
+    "directory.read_for_leader": PEER,
     "directory.caught_up": PEER,
     "compute.advance_route": PEER,
     "monitoring.node": PEER,

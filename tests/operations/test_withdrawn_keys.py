@@ -1,14 +1,20 @@
-"""`rotate token-keys --withdraw-old` on real processes, with a node that cannot take part."""
+"""Rotating token keys while a node is replaced or revoked."""
 
 import pytest
+from msgspec.structs import replace
 
+from simulation.fleet.desk import Desk
+from simulation.fleet.fleet import PASSWORD, Fleet
+from simulation.fleet.layout import signing_key
+from skerry.node.care.orders import MakeTokenKey
+from skerry.node.repair import removal, token_keys
 from tests.lab.waiting import eventually
 
-pytestmark = pytest.mark.slow
 SITE, LOST, FLAVORS = "site-002", "site-002/node-1", "/compute/v2.1/flavors"
 
 
-def test_it_voids_the_tokens_of_a_node_that_was_replaced_and_has_no_successor_yet(desk):
+@pytest.mark.slow
+def test_a_withdrawal_voids_the_tokens_of_a_node_that_was_replaced_and_has_no_successor_yet(desk):
     client = desk.fleet.admin.at(desk.fleet.api(SITE)).log_in(**desk.lab.cluster["demo"])
     client = client.at(desk.fleet.api("site-001"))
     desk.lab.kill(LOST)
@@ -16,3 +22,27 @@ def test_it_voids_the_tokens_of_a_node_that_was_replaced_and_has_no_successor_ye
     client.get(FLAVORS).expect(200)
     desk.run("rotate", "token-keys", SITE, "--withdraw-old")
     eventually(lambda: client.get(FLAVORS).status == 401)
+
+
+def test_a_rotation_does_not_bring_back_the_key_of_a_node_that_is_revoked_meanwhile(
+    world, monkeypatch
+):
+    fleet = Fleet(world)
+    with Desk.opened(fleet, on_restore=None) as desk:
+        run, crew = fleet.start().operator.run, desk.crew(print)
+        client = fleet.anonymous.at(LOST).login("demo", PASSWORD, "demo").at("site-001")
+        order_all = crew.order_all
+
+        async def revoke_after_the_offers(machines, order):
+            reports, failures = await order_all(machines, order)
+            if isinstance(order, MakeTokenKey):
+                await removal.revoke(crew, [crew.register.machine(LOST)])
+                for name, report in reports.items():
+                    key = signing_key(name).public_key().public_bytes_raw()
+                    reports[name] = replace(report, token_key=key, next_token_key=key)
+            return {name: replace(r, map_version=2**62) for name, r in reports.items()}, failures
+
+        monkeypatch.setattr(crew, "order_all", revoke_after_the_offers)
+        assert LOST in run(token_keys.rotate(crew, crew.groups([SITE]), withdraw_old=False))
+        world.run_for(5)
+        client.get(FLAVORS).expect(401)

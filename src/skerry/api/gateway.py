@@ -120,6 +120,8 @@ class Gateway:
             if not (access is _TOKEN or access._value_ in caller.roles):
                 raise Forbidden(f"This request needs the {access.value} role.")
             project_id = caller.project_id
+        elif route.payer:
+            project_id += route.payer(request)
         if request.query and not route.checks_query:
             request.take_only()
         turn = Ticket(project_id, request.method == "DELETE", began_at)

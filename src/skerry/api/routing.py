@@ -15,6 +15,8 @@ Handler = Callable[[Request], Awaitable[Response]]
 # what answers it once that read is confirmed. Such a request costs no task. For others it returns
 # None, and the handler runs.
 Glance = Callable[[Request], Callable[[], Response] | None]
+# For a route that takes no token: whose request this is known to be. Empty for a stranger's.
+Payer = Callable[[Request], str]
 
 # These read the directory only one record at a time, if at all, which a node can have another do.
 # So they are served even while this node's copy is not level. Every other route waits for that.
@@ -45,6 +47,7 @@ class Route:
     checks_query: bool
     glance: Glance | None
     needs_own_copy: bool
+    payer: Payer | None
 
 
 @dataclass
@@ -73,6 +76,7 @@ class Routes:
         checks_query: bool = False,
         glance: Glance | None = None,
         takes_key: bool = False,
+        payer: Payer | None = None,
     ) -> None:
         """A change with a query string is refused, unless its handler checks that as reads do.
 
@@ -94,7 +98,7 @@ class Routes:
         assert method not in branch.routes, f"{method} {pattern} is routed twice"
         needs_copy = not _PASSED_ON.fullmatch(f"{method} {pattern}")
         route = Route(
-            method, pattern, handler, access, tuple(names), checks_query, glance, needs_copy
+            method, pattern, handler, access, tuple(names), checks_query, glance, needs_copy, payer
         )
         branch.routes[method] = route
         self.all.append(route)

@@ -7,7 +7,9 @@ still the version. `home.py` explains how a unique name is claimed and challenge
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
+from itertools import count
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 from skerry.directory.log import Key, key_of
 from skerry.directory.placement import home_of
@@ -25,12 +27,21 @@ from skerry.directory.procedures import (
 from skerry.mapper import Homes, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord
 from skerry.net.topology import Group
-from skerry.runtime.errors import Conflict, NotFound, OutcomeUnknown, SkerryError, Unavailable
+from skerry.runtime.errands import deadline_within
+from skerry.runtime.errors import (
+    Conflict,
+    NotFound,
+    OutcomeUnknown,
+    Overloaded,
+    SkerryError,
+    Unavailable,
+)
 
 R = TypeVar("R", bound=DirectoryRecord)
 
-MAX_ATTEMPTS = 6
-RETRY_PAUSE_S = 0.1
+RETRY_PAUSE_S, MOST_RETRY_PAUSE_S = 0.1, 0.5
+LAST_ATTEMPT_S = 2.0
+"""With less time left, an edit that has had to wait is refused, as it could only end in doubt."""
 
 
 class Editor:
@@ -40,12 +51,14 @@ class Editor:
         self, homes: Homes, catch_up: Callable[[Group], Awaitable[None]] | None = None
     ) -> None:
         self._homes, self._catch_up = homes, catch_up
+        self._turns: WeakValueDictionary[Address, asyncio.Lock] = WeakValueDictionary()
 
     async def create(self, token: str | None, record: R) -> R:
         """Add a record, or raise Conflict."""
         kind, key = type(record), key_of(record)
         if record.unique_name is None or self._home(record.unique_name) is self._home(key[0]):
             created = await self._commit(token, kind, key, None, record, None)
+            await self.make_visible(self._home(key[0]))
         else:
             created = await self.edit(token, kind, key, lambda old: _only_new(old, record))
         assert created is not None
@@ -73,16 +86,35 @@ class Editor:
     async def edit(
         self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
     ) -> R | None:
-        """Apply `change`, which may run several times, to the record as its home has it."""
-        for attempt in range(1, MAX_ATTEMPTS + 1):
-            before, version = await self.fetch(kind, key)
-            try:
-                return await self._commit(token, kind, key, before, change(before), version)
-            except Conflict as conflict:
-                if "stale" not in conflict.details or attempt == MAX_ATTEMPTS:
-                    raise
-            await asyncio.sleep(self._homes.runtime.random.uniform(0, RETRY_PAUSE_S * attempt))
-        raise AssertionError("the last attempt returns or raises")
+        """Apply `change`, which may run several times, to the record as its home has it.
+
+        This process's edits of one record take turns, so that only other processes' can race.
+        """
+        runtime = self._homes.runtime
+        begin_by = deadline_within(runtime.clock) - LAST_ATTEMPT_S
+        turn = self._turns.setdefault(Address(kind.schema.name, key), asyncio.Lock())
+        try:
+            async with asyncio.timeout(begin_by - runtime.clock.monotonic()):
+                await turn.acquire()
+        except TimeoutError:
+            raise _contended(kind) from None
+        try:
+            for attempt in count(1):
+                before, version = await self.fetch(kind, key)
+                try:
+                    stored = await self._commit(token, kind, key, before, change(before), version)
+                    break
+                except Conflict as conflict:
+                    if "stale" not in conflict.details:
+                        raise
+                longest_s = min(RETRY_PAUSE_S * attempt, MOST_RETRY_PAUSE_S)
+                await asyncio.sleep(runtime.random.uniform(0, longest_s))
+                if runtime.clock.monotonic() > begin_by:
+                    raise _contended(kind)
+        finally:
+            turn.release()
+        await self.make_visible(self._home(key[0]))
+        return stored
 
     async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
         address = Address(kind.schema.name, key)
@@ -137,7 +169,6 @@ class Editor:
                 rival_home = self._home(rival.holder.owner_id)
                 await homes.write(rival_home.name, CHALLENGE, rival)
             stored = await attempt(rival.holder)
-        await self.make_visible(home)
         return None if stored is None else decode_record(kind, stored)
 
     def _home(self, id_or_name: str) -> Group:
@@ -147,6 +178,13 @@ class Editor:
 def not_found(kind: type[DirectoryRecord], identifier: str) -> NotFound:
     noun = kind.schema.name.replace("_", " ").capitalize()
     return NotFound(f"{noun} {identifier[:255]} could not be found.")
+
+
+def _contended(kind: type[DirectoryRecord]) -> Overloaded:
+    noun = kind.schema.name.replace("_", " ")
+    return Overloaded(
+        f"Other changes to that {noun} took all the time. Nothing was done. Try again."
+    )
 
 
 @contextmanager

@@ -2,9 +2,14 @@
 
 Each leader keeps one long poll open for each source. Every region holds every log, so while a
 source is silent the nearest other that answers stands in; `log.py` makes the overlap harmless.
+
+A site's leader that hears no region has a follower read for it. If that goes on working, the site
+is not cut and only the leader is. It then hands over, as quotas and listings need the WAN too.
 """
 
 import asyncio
+import logging
+import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,7 +18,7 @@ from functools import partial
 from skerry.directory import log
 from skerry.directory.copy import Copy
 from skerry.directory.log import Cursor, LogBatch
-from skerry.directory.nearby import first_region, other_regions
+from skerry.directory.nearby import first_answer, first_region, other_regions
 from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition
@@ -28,8 +33,15 @@ POLL_TIMEOUT_S = 12.0
 PACE_S = 0.4
 """The pause after a batch, so that a burst of changes costs each reader few transactions."""
 RETRY_S = 0.5
+HAND_OVER_AFTER_S = 4.0
+"""Longer than the leader's own links take to come back, when a cut has healed."""
 
 POLL = Method[list[Cursor], list[LogBatch]]("directory.poll", list[Cursor], list[LogBatch])
+_READ_FOR_LEADER = Method[list[Cursor], list[LogBatch]](
+    "directory.read_for_leader", list[Cursor], list[LogBatch]
+)
+
+logger = logging.getLogger(__name__)
 
 
 class FeedSource:
@@ -84,6 +96,8 @@ class FeedReader:
         self._subscriptions: list[_Subscription] = []
         self._stood_in_at = 0.0
         homes.while_leading(self._follow_all)
+        if homes.rpc.identity.role == "site":
+            homes.rpc.serve(_READ_FOR_LEADER, self._read_for_leader, homes.rpc.own_group)
         homes.runtime.gauges["directory_feed_silence_seconds"] = self._silence_s
 
     async def _follow_all(self) -> None:
@@ -102,6 +116,8 @@ class FeedReader:
                 for subscription in wanted:
                     tasks.create_task(self._follow(subscription))
                     tasks.create_task(self._stand_in(subscription))
+                    if subscription.source is None:
+                        tasks.create_task(self._lean_on_followers(subscription))
         finally:
             if self._subscriptions is wanted:
                 self._subscriptions = []
@@ -134,6 +150,45 @@ class FeedReader:
                     await self._pull(subscription, read)
                     continue
             await self._pause()
+
+    async def _lean_on_followers(self, subscription: _Subscription) -> None:
+        homes, origins = self._homes, [origin.number for origin in subscription.origins]
+        helper, helped_since = "", math.inf
+
+        async def ask(name: str, cursors: list[Cursor]) -> tuple[str, list[LogBatch]]:
+            return name, await homes.rpc.call(name, _READ_FOR_LEADER, cursors, POLL_TIMEOUT_S)
+
+        async def read(cursors: list[Cursor]) -> list[LogBatch]:
+            nonlocal helper
+            names = [n for n in homes.topology.names_in(homes.group) if n != homes.rpc.name]
+            asks = [partial(ask, name, cursors) for name in names]
+            helper, batches = await first_answer(asks, POLL_TIMEOUT_S)
+            return batches
+
+        while True:
+            while (wait_s := OVERDUE_S - self._silence_s()) > 0:
+                helped_since = math.inf
+                await asyncio.sleep(max(wait_s, PACE_S / 4))
+            try:
+                await self._pull(subscription, read)
+            except SkerryError:
+                helped_since = math.inf
+            else:
+                helped_since = min(helped_since, self._now())
+            if self._now() - helped_since > HAND_OVER_AFTER_S:
+                helped_since = math.inf
+                try:
+                    await first_region(homes, other_regions(homes), origins)
+                except SkerryError:
+                    logger.warning("this node reaches no region, and %s does", helper)
+                    await homes.replica.hand_over(helper)
+            await self._pause()
+
+    async def _read_for_leader(self, _peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
+        homes = self._homes
+        origins = [cursor.origin for cursor in cursors]
+        region, ahead = await first_region(homes, other_regions(homes), origins)
+        return await homes.read(region, READ_LOG, cursors, POLL_TIMEOUT_S) if ahead else []
 
     async def _pull(
         self, subscription: _Subscription, read: Callable[[list[Cursor]], Awaitable[list[LogBatch]]]

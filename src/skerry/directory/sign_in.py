@@ -28,14 +28,15 @@ from skerry.models.directory import (
 )
 from skerry.net import rpc
 from skerry.net.topology import Identity
-from skerry.runtime.errands import TIMEOUT_S
+from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Unauthenticated, Unavailable
 
 TOKEN_LIFE_S = 12 * 3600
 ELEVATED_TOKEN_LIFE_S = 4 * 3600
 REGIONS_TO_TRY = 2
-REGION_TIMEOUT_S = 2.5
-CONFIRM_TIMEOUT_S = 1.5
+REGIONS_TIMEOUT_S = 5.0
+"""For all that are tried. A fleet's only region needs that long for an election."""
+SIGNING_S = 0.5
 
 
 class Login(msgspec.Struct, frozen=True, array_like=True):
@@ -232,12 +233,12 @@ class SignIn:
 
     async def _ask_a_region(self, request: _Countersign) -> str | None:
         homes = self._homes
-        for region in homes.topology.nearest(homes.group, homes.topology.regions())[
-            :REGIONS_TO_TRY
-        ]:
+        regions = homes.topology.nearest(homes.group, homes.topology.regions())[:REGIONS_TO_TRY]
+        total_s = min(REGIONS_TIMEOUT_S, time_left(homes.runtime.clock) - SIGNING_S)
+        for region in regions:
             try:
                 return await homes.rpc.call_group(
-                    region.name, _COUNTERSIGN, request, REGION_TIMEOUT_S, rpc.HEDGE_AFTER_S
+                    region.name, _COUNTERSIGN, request, total_s / len(regions), rpc.HEDGE_AFTER_S
                 )
             except (Unavailable, OutcomeUnknown):
                 continue
@@ -246,7 +247,7 @@ class SignIn:
 
     async def _countersign(self, peer: Identity, request: _Countersign) -> str:
         # A member that is cut off from its region must not speak for it.
-        await self._homes.sync(CONFIRM_TIMEOUT_S)
+        await self._homes.sync(REGIONS_TIMEOUT_S)
         seen = request.seen
         for record_id, sequence in (
             (seen.user_id, seen.user_sequence),

@@ -1,5 +1,6 @@
 """Issuing, showing and revoking tokens."""
 
+import hmac
 from typing import Annotated, Any
 
 import msgspec
@@ -18,6 +19,7 @@ from skerry.models.directory import Name, Project, User
 from skerry.runtime.errors import Invalid, NotFound, Unauthenticated
 
 Secret = Annotated[str, msgspec.Meta(max_length=MAX_PASSWORD_CHARS)]
+MAX_KNOWN_LOGINS, MAX_KNOWN_LOGIN_BYTES = 4096, 16 << 10
 
 
 class _Domain(msgspec.Struct):
@@ -77,9 +79,12 @@ class AuthRoutes:
         self._runtime = services.homes.runtime
         self._tokens, self._directory = services.tokens, services.directory
         self._accounts = services.directory.accounts
+        # The users of the logins that lately succeeded, by a digest of the request's body.
+        self._known: dict[bytes, str] = {}
+        self._digest_key = self._runtime.secret_bytes(32)
 
     def add_to(self, routes: Routes) -> None:
-        routes.add("POST", f"{V3}/auth/tokens", self._issue, Access.PUBLIC)
+        routes.add("POST", f"{V3}/auth/tokens", self._issue, Access.PUBLIC, payer=self._known_user)
         routes.add("GET", f"{V3}/auth/tokens", self._show, Access.TOKEN)
         routes.add("DELETE", f"{V3}/auth/tokens", self._revoke, Access.TOKEN)
         routes.add("GET", f"{V3}/auth/catalog", self._catalog, Access.READER)
@@ -88,7 +93,20 @@ class AuthRoutes:
 
     async def _issue(self, request: Request) -> Response:
         caller = await self._directory.sign_in.issue(await self._login(request.json(_Body).auth))
+        if digest := self._digest(request):
+            self._known.pop(digest, None)
+            self._known[digest] = caller.user_id
+            if len(self._known) > MAX_KNOWN_LOGINS:
+                del self._known[next(iter(self._known))]
         return await self._token_response(request, caller, 201)
+
+    def _known_user(self, request: Request) -> str:
+        """A repeated login queues as its user's. A name would not do, as anybody can send one."""
+        return self._known.get(self._digest(request), "")
+
+    def _digest(self, request: Request) -> bytes:
+        is_short = len(request.body) <= MAX_KNOWN_LOGIN_BYTES
+        return hmac.digest(self._digest_key, request.body, "sha256") if is_short else b""
 
     async def _show(self, request: Request) -> Response:
         request.take_only("nocatalog")

@@ -8,7 +8,7 @@ import math
 import time
 from collections.abc import Callable
 
-from skerry.net.topology import Group, Member, group_of
+from skerry.net.topology import Group, Identity, Member, group_of
 from skerry.node.care.orders import Inspect, MakeTokenKey, Report, UseTokenKey
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with, signing_with, still_lapsing
@@ -23,7 +23,8 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
     full = {} if withdraw_old else without_room(groups)
     due = [node for node in nodes if node.name not in full]
     offers, failures = await crew.order_all(due, MakeTokenKey())
-    await _publish_keys(crew, offers, signing_with)
+    failures |= await _publish_keys(crew, offers, signing_with)
+    offers = {name: offer for name, offer in offers.items() if name not in failures}
     await _until_fleet_knows(crew)
 
     async def switch(node: Machine) -> Report:
@@ -33,7 +34,7 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
     crew.tell(f"{len(switched)} of {len(nodes)} nodes sign with a new key")
     if withdraw_old:
         _withdraw_lapsing(crew, groups)
-    await _publish_keys(crew, switched, only_signing_with if withdraw_old else signing_with)
+    late |= await _publish_keys(crew, switched, only_signing_with if withdraw_old else signing_with)
     return full | failures | late
 
 
@@ -64,15 +65,23 @@ def without_room(groups: list[Group]) -> Failures:
 
 async def _publish_keys(
     crew: Crew, reports: dict[str, Report], with_keys: Callable[..., Member]
-) -> None:
+) -> Failures:
+    """A node that was revoked or replaced since its report is left out, keys and all."""
+
     def as_reported(member: Member) -> Member:
         report = reports[member.name]
         return with_keys(member, *filter(None, (report.token_key, report.next_token_key)))
 
+    left_out: Failures = {}
     with crew.register.transaction():
-        for name in reports:
-            crew.save(crew.group(group_of(name)).changing(name, as_reported))
+        for name, report in reports.items():
+            group = crew.group(group_of(name))
+            if group.has_revoked(Identity(group.kind, "", name, report.generation)):
+                left_out[name] = "It was revoked or replaced meanwhile, so its keys were left out."
+            else:
+                crew.save(group.changing(name, as_reported))
     await crew.publish()
+    return left_out
 
 
 async def _until_fleet_knows(crew: Crew) -> None:
