@@ -134,6 +134,10 @@ def main(folder):
     for wanted in KINDS:
         pids = [pid for name, pid, _ in servers if name == wanted]
         print(f"{wanted:<16}", *(f"{(cpu_us(p) - before[p]) / REQUESTS:5.0f}" for p in pids), "µs")
+    # Before their clients close, which a bare TLS socket would report as an error.
+    for server in multiprocessing.active_children():
+        server.kill()
+        server.join()
 
 
 if __name__ == "__main__":
