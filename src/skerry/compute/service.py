@@ -26,7 +26,7 @@ from skerry.directory import Caller, Directory, Tokens
 from skerry.directory.placement import home_of
 from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace
-from skerry.models.directory import Image
+from skerry.models.directory import Image, ServerGroup
 from skerry.models.servers import (
     GroupRule,
     PastAction,
@@ -111,7 +111,11 @@ class Compute:
 
     async def show(self, caller: Caller, server_id: str) -> Server:
         if self.may_read_here(server_id):
-            return actions.visible_server(await self._homes.sync(), caller, server_id)
+            try:
+                return actions.visible_server(await self._homes.sync(), caller, server_id)
+            except Unavailable:
+                if not self._homes.replica.is_stuck:
+                    raise
         home = await self._home_of(server_id)
         about = About(caller.token, server_id)
         try:
@@ -169,18 +173,24 @@ class Compute:
 
     async def _launch_keyed(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:
         """A repeat gets its first answer, even if the order could not be accepted today."""
-        may_miss_key = True
+        if self._may_lead_elsewhere(order.group_id) and (
+            first := await self._recall(caller, order)
+        ):
+            return first
         try:
             launch = await self._resolve(caller, order, request_id)
-            # An affinity group may have moved since, and would take the launch along.
-            may_miss_key = launch.group is not None and launch.group.policy == "affinity"
-            if may_miss_key and not order.site and (first := await self._recall(caller, order)):
-                return first
-            return await self._send(caller, launch)
         except (Invalid, Forbidden, Conflict):
-            if may_miss_key and (first := await self._recall(caller, order)):
+            if first := await self._recall(caller, order):
                 return first
             raise
+        return await self._send(caller, launch)
+
+    def _may_lead_elsewhere(self, group_id: str | None) -> bool:
+        """An affinity group may have moved since, and only its region knows of a deleted group."""
+        if group_id is None:
+            return False
+        group = self._homes.local.get(ServerGroup, group_id)
+        return group is None or group.policy == "affinity"
 
     async def _recall(self, caller: Caller, order: LaunchOrder) -> Launched | None:
         homes, time_left = self._homes, self._siting.time_for_attempt

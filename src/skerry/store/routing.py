@@ -134,8 +134,14 @@ class RoutingStore:
         timeout_s = time_left(self._clock, min(timeout_s, MAX_TIMEOUT_S))
         if replica and group == rpc.group and not replica.is_unfit:
             run = self._find(self._reads, name, rpc.identity)
-            await replica.sync(timeout_s)
-            return run(replica.view, rpc.identity, argument)
+            try:
+                await replica.sync(timeout_s)
+            except Unavailable:
+                if not replica.is_stuck:
+                    raise
+                timeout_s = time_left(self._clock, timeout_s)
+            else:
+                return run(replica.view, rpc.identity, argument)
         request = ReadRequest(name, argument, timeout_s * (1 - HOP_MARGIN))
         try:
             outcome = await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)
