@@ -283,6 +283,9 @@ class Turn:
             recall = Ask(centre, count.incarnation, count.recall, ticket=count.census)
             idle -= self._pay(recall, count.recall.at_most(idle))
         wants = [waiter.size for waiter in short[:MAX_WANTS]]
+        if line and line.silent:
+            # The silent may hold the rest, and a census pays only whole wants.
+            wants = [part for waiter in short[:MAX_WANTS] for part in waiter.parts()][:MAX_WANTS]
         if line and wants:
             # The census now speaks for these launches, and a verdict will follow.
             line.asking.promised = line.size

@@ -36,6 +36,14 @@ class Waiter:
     def size(self) -> Size:
         return self.unit if self.most == 1 else self.unit * self.most
 
+    def parts(self) -> list[Size]:
+        """Its least, and the rest in halves, of which a census can pay any number of units."""
+        counts, rest = [self.least], self.most - self.least
+        while rest > 0:
+            counts.append(rest - rest // 2)
+            rest //= 2
+        return [self.unit * count for count in counts]
+
 
 @dataclass(slots=True)
 class Line:
