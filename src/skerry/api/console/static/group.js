@@ -1,8 +1,8 @@
 // A site's or a region's replicas, its hosts, and its latest changes.
 
 import {
-  age, badge, counted, div, el, figure, gauge, link, number, panel, percent, span, table,
-  troubleTable,
+  age, badge, counted, div, el, figure, gauge, link, number, panel, percent, segment, span,
+  table, troubleTable,
 } from "./parts.js";
 import { ifCut } from "./quota.js";
 import { get } from "./session.js";
@@ -12,7 +12,7 @@ const CHANGES_SHOWN = 12;
 const gib = (mb) => Math.round(mb / 1024);
 
 export async function groupPage({ name = "", all }) {
-  const path = `/fleet/v1/groups/${encodeURIComponent(name)}`;
+  const path = `/fleet/v1/groups/${segment(name, "site or region")}`;
   const servers = link("Servers there", "servers", { site: name });
   const load = async () => {
     let group, audit;
@@ -66,7 +66,7 @@ function figures({ room, region }) {
     return figure(label, percent(used, capacity), note);
   };
   const up = room.hosts - room.hosts_down - room.hosts_fenced;
-  const open = room.hosts_open == null ? "" : `, ${counted(room.hosts_open, "host")} open to more`;
+  const open = room.hosts_open == null ? "" : `, ${counted(room.hosts_open, "host")} in service`;
   const isShort = up < room.hosts || room.hosts_open === 0;
   return div(
     "figures",

@@ -41,6 +41,12 @@ export function route(page, fields = {}) {
   return query.size ? `#${page}?${query}` : `#${page}`;
 }
 
+// A browser resolves dots in a path, however they are escaped.
+export function segment(name, noun) {
+  if (/^\.{0,2}$/.test(name)) throw new Error(`There is no ${noun} '${name}'.`);
+  return encodeURIComponent(name);
+}
+
 export const link = (text, page, fields) => el("a", { href: route(page, fields) }, text);
 
 export function toneOf(state) {

@@ -2,7 +2,7 @@
 
 import {
   age, badge, bar, counted, div, el, form, link, number, panel, projectField, projectId, route,
-  span, table,
+  segment, span, table,
 } from "./parts.js";
 import { get, projectNames, session } from "./session.js";
 
@@ -28,17 +28,18 @@ export async function quotaPage({ project = session().project.name }) {
     projectField(names, project),
     el("button", {}, "Show"),
   );
-  const path = `/fleet/v1/quotas/${encodeURIComponent(projectId(names, project))}`;
-  return { fixed: [session().isAdmin ? choose : ""], load: async () => draw(await get(path)) };
+  const id = projectId(names, project);
+  const load = async () => draw(await get(`/fleet/v1/quotas/${segment(id, "project")}`));
+  return { fixed: [session().isAdmin ? choose : ""], load };
 }
 
 function draw(quota) {
   if (quota.fault) {
-    const limit = quota.limit.cores === UNLIMITED ? "none" : `${number(quota.limit.cores)} cores`;
     return [
       div(
         "banner warning",
-        `Only this site's rights are shown. The limit was last known to be ${limit}. ${quota.fault}`,
+        "Only this site's rights are known. Any other site's use is as it was last heard. ",
+        `The limit was last known to be ${limited(quota.limit)}. ${quota.fault}`,
       ),
       panel("Holders", holders(quota.holdings, "This site holds no rights.", false)),
     ];
@@ -56,8 +57,19 @@ function draw(quota) {
   ];
 }
 
-function shares({ limit, unassigned, unaccounted, holdings }, unit) {
-  const isUnlimited = limit[unit] === UNLIMITED;
+function limited({ instances, cores, ram_mb: ramMb }) {
+  const parts = [
+    cores !== UNLIMITED && counted(cores, "core"),
+    instances !== UNLIMITED && counted(instances, "server"),
+    ramMb !== UNLIMITED && `${number(ramMb)} MiB`,
+  ];
+  return parts.filter(Boolean).join(", ") || "none";
+}
+
+function shares({ limit, enforced, unassigned, unaccounted, holdings }, unit) {
+  const isUnlimited = enforced[unit] === UNLIMITED;
+  const named = (most) => (most === UNLIMITED ? "no limit" : `limit ${number(most)}`);
+  const pending = limit[unit] === enforced[unit] ? "" : `, ${named(limit[unit])} pending`;
   const isSilent = holdings.some((holding) => holding.is_unavailable);
   const parts = [
     ["used", "in use", holdings.reduce((sum, { used }) => sum + used[unit], 0)],
@@ -69,7 +81,7 @@ function shares({ limit, unassigned, unaccounted, holdings }, unit) {
   const line = ([kind, label, amount]) =>
     div("share", span(`swatch ${kind}`), label, el("strong", {}, number(amount)));
   return panel(
-    [UNITS[unit], span("note", isUnlimited ? "no limit" : `limit ${number(limit[unit])}`)],
+    [UNITS[unit], span("note", named(enforced[unit]) + pending)],
     bar(...parts.map(([kind, , amount]) => [kind, amount / whole])),
     parts.map(line),
   );
@@ -87,7 +99,7 @@ function holders(holdings, whenEmpty, hasLedger) {
       [
         session().isAdmin ? link(holder, "group", { name: holder }) : holder,
         ...(isSilent ? [" ", badge("unreachable")] : []),
-        isSilent && ageMs != null && span("note", ` as of ${age(ageMs)} ago`),
+        ageMs > 0 && span("note", ` as of ${age(ageMs)} ago`),
       ],
       bar([isSilent ? "stranded" : "used", used.cores / most], ["idle", idle.cores / most]),
       amount(used),

@@ -10,6 +10,7 @@ const PAGE_ROWS = 100;
 const MAX_SITES_NAMED = 6;
 // A pattern's length and cost are limited, so the rest of a long name is compared here.
 const MAX_CHARS_SENT = 40;
+const MAX_PAGES_SKIPPED = 10;
 const STATUSES = ["ACTIVE", "BUILD", "ERROR", "SHUTOFF", "PAUSED", "SUSPENDED", "VERIFY_RESIZE"];
 const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 const ADDRESS = /^\d+(\.\d+){3}$/;
@@ -56,9 +57,14 @@ async function find(text, query) {
 
 async function byName(text, query) {
   const start = [...text].slice(0, MAX_CHARS_SENT).join("");
-  const page = await listing({ ...query, name: text && `(?i)${literally(start)}` });
   const holdsAll = ({ name }) => start === text || name.toLowerCase().includes(text.toLowerCase());
-  return { ...page, servers: page.servers.filter(holdsAll) };
+  let { marker } = query;
+  for (let skipped = 0; ; skipped++) {
+    const page = await listing({ ...query, marker, name: text && `(?i)${literally(start)}` });
+    const servers = page.servers.filter(holdsAll);
+    if (servers.length || !page.marker || skipped === MAX_PAGES_SKIPPED) return { ...page, servers };
+    marker = page.marker;
+  }
 }
 
 async function listing(query) {
@@ -107,12 +113,12 @@ function draw({ servers, marker, failure, ageMs, unheard }, wanted, names) {
   const headings = ["Name", "Status", "#Age", "Site", "Project", "Flavor", "Address", "Id"];
   const rows = servers.map((server) => row(server, names));
   const count = counted(servers.length, "server") + (marker || wanted.marker ? " on this page" : "");
-  const others = unheard.length ? " at the other sites" : "";
+  const others = unheard.length ? " at the sites that are heard from," : "";
   const ages = ageMs == null ? "" : `, at most ${age(ageMs)} old${others} when fetched`;
   const none = unheard.length ? "No server is known to match." : "No server matches.";
   const found = panel(
     [count, span("note", `newest first${ages}`)],
-    table(headings, rows, none, [headings.indexOf("Id")]),
+    table(headings, rows, marker ? "None on this page." : none, [headings.indexOf("Id")]),
     marker && el("p", {}, link("Next page", "servers", { ...wanted, marker })),
   );
   return [
