@@ -1,6 +1,7 @@
 """Turns the bytes of one connection into requests, by the rules of RFC 9112."""
 
 import re
+import uuid
 from collections import deque
 from contextlib import suppress
 from typing import Any, cast
@@ -93,7 +94,9 @@ class RequestReader:
         """Answer the request that is arriving with this, and read no more."""
         method = self._parser.get_method().decode() if self._url else ""
         request = Request(method, self._target())
-        self.arrivals.append(Arrival(request, 0, CLOSES, error_response(refusal, request.path)))
+        response = error_response(refusal, request.path)
+        response.headers["X-OpenStack-Request-Id"] = f"req-{uuid.uuid4()}"
+        self.arrivals.append(Arrival(request, 0, CLOSES, response))
         self.is_open = False
         self._start_afresh()
 

@@ -59,7 +59,8 @@ class Condition(NamedTuple):
 class Pattern:
     """Matches a value that contains the text, literally or as a regular expression.
 
-    Clients look a server up by sending its name unescaped, so "a+b" must find "a+b".
+    Clients look a server up by sending its name unescaped, so "a+b" must find "a+b". So must "c++",
+    which Nova takes as a pattern, though RE2 cannot.
     """
 
     def __init__(self, text: str, field: str) -> None:
@@ -84,6 +85,7 @@ class Pattern:
 
 
 def compile_re2(pattern: bytes, field: str) -> Any:
+    """None if it repeats a repeat, and so can only be plain text."""
     import re2  # Most nodes never see a pattern, and are spared its memory.
 
     options = re2.Options()
@@ -94,6 +96,8 @@ def compile_re2(pattern: bytes, field: str) -> Any:
     except re2.error as error:
         reason = error.args[0]
         reason = reason.decode(errors="replace") if isinstance(reason, bytes) else reason
+        if reason.startswith("bad repetition operator"):
+            return None
         raise Invalid(f"The {field} filter is not a valid RE2 pattern: {reason}.") from None
     if compiled.programsize > MAX_PATTERN_STEPS:
         raise Invalid(f"The {field} filter is too complex. Use fewer or smaller repeats.")

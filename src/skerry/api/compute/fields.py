@@ -20,7 +20,9 @@ MAX_INTEGER = 2**31 - 1
 
 Text = Annotated[str, Meta(max_length=MAX_TEXT_CHARS)]
 Key = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_CHARS)]
-Name = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_CHARS, pattern=r"\A[^\x00-\x1f]*\Z")]
+Name = Annotated[
+    str, Meta(min_length=1, max_length=MAX_TEXT_CHARS, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")
+]
 Tag = Annotated[str, Meta(min_length=1, max_length=MAX_TAG_CHARS, pattern=r"\A[^,/]*\Z")]
 Metadata = dict[Key, Text]
 DiskConfig = Literal["AUTO", "MANUAL"]

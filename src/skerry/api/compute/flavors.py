@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from operator import attrgetter
 from typing import Annotated, Any, Literal
 from urllib.parse import quote
@@ -23,9 +24,10 @@ from skerry.api.compute.fields import (
     number,
     query,
 )
-from skerry.api.compute.paging import Paged, page_of
+from skerry.api.compute.paging import Paged, rendered_page
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
+from skerry.directory.editor import not_found
 from skerry.mapper import replace
 from skerry.models.directory import MAX_PROPERTIES, Flavor, LongText, Project
 from skerry.runtime.errors import Conflict, Invalid, NotFound
@@ -221,13 +223,15 @@ async def _list(call: Call, render: Callable[[Call, Flavor], dict[str, Any]]) ->
             flavors.append(await call.services.directory.flavors.show(caller, filters.marker))
     order = attrgetter(_SORT_KEYS[filters.sort_key], "id")
     flavors.sort(key=order, reverse=filters.sort_dir == "desc")
-    page, links = page_of(call.request, filters, flavors, attrgetter("id"), "flavors_links")
-    return json_response({"flavors": [render(call, flavor) for flavor in page]} | links)
+    return rendered_page(call.request, filters, flavors, partial(render, call), "flavors")
 
 
 async def _fetch(call: Call) -> Flavor:
     request = call.request
-    return await call.services.directory.flavors.show(request.caller, request.params["flavor"])
+    flavor = await call.services.directory.flavors.show(request.caller, request.params["flavor"])
+    if flavor.deleted:
+        raise not_found(Flavor, flavor.id)
+    return flavor
 
 
 async def _change(call: Call, change: Callable[[Flavor], Flavor]) -> Flavor:

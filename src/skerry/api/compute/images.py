@@ -1,7 +1,7 @@
 """Nova's read-only view of the image catalog. It ended with 2.35, but older clients use it."""
 
 from collections.abc import Callable
-from operator import attrgetter
+from functools import partial
 from typing import Any
 from urllib.parse import quote
 
@@ -9,7 +9,7 @@ from msgspec import UNSET, field
 
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Count, Text, query, show_time, time_window_ms, unsupported
-from skerry.api.compute.paging import Paged, page_of
+from skerry.api.compute.paging import Paged, rendered_page
 from skerry.api.image.listing import Descending
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
@@ -96,8 +96,7 @@ async def _list(call: Call, render: Callable[[Call, Image], dict[str, Any]]) -> 
         marker,
         min(wanted.limit, MAX_PAGE_ROWS) + 1,
     )
-    page, links = page_of(call.request, wanted, images, attrgetter("id"), "images_links")
-    return json_response({"images": [render(call, image) for image in page]} | links)
+    return rendered_page(call.request, wanted, images, partial(render, call), "images")
 
 
 def _status(image: Image) -> str:

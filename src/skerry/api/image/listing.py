@@ -6,10 +6,8 @@ from itertools import cycle
 from typing import get_args
 from urllib.parse import urlencode
 
-from msgspec import Raw
-from msgspec.json import encode
-
 from skerry.api.image.document import Json, member, view
+from skerry.api.page_rows import page_rows
 from skerry.directory import Caller
 from skerry.directory.catalog import Images
 from skerry.models.directory import Image, Visibility
@@ -66,10 +64,10 @@ async def page(images: Images, long_work: LongWork, caller: Caller, query: Pairs
         with_community=args.get("visibility") in ("community", "all"),
     )
     first = [(name, value) for name, value in query if name != "marker"]
-    rows = await long_work.collect(caller.project_id, (Raw(encode(view(i))) for i in found[:limit]))
+    rows = await long_work.collect(caller.project_id, page_rows(map(view, found[:limit])))
     body = {"images": rows, "first": _link(first), "schema": "/v2/schemas/images"}
-    if len(found) > limit > 0:
-        body["next"] = _link([*first, ("marker", found[limit - 1].id)])
+    if len(found) > len(rows) > 0:
+        body["next"] = _link([*first, ("marker", found[len(rows) - 1].id)])
     return body
 
 
