@@ -115,12 +115,14 @@ def terms_led(fleet):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("case", FLOODS, ids=str)
-def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(fleet, case):
+def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(fleet, case, request):
     terms = terms_led(fleet)
     share, probes = flood(fleet, case)
     assert terms_led(fleet) == terms
     assert {probe.result().status for probe in probes} == {200}
-    assert share < MOST_SHARE or str(case) in UNCHARGED
+    if str(case) in UNCHARGED:
+        request.applymarker(pytest.mark.xfail(reason="A flood of this route is never paced"))
+    assert share < MOST_SHARE
 
 
 def test_a_far_node_paces_a_flood_that_its_entry_site_has_room_for(fleet):
