@@ -39,7 +39,6 @@ def test_a_burst_of_large_listings_does_not_freeze_their_node(make_fleet, monkey
     assert node.loop.longest_turn_s < 1
 
 
-@pytest.mark.xfail(strict=True, reason="All logins share one queue, which one user can fill")
 def test_a_storm_of_one_users_logins_leaves_room_for_anothers(make_fleet, monkeypatch):
     fleet = make_fleet(sites=1)
     fleet.new_tenant("other")

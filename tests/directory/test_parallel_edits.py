@@ -3,7 +3,6 @@
 import pytest
 
 
-@pytest.mark.xfail(strict=True, reason="Parallel edits of one record get 409")
 @pytest.mark.parametrize("sites", [1, 3], ids=["through one site", "through three"])
 def test_tags_that_are_put_on_one_image_at_once_are_all_kept(make_fleet, sites):
     fleet = make_fleet(sites=6, regions=2, replicas=1)
