@@ -8,20 +8,9 @@ BUGS = Bugs("guests")
 plant = BUGS.plant
 
 
-@plant("compute.left_copies.leave", "a disk is erased last")
-def erase_the_old_disk_as_an_evacuation_begins(_leave, tx, server, claim):
-    claims.release(tx, claim)
-    return server
-
-
-@plant(
-    "compute.claims.next_generation",
-    "no other disk replaces the live one",
-    "no guest runs twice",
-    "guests match their servers",
-)
-def reuse_the_numbers_that_a_restore_forgot(_next_generation, _reader, last):
-    return last + 1
+@plant("compute.left_copies.keep", "a disk is erased last")
+def erase_the_old_disk_before_a_new_one_is_built(_keep, tx, tombstone, found):
+    claims.instruct(tx, tombstone, claims.removal_of(tx, found))
 
 
 @plant("compute.reconcile._needs_its_guest", "no blank disk replaces a lost one")

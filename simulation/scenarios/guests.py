@@ -18,6 +18,7 @@ from simulation.world import World
 from skerry.agent.fake import Faults
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostChange, SettingsChange
+from skerry.mapper import replace
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from skerry.models.size import Size
@@ -35,6 +36,7 @@ SITE, OTHER_SITE = "site-001", "site-002"
 # The longest lets a silent host be marked down, and the leader do its chores.
 PAUSES_S = (0.05, 0.3, 1.5, 4, 4, 4, 25)
 SETTLING_S = 30.0
+PACE = Faults(boot_ms=1000, change_ms=1000, remove_ms=500)
 BOOKS = ("host_books", "quota_books", "leaked_claim", "leaked_address", "missing_claim")
 VERBS = {
     "ACTIVE": ("migrate", "migrate", "resize", "resize", "os-stop", "soft", "hard", "rebuild"),
@@ -70,19 +72,22 @@ class GuestsScenario:
             "owner", instances=LIMIT.instances, cores=LIMIT.cores, ram=LIMIT.ram_mb
         )
         self._configure(network="192.0.2.0/29", confirm_resize_after_s=self._chance.choice((0, 15)))
-        self._hypervisor.faults = Faults(boot_ms=1000, change_ms=1000, remove_ms=500)
+        self._hypervisor.faults = PACE
         self._servers += (self._tenant.boot(2, SITE, networks="auto") for _ in range(2))
+        for server_id in self._servers:
+            self._disks.seen_built(server_id)
 
     def _play(self) -> Counter[str]:
         weights = {
-            self._act: 26,
+            self._act: 24,
             self._launch: 2,
             self._spend_elsewhere: 3,
             self._delete: 1,
             self._back_up: 4,
             self._restore: 4,
             self._switch_power: 5,
-            self._fence: 4,
+            self._fence: 3,
+            self._lose_host_in_a_step: 3,
             self._empty_host: 2,
             self._remove_host: 1,
             self._upset_hypervisor: 2,
@@ -126,9 +131,29 @@ class GuestsScenario:
             if (guest.power if guest else "absent") != server.power:
                 raise Violation("guests match their servers", f"{server} has {guest}")
 
-    def _act(self) -> object:
+    def _lose_host_in_a_step(self) -> object:
+        """It dies before or after the step takes effect, and is soon given up or wiped."""
+        chance, server_id = self._chance, self._chance.choice(self._servers)
+        host = self._disks.live_host(server_id)
+        if host is None or self._disks.off:
+            return None
+        log.info("TURN _act: %s", self._act(server_id))
+        guest = self._hypervisor.guest(host, server_id)
+        if chance.random() < 0.5:
+            self._world.try_until(lambda: self._hypervisor.guest(host, server_id) != guest, 3)
+        self._switch(host)
+        if chance.random() < 0.25:
+            return host, "wiped", self._wipe()
+        self._fence()
+        if chance.random() < 0.4:
+            return host, "fenced", self._spend_elsewhere()
+        failing = chance.choice(((), ("*",)))
+        self._hypervisor.faults = replace(PACE, boot_fails_on=failing)
+        return host, "fenced", failing, self._run(self._hosts.evacuate(None, self._host(host)))
+
+    def _act(self, server_id: str | None = None) -> object:
         chance, disks, admin = self._chance, self._disks, self._fleet.admin
-        server_id = chance.choice(self._servers)
+        server_id = server_id or chance.choice(self._servers)
         if (reply := admin.show(server_id)).status != 200:
             return None
         shown, host = reply.server, reply.server["OS-EXT-SRV-ATTR:host"]
@@ -232,9 +257,7 @@ class GuestsScenario:
     def _upset_hypervisor(self) -> object:
         failing = self._chance.choice(((), (), ("*",), (self._chance.choice(self._specs).name,)))
         kind = self._chance.choice(("boot_fails_on", "change_fails_on"))
-        self._hypervisor.faults = Faults(
-            boot_ms=1000, change_ms=1000, remove_ms=500, **{kind: failing}
-        )
+        self._hypervisor.faults = replace(PACE, **{kind: failing})
         return kind, failing
 
     def _wipe(self) -> object:
