@@ -14,6 +14,8 @@ taken effect.
 command is away. Before any replica may restore, the command notes the backup's hash and the revision in the operator's
 directory (`node/repair/logbook.py`). A run with the same backup then only finishes, unless most disks have been lost again.
 
+`fleet publish` now compares the regions' map with the register, and sends whatever they have in an older version.
+
 The logbook also keeps each group's last revision. Two restores used to be ordered by the clock alone when no disk
 survived between them, and with a clock that had gone back the second began below the first.
 

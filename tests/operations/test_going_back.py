@@ -22,6 +22,7 @@ from skerry.node.repair import backups, going_back
 from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown
 from skerry.store.interface import Status
 from tests.operations.simulated import by_restore, either_way
+from tests.quota.test_repair import give_up_sites, restore
 
 REGION, SITE = "region-01", "site-001"
 # In a fleet of four sites, no region's node stands there.
@@ -319,3 +320,16 @@ def test_a_group_that_serves_again_before_it_is_stopped_is_not_restored(
     office.world.run_for(10)
     fleet.tenant.show(server).expect(200)
     assert not list(office.desk.register.path.rglob("backup.*"))
+
+
+def test_publishing_mends_a_map_that_a_region_lost_with_no_briefing(make_office):
+    office = make_office()
+    assert len(office.run(going_back.publish_with_losses)) == len(office.fleet.groups)
+    file = office.back_up(REGION)
+    office.crew.save(office.crew.group(SITE).revoking("stolen"))
+    office.run(going_back.publish_with_losses)
+    give_up_sites(office.fleet)
+    restore(office.fleet, REGION, file)
+    (published,) = office.run(going_back.publish_with_losses)
+    assert "stolen" in dict(published.revoked)
+    assert office.run(going_back.publish_with_losses) == []

@@ -22,7 +22,7 @@ from skerry.node.install.old_register import OldRegister
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
 from skerry.node.operator import operate
-from skerry.node.repair import versions
+from skerry.node.repair import going_back, versions
 from skerry.node.repair.crew import Crew
 from skerry.runtime.errors import SkerryError
 
@@ -183,7 +183,7 @@ def serve(fleet_dir: Path, address: str) -> None:
 @publishes_map
 def publish(fleet_dir: Path) -> None:
     """Tell the running fleet about new sites and keys, as `serve` does."""
-    published = with_crew(fleet_dir, lambda crew: crew.operator.publish())
+    published = with_crew(fleet_dir, going_back.publish_with_losses)
     click.echo(f"Published changes to {len(published)} sites and regions.")
 
 

@@ -4,16 +4,22 @@ Whatever it must know before it serves is on its nodes' disks first. So an inter
 undoes nothing, and the last step can be taken at any time, any number of times.
 """
 
+import asyncio
+import operator
+from collections.abc import Callable
+from contextlib import suppress
+
 from skerry.directory.membership import Memberships
 from skerry.directory.placement import home_of
 from skerry.directory.taking_back import GIVE_WORD, Word
 from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Brief, Learn
 from skerry.node.install.inventory import Machine
+from skerry.node.operator import MAP_TIMEOUT_S
 from skerry.node.repair import logbook, versions
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.node.repair.logbook import Unfinished
-from skerry.runtime.errors import Invalid, Unavailable
+from skerry.runtime.errors import Invalid, OutcomeUnknown, Unavailable
 
 NO_WORD = Word()
 
@@ -76,10 +82,27 @@ async def finish(crew: Crew, group: Group, word: Word) -> list[str]:
 
 async def _publish_what_differs(crew: Crew, region: Group) -> None:
     """The map may have changed since the briefing, or a node that missed it may have led."""
-    recorded = await Memberships(crew.operator.homes).everything(region.name)
-    topology = crew.operator.topology
+    if await _owe_again(crew, region, operator.ne):
+        await crew.operator.publish()
+
+
+async def publish_with_losses(crew: Crew) -> list[Group]:
+    """The register's changes, and those that a region which went back in time has lost."""
+    homes = [region for region in crew.operator.topology.regions() if region.founding]
+
+    async def compare(region: Group) -> None:
+        with suppress(Unavailable, OutcomeUnknown):
+            await _owe_again(crew, region, operator.lt)
+
+    await asyncio.gather(*map(compare, homes))
+    return await crew.operator.publish()
+
+
+async def _owe_again(crew: Crew, region: Group, is_wrong: Callable[[int, int], bool]) -> bool:
+    """`is_wrong` is given the region's version of a group that is homed there, and ours."""
+    recorded = await Memberships(crew.operator.homes).everything(region.name, MAP_TIMEOUT_S)
+    held, topology = {group.name: group.version for group in recorded}, crew.operator.topology
     with crew.register.transaction():
         own = [g for g in crew.register.groups() if home_of(topology, g.name).name == region.name]
-        differing = [crew.save(group) for group in own if group not in recorded]
-    if differing:
-        await crew.operator.publish()
+        wrong = [crew.save(g) for g in own if is_wrong(held.get(g.name, 0), g.version)]
+    return bool(wrong)
