@@ -333,3 +333,32 @@ def test_publishing_mends_a_map_that_a_region_lost_with_no_briefing(make_office)
     (published,) = office.run(going_back.publish_with_losses)
     assert "stolen" in dict(published.revoked)
     assert office.run(going_back.publish_with_losses) == []
+
+
+def test_it_waits_for_the_sites_that_hear_of_a_change_first(make_office):
+    office = make_office(sites=6, hosts=1)
+    lose = by_restore(office, REGION)
+    office.fleet.cut(*office.fleet.sites[3:])
+    make_project(office)
+    office.stop(*HOUSING)
+    repair = lose()
+    office.fleet.heal()
+    with pytest.raises(OutcomeUnknown, match="no answer from site-001, site-002, site-003"):
+        office.run(repair)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A change that only a silent site holds is undone."
+)
+def test_a_change_that_only_one_silent_site_holds_is_not_undone(make_office):
+    office = make_office()
+    lose = by_restore(office, REGION)
+    office.stop("site-002", "site-003")
+    made = make_project(office)
+    office.stop(SITE)
+    repair = lose()
+    office.start("site-002", "site-003")
+    office.begin(repair)
+    office.world.run_for(30)
+    office.start(SITE)
+    assert holders_of(office, made) == set(office.fleet.groups)

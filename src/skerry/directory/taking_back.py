@@ -1,7 +1,8 @@
 """How a region that went back in time finds the changes that it has forgotten.
 
 It waits for every other region, until the operator gives one up. It cannot wait for every site, as
-one is always cut, so it goes on without a few once half have answered.
+one is always cut. So it goes on once half have answered, and half of those where its own nodes
+stand, which hear of a change even when the WAN is at its worst.
 
 A site's word could make anybody an admin. So it counts only where a region's node stands, whose
 keys allow that anyway, or if the operator trusts it. If another site claims more, the region waits.
@@ -131,11 +132,12 @@ class Search:
             await asyncio.gather(*map(self._take_from_region, regions), *map(self._locate, sites))
             doubted = await self._take_from_sites(sites, search)
             silent = {g.name for g in (*regions, *sites)} - self._taken - {*doubted}
-            served = [site.name for site in sites if self._topology.may_have_served(site)]
+            served = {site.name for site in sites if self._topology.may_have_served(site)}
+            nearest = served & {member.site for member in self._topology.group(homes.group).members}
             can_do_without = (
                 (regions or clock.monotonic() >= patient_until)
                 and silent.isdisjoint(region.name for region in regions)
-                and 2 * len(silent.intersection(served)) <= len(served)
+                and all(2 * len(silent & some) <= len(some) for some in (served, nearest))
             )
             with suppress(SkerryError):
                 await homes.write_now(partial(_note, silent, doubted))
