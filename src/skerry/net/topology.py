@@ -57,12 +57,19 @@ class Group(msgspec.Struct, frozen=True):
     revoked: tuple[tuple[str, int], ...] = ()
     # A site that was in others' maps before it enrolled. It serves only once it has told them.
     must_open: bool = False
+    # The register sets it once, and nothing clears it. None in a map of 0.5.0 or earlier.
+    has_enrolled: bool | None = None
 
     @property
     def is_enrolled(self) -> bool:
         """Whether enough of its members have ever had keys for it to have had a leader."""
-        enrolled = sum(bool(member.token_keys) for member in self.members)
-        return bool(self.revoked or self.valid_from) or 2 * enrolled >= len(self.members)
+        if self.has_enrolled is not None:
+            return self.has_enrolled
+        return bool(self.revoked or self.valid_from) or self.has_enough_keys
+
+    @property
+    def has_enough_keys(self) -> bool:
+        return 2 * sum(bool(member.token_keys) for member in self.members) >= len(self.members)
 
     def changing(self, name: str, change: Callable[[Member], Member]) -> "Group":
         members = (change(member) if member.name == name else member for member in self.members)

@@ -157,12 +157,20 @@ class Register:
         # By the clock too, so that a register restored from its own backup still moves forward.
         group = replace(group, version=max(group.version + 1, int(time.time() * 1000)))
         with self.transaction():
+            has_enrolled = group.has_enough_keys or self._has_enrolled(group.name)
+            group = replace(group, has_enrolled=has_enrolled)
             self._note_former_version(group.name)
             self.db.execute(
                 "INSERT INTO groups VALUES (?, ?, 0) "
                 "ON CONFLICT DO UPDATE SET body = excluded.body, published = 0",
                 (group.name, msgspec.json.encode(group)),
             )
+
+    def _has_enrolled(self, name: str) -> bool:
+        try:
+            return self.group(name).is_enrolled
+        except NotFound:
+            return False
 
     def _note_former_version(self, name: str) -> None:
         self.db.execute(_FORMER)
