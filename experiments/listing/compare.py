@@ -17,6 +17,7 @@ from skerry.api.compute.server_rows import INDEX_STYLES, STYLES, style_name
 from skerry.lab.geography import round_trip_ms
 from skerry.listing import ListQuery, RegionListing, Showing, SiteListing, collection
 from skerry.listing.routes import index_line
+from skerry.listing.witness import Witness
 from skerry.mapper import Homes, replace
 from skerry.net.mesh import Mesh
 from skerry.net.rpc import Rpc
@@ -80,6 +81,7 @@ class Trial:
             listing = SiteListing(Homes(rpc, self.stores[group.number]), TOKENS)
         else:
             kind = DemandListing if self.design == "on-demand" else RegionListing
+            Witness(rpc)
             listing = kind(Homes(rpc, None), TOKENS, styles=INDEX_STYLES)
         await rpc.listen(self.topology.member(rpc.name).lan)
         return SimpleNamespace(rpc=rpc, listing=listing)

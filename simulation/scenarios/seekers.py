@@ -20,7 +20,10 @@ class _Chain:
     client: Client
     began_at: float
     since: float
-    seen: dict[str, str] = field(default_factory=dict)
+    # The status and name of each server.
+    seen: dict[str, tuple[str, str]] = field(default_factory=dict)
+    # What the last whole poll's endpoint took that time to be. A first time has no such source.
+    date: float | None = None
 
 
 class Seekers:
@@ -63,18 +66,19 @@ class Seekers:
         node = load.fleet.endpoint(client.endpoint)
         if node.program is None:
             return
-        skew_s, since = node.wall_skew_s, chain.since
-        wall = node.runtime.clock.wall() - (load.world.now - since) - BOUND_S
+        skew_s, since, date = node.wall_skew_s, chain.since, node.runtime.clock.wall()
+        wall = (chain.date or date - skew_s - (load.world.now - since)) - BOUND_S
 
         def judge(began: float, reply: Reply) -> None:
             if chain.since != since or node.wall_skew_s != skew_s:
                 return
             if reply.status == 400:
                 chain.began_at, chain.since, chain.seen = load.world.now, load.world.now, {}
+                chain.date = None
             elif reply.status == 200 and "servers_links" not in reply.json:
                 load.tally["polls"] += 1
-                chain.since = began
-                chain.seen |= {row["id"]: row["status"] for row in reply.json["servers"]}
+                chain.since, chain.date = began, date
+                chain.seen |= {r["id"]: (r["status"], r["name"]) for r in reply.json["servers"]}
                 self._check_poll(chain, reply.json["freshness"]["unavailable_sites"])
 
         query = f"freshness=true&changes-since={datetime.fromtimestamp(wall, UTC):%FT%TZ}"
@@ -86,12 +90,13 @@ class Seekers:
             ever = list(filter(None, versions.since(0)))
             if not ever or ever[0].project_id != chain.client.project_id:
                 continue
-            if server_id in self._records.rewound_at or ever[0].site in unavailable_sites:
+            if ever[0].site in unavailable_sites:
                 continue
             lately = versions.since(chain.since - BOUND_S)
-            true: set[str | None] = {server.status if server else "DELETED" for server in lately}
+            true: set[object] = {(s.status, s.name) if s else "DELETED" for s in lately}
             if len(lately) >= len(versions.since(chain.began_at)):
                 true.add(None)  # It has not changed since the chain began, or only of late.
-            if chain.seen.get(server_id) not in true:
-                evidence = f"{server_id} is known as {chain.seen.get(server_id)}, and was {true}"
+            seen = chain.seen.get(server_id)
+            if ("DELETED" if seen and seen[0] == "DELETED" else seen) not in true:
+                evidence = f"{server_id} is known as {seen}, and was {true}"
                 raise Violation("a poller misses nothing", evidence)

@@ -183,7 +183,7 @@ def test_a_poller_loses_nothing_between_two_indexes_that_each_hear_most_sites(fl
 
 
 @pytest.mark.parametrize("then_at", ["site-001", "site-002"])
-@pytest.mark.parametrize("how", ["once", "twice", "with a damaged file"])
+@pytest.mark.parametrize("how", ["once", "twice", "on an empty disk"])
 def test_a_poller_loses_nothing_when_an_index_reboots_before_it_has_told_its_peer(
     fleet, how, then_at
 ):
@@ -194,10 +194,10 @@ def test_a_poller_loses_nothing_when_an_index_reboots_before_it_has_told_its_pee
         first.start()
         fleet.world.run_for(30)
         first.power_off()
-    elif how == "with a damaged file":
-        first.drive.files["listing-untold"][-5] ^= 1
+    elif how == "on an empty disk":
+        first.drive.wipe()
     copy = second.program.listing.index.copies[fleet.groups["site-002"].number]
-    assert rows.id_bytes(gone) in copy.graves and not copy.arrivals.to_ages(0).outages
+    assert rows.id_bytes(gone) in copy.graves
     fleet.world.internet.heal()
     first.start()
     fleet.world.run_for(15)
@@ -207,14 +207,15 @@ def test_a_poller_loses_nothing_when_an_index_reboots_before_it_has_told_its_pee
     assert poller.seen.get(gone) == "DELETED" and "UNKNOWN" not in poller.seen.values()
 
 
-def test_an_index_that_cannot_save_what_it_leaves_out_answers_no_poll(fleet):
-    poller, nodes = Poller(fleet, fleet.tenant.at("site-004")), fleet.nodes("region-01")[:2]
+def test_an_index_that_cannot_tell_most_witnesses_what_it_leaves_out_answers_no_poll(fleet):
+    poller, nodes = Poller(fleet, fleet.tenant.at("site-004")), fleet.nodes("region-01")
     fleet.world.run_for(10)
-    for node in nodes:
-        node.drive.stalled_until = fleet.world.now + 30
     poller.poll().expect(200)
     fleet.cut("site-003")
+    fleet.world.internet.partition([nodes[0].name], [nodes[1].name])
     poller.poll(after_s=10).expect(503)
+    fleet.world.internet.heal()
+    fleet.cut("site-003")
     poller.poll(after_s=30).expect(200)
     for node in nodes:
         node.drive.stalled_until = fleet.world.now + 200
@@ -223,15 +224,29 @@ def test_an_index_that_cannot_save_what_it_leaves_out_answers_no_poll(fleet):
 
 
 @pytest.mark.parametrize("is_still_cut", [False, True])
-def test_a_restart_lists_nothing_again_that_the_peers_were_told(fleet, is_still_cut):
+def test_a_restart_lists_nothing_again_that_the_peers_were_told(make_fleet, is_still_cut):
+    fleet = make_fleet(sites=5)
     poller = Poller(fleet, fleet.tenant.at("site-004"))
-    happenings_in_a_cut(fleet, poller, "site-003")
+    happenings_in_a_cut(fleet, poller, "site-005" if is_still_cut else "site-003")
     if not is_still_cut:
         fleet.heal()
     for _ in range(3):
         poller.poll(after_s=15).expect(200)
-    for node in fleet.nodes("region-01")[:2]:
+    for node in fleet.nodes("region-01"):
         restart(node)
+        poller.poll(after_s=15).expect(200)
+        assert poller.latest == {}
+
+
+def test_one_poll_lists_everything_if_a_witness_restarts_while_another_is_cut_off(fleet):
+    """The two may have been the only ones that were told of some poll."""
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    happenings_in_a_cut(fleet, poller, "site-003")
+    for node in fleet.nodes("region-01")[:2]:
+        seen = poller.seen
+        restart(node)
+        poller.poll(after_s=15).expect(200)
+        assert poller.latest.keys() == seen.keys()
         poller.poll(after_s=15).expect(200)
         assert poller.latest == {}
 
@@ -260,9 +275,10 @@ def test_an_index_at_a_site_that_was_just_cut_names_no_site_in_a_poll(make_fleet
     fleet = make_fleet(sites=4)
     tenant = fleet.tenant.at("site-001")
     fleet.world.run_for(5)
-    fleet.cut("site-001")
     polls = []
-    for _ in range(80):
+    for tick in range(-10, 80):
+        if tick == 0:
+            fleet.cut("site-001")
         polls.append(tenant.begin("GET", "/compute/v2.1/servers?changes-since=2000-01-01"))
         fleet.world.run_for(0.1)
     answers = [poll.result().expect(200, 503) for poll in polls]

@@ -2,6 +2,10 @@
 
 A saved copy is used only for a site that nobody can supply. No monotonic clock spans a reboot, so
 its age is given as years: too great rather than too small, and any live copy outranks it.
+
+One that was saved during a cut may be followed by a heal that this node slept through. So it counts
+as the last that is known of its site only if the witnesses know of no index that got further.
+If they have all restarted, every other index node must have saved the same.
 """
 
 import asyncio
@@ -17,10 +21,15 @@ import zstandard
 
 from skerry.listing.merge import UNKNOWN_AGE_S
 from skerry.listing.protocol import COMPRESSION_LEVEL
+from skerry.listing.publisher import index_nodes
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.site_copy import SiteCopy, Update
 from skerry.listing.upstream import Intake
+from skerry.listing.witness import REACHED, RECALL, Bench, Revisions, highest
+from skerry.net.rpc import Method
+from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
+from skerry.runtime.errors import SkerryError
 
 # In one pass. Sites past the bound are saved in haste, and the others in the background.
 MAX_LAGGING_SAVES = 32
@@ -29,6 +38,9 @@ REFRESH_S = 300.0
 # For a copy that was saved while its site was past the bound, and so has all that was known of it.
 LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
 UNREADABLE = (OSError, zstandard.ZstdError, msgspec.DecodeError)
+
+# From a site to the revision of its file, if that was saved as the last known.
+SAVED_LAST = Method[int, int | None]("listing.saved_last", int, int | None)
 
 T = TypeVar("T")
 _NAME = re.compile(r"listing-([0-9]{1,5})")
@@ -42,6 +54,7 @@ class Archive:
         self._intake, self._disk, self._runtime = intake, disk, intake.rpc.runtime
         # For each site that has a file, what this process last saved, and when.
         self._saved: dict[int, tuple[tuple[int, bool] | None, float]] = {}
+        intake.rpc.serve(SAVED_LAST, self._serve_saved_last, index_nodes(intake.rpc.topology))
 
     async def recall(self) -> None:
         """Give the index what was saved of the sites that it lacks."""
@@ -49,17 +62,56 @@ class Archive:
         with suppress(OSError):
             matches = map(_NAME.fullmatch, sorted(await self._disk.names()))
             self._saved = {int(match[1]): _NEVER for match in matches if match}
-        for site in [site for site in intake.lateness.lacking() if site in self._saved]:
-            try:
-                saved = await self._disk.read(_name(site))
-                update = await self._runtime.offload(unpack, saved, Update)
-            except UNREADABLE as error:
-                log.warning("cannot read the saved listing of site number %d: %s", site, error)
-                continue
-            if site in intake.lateness.live_sites:
-                age_s = LAST_KNOWN_AGE_S if update.as_of == -math.inf else UNKNOWN_AGE_S
+        sites = [site for site in intake.lateness.lacking() if site in self._saved]
+        reached = await self._ask_witnesses() if sites else {}
+        for site in sites:
+            if update := await self._read(site):
+                is_last = update.as_of == -math.inf and (
+                    update.revision == reached[site]
+                    if site in reached
+                    else await self._have_all_saved(update)
+                )
+                age_s = LAST_KNOWN_AGE_S if is_last else UNKNOWN_AGE_S
                 update.as_of = self._runtime.clock.monotonic() - age_s
-                intake.index.apply(update)
+                if site in intake.lateness.live_sites:
+                    intake.index.apply(update)
+
+    async def _read(self, site: int) -> Update | None:
+        try:
+            return await self._runtime.offload(unpack, await self._disk.read(_name(site)), Update)
+        except UNREADABLE as error:
+            log.warning("cannot read the saved listing of site number %d: %s", site, error)
+            return None
+
+    async def _serve_saved_last(self, _peer: Identity, site: int) -> int | None:
+        update = await self._read(site)
+        return update.revision if update and update.as_of == -math.inf else None
+
+    async def _have_all_saved(self, update: Update) -> bool:
+        rpc, peers = self._intake.rpc, self._intake.lateness.compared_at
+        calls = (rpc.call(peer, SAVED_LAST, update.site, SILENT_S) for peer in peers)
+        saved = await asyncio.gather(*calls, return_exceptions=True)
+        return all(revision == update.revision for revision in saved)
+
+    async def tell_witnesses(self) -> None:
+        rpc, copies = self._intake.rpc, self._intake.index.copies
+        while True:
+            await asyncio.sleep(2 * SILENT_S)
+            oldest = self._runtime.clock.monotonic() - UNKNOWN_AGE_S
+            reached = {site: copy.revision for site, copy in copies.items() if copy.as_of > oldest}
+            for name in Bench.of(rpc.topology).names:
+                rpc.start(name, REACHED, reached, BOUND_S)
+
+    async def _ask_witnesses(self) -> Revisions:
+        """Nothing, unless most of them answer."""
+        rpc, bench, heard = self._intake.rpc, Bench.of(self._intake.rpc.topology), []
+
+        async def ask(name: str) -> None:
+            with suppress(SkerryError):
+                heard.append((await rpc.call(name, RECALL, bench.digest, SILENT_S)).reached)
+
+        await asyncio.gather(*map(ask, bench.names))
+        return highest(heard) if len(heard) >= bench.majority else {}
 
     async def keep(self) -> None:
         """Save each site once it passes the bound or returns, and otherwise from time to time."""
@@ -94,10 +146,10 @@ class Archive:
                 self._saved[site] = state, now
 
     def _state(self, copy: SiteCopy) -> tuple[int, bool]:
-        """Its digest, and whether it is the last that any index has heard of its site."""
+        """Its version, and whether it is the last that any index has heard of its site."""
         lateness, age_s = self._intake.lateness, self._runtime.clock.monotonic() - copy.as_of
         is_last = BOUND_S < age_s < UNKNOWN_AGE_S and not lateness.is_in_minority()
-        return copy.digest, is_last
+        return copy.revision if is_last else copy.digest, is_last
 
 
 def _name(site: int) -> str:

@@ -11,33 +11,13 @@ from typing import NamedTuple, Self
 
 import msgspec
 
-from skerry.listing.rounds import BOUND_S, LEASE_S
 from skerry.mapper.ages import MAX_DRIFT
 
 MAX_MARKS = 1024
 # Past that many, marks are joined until each spans this share of its age.
 BLUR = 1 / 32
-MAX_OUTAGES = 16
-# How much more than the bound a client may overlap its polls, and still be told of an outage's end.
-MAX_OVERLAP_S = 600.0
 # Every revision is after this one.
 FROM_THE_START = -1
-
-
-class Outage(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Meanwhile a poll may have shown the site as it was at this revision, and as UNKNOWN."""
-
-    began: float
-    ended: float
-    revision: int
-
-    def to_ages(self, now: float) -> "Outage":
-        return Outage(now - self.began, now - self.ended, self.revision)
-
-    def to_times(self, now: float) -> "Outage":
-        """No narrower than it was, though the call that brought it took a while."""
-        began = now - LEASE_S - self.began * (1 + MAX_DRIFT)
-        return Outage(began, _no_earlier_than(self.ended, now), self.revision)
 
 
 class Floors(NamedTuple):
@@ -51,31 +31,44 @@ class SentArrivals(msgspec.Struct, array_like=True):
     """Arrivals as they travel with a whole copy, in seconds before it was sent."""
 
     marks: list[tuple[float, int]]
-    outages: list[Outage]
+    # Only an index of 0.5.0 fills or reads it.
+    outages: list[msgspec.Raw] = []
 
 
 class Arrivals:
-    __slots__ = ("_outages", "_revisions", "_times")
+    """From a time to the lowest number that was noted then or later."""
+
+    __slots__ = ("_revisions", "_times")
 
     def __init__(self) -> None:
         # Both rise. The changes between one revision and the next had arrived by the former's time.
         self._times, self._revisions = array("d"), array("q")
-        self._outages: list[Outage] = []
 
     @classmethod
     def from_ages(cls, ages: SentArrivals, now: float) -> Self:
         arrivals = cls()
         for age_s, revision in ages.marks:
             arrivals.note(_no_earlier_than(age_s, now), revision)
-        arrivals._outages = [outage.to_times(now) for outage in ages.outages]
         return arrivals
 
+    @property
+    def latest(self) -> float:
+        return self._times[-1] if self._times else -math.inf
+
+    def marks(self) -> list[tuple[float, int]]:
+        return list(zip(self._times, self._revisions, strict=True))
+
     def to_ages(self, now: float) -> SentArrivals:
-        marks = zip([now - at for at in self._times], self._revisions, strict=True)
-        return SentArrivals(list(marks), [outage.to_ages(now) for outage in self._outages])
+        return SentArrivals([(now - at, revision) for at, revision in self.marks()])
+
+    def add(self, marks: list[tuple[float, int]]) -> None:
+        marks = sorted([*self.marks(), *marks])
+        del self._times[:], self._revisions[:]
+        for at, revision in marks:
+            self.note(at, revision)
 
     def note(self, now: float, after_revision: int) -> None:
-        times, revisions = self._times, self._revisions
+        times, revisions, now = self._times, self._revisions, max(now, self.latest)
         while revisions and revisions[-1] >= after_revision:
             del times[-1], revisions[-1]
         times.append(now)
@@ -83,34 +76,10 @@ class Arrivals:
         if len(times) > MAX_MARKS:
             self._blur(now)
 
-    def note_outage(self, new: Outage) -> None:
-        outages = self._outages
-        outages.append(new)
-        # One whose start is unknown would bring back the revision of one that is long over.
-        if len(outages) > 1 and outages[-2].began - MAX_OVERLAP_S <= new.began <= outages[-2].ended:
-            outages[-2:] = [joined(*outages[-2:])]
-        if len(outages) > MAX_OUTAGES:
-            outages[:2] = [joined(*outages[:2])]
-
-    def covers(self, other: Outage) -> bool:
-        """A poll's successor asks for a time that is a bound earlier."""
-        return any(
-            each.revision <= other.revision and other.ended - BOUND_S <= each.ended
-            for each in self._outages
-            if each.began - MAX_OVERLAP_S / 2 <= other.began
-        )
-
     def floor(self, since: float, latest: int) -> int:
         """Whatever arrived at that time or later is after this revision."""
         at = bisect_left(self._times, since)
         return min(self._revisions[at], latest) if at < len(self._times) else latest
-
-    def floors(self, since: float, latest: int, is_available: bool = True) -> Floors:
-        """Once an outage is over, all its rows are listed again, so that none stays UNKNOWN."""
-        floor = self.floor(since, latest)
-        missed = [o.revision for o in self._outages if o.began - MAX_OVERLAP_S <= since <= o.ended]
-        deleted = min([floor, *missed])
-        return Floors(FROM_THE_START if missed and is_available else deleted, deleted)
 
     def time_of(self, revision: int) -> float:
         """By when that change had arrived."""
@@ -130,8 +99,3 @@ class Arrivals:
 
 def _no_earlier_than(age_s: float, now: float) -> float:
     return now - age_s * (1 - MAX_DRIFT)
-
-
-def joined(one: Outage, other: Outage) -> Outage:
-    began, ended = min(one.began, other.began), max(one.ended, other.ended)
-    return Outage(began, ended, min(one.revision, other.revision))

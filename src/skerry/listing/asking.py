@@ -1,22 +1,32 @@
-"""A site's request to the nearest index node that can answer it well."""
+"""A site's request to the nearest index node that can answer it well.
 
+Silence does not show that the site is cut off, as an answer may be slow or wait behind others. So a
+listing waits until the near nodes have refused, their links are found dead, or its time is up. If
+large answers were arriving meanwhile, it is refused, and names no site.
+"""
+
+import asyncio
 import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from itertools import islice
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
+from msgspec.structs import replace
 from zstandard import frame_content_size
 
+from skerry.listing.lateness import LAGGING_S
 from skerry.listing.merge import Copy
 from skerry.listing.protocol import LOOK_UP, Answer, Codec, PageRequest
 from skerry.listing.query import BOUND_MS, Rendered
-from skerry.listing.rounds import SILENT_S
+from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
 from skerry.models.servers import Server
 from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
-from skerry.net.topology import Group
+from skerry.net.topology import Group, Identity
+from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unauthenticated, Unavailable
 
 Request = TypeVar("Request")
@@ -24,6 +34,14 @@ Reply = TypeVar("Reply")
 
 # The last two: an index does not accept an admin's token that is good only at one site.
 NO_ANSWER = (Unavailable, OutcomeUnknown, Unauthenticated, Forbidden)
+# Of a request's time, what is left for this site's own rows.
+LAST_S = 2.0
+# A page that was too old when it came is asked for again with this share of its rows.
+SMALLER_SHARE = 0.25
+
+
+# To the asker's own node, which has the links of its API workers too.
+IS_CROWDED: Method[None, bool] = Method("listing.is_crowded", None, bool)
 
 
 class Patience(NamedTuple):
@@ -32,6 +50,8 @@ class Patience(NamedTuple):
     timeout_s: float
     # How long a sound index may take, beyond its round trip.
     hedge_after_s: float | None
+    # Whether to wait on for an index that may only be slow.
+    insists: bool = True
 
 
 FOR_A_PAGE = Patience(SILENT_S, HEDGE_AFTER_S)
@@ -42,6 +62,27 @@ class _Asked(NamedTuple):
     answer: Answer
     # No later than the request's arrival at the index.
     asked_at: float
+
+
+@dataclass(slots=True)
+class _Inquiry:
+    """One request, which may be under way at several regions."""
+
+    method: Method[Any, Answer]
+    request: Any
+    patience: Patience
+    last_at: float
+    best: _Asked | None = None
+    regions: list[asyncio.Task[None]] = field(default_factory=list)
+    was_kept_waiting: bool = False
+
+    @property
+    def is_settled(self) -> bool:
+        return self.best is not None and not self.best.answer.is_behind
+
+    @property
+    def is_usable(self) -> bool:
+        return self.best is not None and not self.best.answer.is_outdated
 
 
 class Answered(NamedTuple):
@@ -55,7 +96,10 @@ class Indexes:
         self._rpc, self._clock, self._codec = rpc, rpc.runtime.clock, codec
         self._lines: list[tuple[str, list[str]]] | None = None
         self._waiting_on: Counter[str] = Counter()
+        # When the latest request was sent that an index answered while in touch with other sites.
+        self.in_touch_at = -math.inf
         rpc.topology.watch(self._forget_lines)
+        rpc.serve(IS_CROWDED, self._serve_is_crowded, lambda peer: peer.name == rpc.name)
 
     async def ask(
         self,
@@ -65,8 +109,39 @@ class Indexes:
         held: Answered | None = None,
     ) -> Answered | None:
         """`held` has the rows whose digest the request names."""
-        if (best := await self._best(method, request, patience)) is None:
-            return None
+        last_at, answered = self._clock.monotonic() + time_left(self._clock) - LAST_S, None
+        inquiry = _Inquiry(method, request, patience, last_at)
+        while best := await self._best(inquiry):
+            answered, asked = self._unpack(best, request, held), inquiry.request
+            if not (patience.insists and self._has_aged(answered.copy)):
+                return answered
+            self._rpc.runtime.counts["listing_pages_asked_twice"] += 1
+            if isinstance(asked, PageRequest):
+                count = math.ceil(len(answered.copy.servers) * SMALLER_SHARE)
+                asked = replace(asked, count=max(count, 1))
+            inquiry = _Inquiry(method, asked, patience, last_at)
+        if patience.insists and inquiry.was_kept_waiting and await self._is_crowded():
+            raise Unavailable(
+                "The links to the listing index are full of other pages. Try again shortly."
+            )
+        return answered
+
+    async def _is_crowded(self) -> bool:
+        return await self._rpc.call(self._rpc.name, IS_CROWDED, None, LAST_S)
+
+    async def _serve_is_crowded(self, _node: Identity, _request: None) -> bool:
+        since, near = self._clock.monotonic() - BOUND_S, self._read_lines()[:NEAR_REGIONS]
+        return any(self._rpc.is_crowded(name, since) for _, members in near for name in members)
+
+    def _has_aged(self, copy: Copy) -> bool:
+        """Whether it would name a site that was not even lagging when the index was reached."""
+        now = self._clock.monotonic()
+        if now - copy.asked_at < BOUND_S - LAGGING_S:
+            return False
+        lagging = copy.date(copy.sites, copy.asked_at + BOUND_S - LAGGING_S)[1]
+        return copy.date(copy.sites, now)[1] != lagging
+
+    def _unpack(self, best: _Asked, request: object, held: Answered | None) -> Answered:
         servers: Sequence[Server | Rendered] = ()
         answer, size = best.answer, 0
         if held and answer.digest and answer.digest == held.answer.digest:
@@ -83,43 +158,79 @@ class Indexes:
             answer, Copy(servers, answer.is_all, sites, answer.ages, best.asked_at), size
         )
 
-    async def _best(
-        self, method: Method[Request, Answer], request: Request, patience: Patience
-    ) -> _Asked | None:
+    async def _best(self, inquiry: _Inquiry) -> _Asked | None:
         """The first answer from a node that is not behind, or else the best, or else None."""
-        best: _Asked | None = None
-        ends_at = self._clock.monotonic() + 3 * patience.timeout_s
-        for place, (region, members) in enumerate(self._regions()):
-            while members and (asked_at := self._clock.monotonic()) < ends_at:
-                timeout_s = ends_at - asked_at if place else patience.timeout_s
-                members = sorted(members, key=self._reluctance)
-                self._waiting_on[first := members[0]] += 1
-                try:
-                    answer = await self._rpc.call_group(
-                        region, method, request, timeout_s, patience.hedge_after_s, members
-                    )
-                except NO_ANSWER:
+        began_at, patience, tasks = self._clock.monotonic(), inquiry.patience, inquiry.regions
+        # However late it begins, a sound index has time to answer.
+        last_at = max(inquiry.last_at, began_at + min(time_left(self._clock), LAST_S) / 2)
+        ends_at = min(began_at + 3 * patience.timeout_s, last_at)
+        try:
+            for place, (region, members) in enumerate(self._regions()):
+                tasks.append(asyncio.create_task(self._ask_region(inquiry, region, members)))
+                until = ends_at if place else min(began_at + patience.timeout_s, ends_at)
+                await self._wait(inquiry, tasks[-1:], until)
+                if inquiry.is_settled:
+                    return inquiry.best
+                self._rpc.runtime.counts["listing_regions_passed_over"] += 1
+                is_enough = place + 1 >= NEAR_REGIONS and inquiry.is_usable
+                if is_enough or self._clock.monotonic() >= ends_at:
                     break
-                finally:
-                    self._waiting_on[first] -= 1
-                if not answer.is_behind:
-                    return _Asked(answer, asked_at)
-                is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
-                # A cut site must list its own servers, whatever state its own index node is in.
-                if is_better and not (answer.is_outdated and self._stands_here(answer.index)):
-                    best = _Asked(answer, asked_at)
-                members = [n for n in members if n != answer.index and answer.index in members]
-            self._rpc.runtime.counts["listing_regions_passed_over"] += 1
-            if place + 1 >= NEAR_REGIONS and best and not best.answer.is_outdated:
-                break
-        return best
+            silent = [task for task in tasks[:NEAR_REGIONS] if not task.done()]
+            if silent and patience.insists and not inquiry.is_usable:
+                await self._wait(inquiry, silent, last_at)
+                inquiry.was_kept_waiting = not all(task.done() for task in silent)
+            return inquiry.best
+        finally:
+            for task in tasks:
+                task.cancel()
+                if task.done() and not task.cancelled():
+                    task.exception()  # Only the first failure is raised.
+
+    async def _wait(
+        self, inquiry: _Inquiry, awaited: list[asyncio.Task[None]], until: float
+    ) -> None:
+        """Until those have ended, or any region has settled it."""
+        while not (inquiry.is_settled or all(task.done() for task in awaited)):
+            running = [task for task in inquiry.regions if not task.done()]
+            left_s = max(until - self._clock.monotonic(), 0)
+            done, _ = await asyncio.wait(running, timeout=left_s, return_when="FIRST_COMPLETED")
+            if not done:
+                return
+            for task in filter(done.__contains__, running):
+                task.result()
+
+    async def _ask_region(self, inquiry: _Inquiry, region: str, members: list[str]) -> None:
+        method, hedge_after_s = inquiry.method, inquiry.patience.hedge_after_s
+        while members and not inquiry.is_settled:
+            members, asked_at = sorted(members, key=self._reluctance), self._clock.monotonic()
+            self._waiting_on[first := members[0]] += 1
+            try:
+                answer = await self._rpc.call_group(
+                    region, method, inquiry.request, TIMEOUT_S, hedge_after_s, members
+                )
+            except NO_ANSWER as error:
+                if error.details.get("by_clock"):
+                    raise
+                return
+            finally:
+                self._waiting_on[first] -= 1
+            is_here, best = self._stands_here(answer.index), inquiry.best
+            if not (answer.is_behind and is_here):
+                self.in_touch_at = max(self.in_touch_at, asked_at)
+            is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
+            # A cut site must list its own servers, whatever state its own index node is in.
+            is_better &= not (inquiry.is_settled or (answer.is_outdated and is_here))
+            if is_better or not answer.is_behind:
+                inquiry.best = _Asked(answer, asked_at)
+            members = [n for n in members if n != answer.index and answer.index in members]
 
     async def ask_any(
         self, method: Method[Request, Reply], request: Request, patience: Patience = FOR_A_PAGE
     ) -> Reply | None:
         for region, members in self._read_lines()[:NEAR_REGIONS]:
             with suppress(*NO_ANSWER):
-                return await self._rpc.call_group(region, method, request, *patience, members)
+                timing = patience.timeout_s, patience.hedge_after_s
+                return await self._rpc.call_group(region, method, request, *timing, members)
         return None
 
     def _regions(self) -> Iterator[tuple[str, list[str]]]:

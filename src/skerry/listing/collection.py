@@ -13,12 +13,20 @@ from skerry.listing.archive import Archive
 from skerry.listing.followed_site import FollowedSite
 from skerry.listing.index import Index
 from skerry.listing.lateness import PATIENCE_S
-from skerry.listing.protocol import CONFIRM, PUSH, SUBSCRIBE, Codec, Push, Subscribe, Subscribed
+from skerry.listing.protocol import (
+    CONFIRM,
+    PUSH,
+    SUBSCRIBE,
+    Codec,
+    Omissions,
+    Push,
+    Subscribe,
+    Subscribed,
+)
 from skerry.listing.publisher import Publisher, index_nodes
 from skerry.listing.rounds import BOUND_S, MARGIN_S, RESEND_S, ROUND_S, SILENT_S, until_next
 from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
 from skerry.listing.shelf import EVERY_PROJECT
-from skerry.listing.untold import Untold
 from skerry.listing.upstream import Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
@@ -38,7 +46,7 @@ class Collection:
         self._publisher = Publisher(rpc, index, codec)
         self._intake = Intake(rpc, index, codec, self._publisher.run)
         self.lateness, self.polls = self._intake.lateness, self._intake.polls
-        self.untold = Untold(self._intake, disk)
+        self.old_indexes = self._intake.old_indexes
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
         self._followed_sites: dict[str, FollowedSite] = {}
@@ -72,7 +80,6 @@ class Collection:
             if peer != name
         }
         lateness.compared_at = {n: lateness.compared_at.get(n, -math.inf) for n in self._peers}
-        self.untold.note_peers(self._peers, has_answered=self.is_ready)
         followed_sites = {}
         for site in topology.sites():
             regions = [members for _, members in index_line(topology, site)]
@@ -96,7 +103,10 @@ class Collection:
         if upstream := self._peers.get(peer.name):
             upstream.notice_run(request.run)
         reply = self._publisher.subscribe(peer, request)
-        reply.omissions = self.untold.tell(peer.name, request)
+        reply.omissions = Omissions([], self.polls.retired_s(), has_witnesses=True)
+        if not request.has_witnesses:
+            told_at = request.told[1] if request.told and request.told[0] == reply.run else None
+            reply.omissions.outages = self.old_indexes.tell(told_at, self.lateness.served_sites)
         return reply
 
     async def _serve_confirm(self, _peer: Identity, _request: None) -> None:
@@ -111,8 +121,6 @@ class Collection:
             followed.receive(peer.name, push)
 
     async def _run(self) -> None:
-        await self.untold.recall()
-        self._rpc.runtime.spawn(self.untold.keep(), "save what polls left out")
         now = self._clock.monotonic()
         while True:
             if self._map_changed:
@@ -129,7 +137,6 @@ class Collection:
             ]
             self._publish()
             self._index.trim_graves()
-            self.polls.take_waiting_outages()
             self._tend_peers(now)
             self._tend_sites(now)
             if late := await self._publish_late(late, RESEND_S):
@@ -140,16 +147,17 @@ class Collection:
     async def _rebuild(self, disk: Disk | None) -> None:
         """Answering sooner would drop from listings the servers of a cut site that a peer holds."""
         lateness, patient_until = self.lateness, self._clock.monotonic() + PATIENCE_S
+        archive = Archive(self._intake, disk) if disk else None
         while (unheard := lateness.served_sites - self._index.copies.keys()) and (
             self._clock.monotonic() < patient_until
             or any(key[0] in unheard for key in (*self._intake.pulling, *lateness.owed(None)))
         ):
             await asyncio.sleep(ROUND_S)
-        archive = Archive(self._intake, disk) if disk else None
         if archive:
             await archive.recall()
         self.is_ready = True
         if archive:
+            self._rpc.runtime.spawn(archive.tell_witnesses(), "tell how far the index has got")
             await archive.keep()
 
     async def _publish_late(self, late: list[FollowedSite], wait_s: float) -> list[FollowedSite]:

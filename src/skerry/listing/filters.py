@@ -3,6 +3,7 @@
 The cheap tests look at bytes. They may let a wrong row through but never rule out a right one.
 """
 
+import re
 from collections.abc import Generator, Iterable
 from operator import attrgetter
 
@@ -30,6 +31,9 @@ class Filters:
         patterns: dict[str, Pattern] = {c.field: c.value for c in conditions if c.how == "matches"}
         self._name = name = patterns.get("name")
         self._name_in_lines = None
+        self._wholes = {
+            field: _spellings(each.literal.decode()) for field, each in patterns.items()
+        }
         if name and name.steps and not any(mark in name.literal for mark in _NEEDS_WHOLE_TEXT):
             self._name_in_lines = compile_re2(b"(?m)" + name.literal, "name")
         self._statuses = [rows.status_label(status) for status in query.status__in]
@@ -50,8 +54,8 @@ class Filters:
         return all(test(server) for test in self._tests)
 
     def is_sought(self, server: Server) -> bool:
-        """Of one that it admits: a search for the name "web" is not settled by "web-2"."""
-        return self._name is None or self._name.matches_whole(server.name)
+        """Of one that it admits: a search for "db.eu" is settled by neither "db.eu2" nor "db-eu"."""
+        return all(getattr(server, field) in whole for field, whole in self._wholes.items())
 
     def candidates(
         self, block: Block, after: bytes | None, descending: bool
@@ -85,6 +89,12 @@ class Filters:
         if self._name_in_lines is None or len(labels) * self._name.steps > MAX_BYTE_STEPS:
             return self._name.steps > 0
         return bool(self._name_in_lines.search(labels))
+
+
+def _spellings(pattern: str) -> set[str]:
+    """The one text that a client may mean by it. Some anchor it, and some escape it too."""
+    inner = pattern.removeprefix("^").removesuffix("$")
+    return {pattern, inner, re.sub(r"\\(\W)", r"\1", inner)}
 
 
 def _labels(held: list[rows.Row]) -> bytes:

@@ -1,8 +1,10 @@
 """What this endpoint has just learned from other sites, so that a client lists what it just did."""
 
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
+from skerry.listing.rounds import BOUND_S
 from skerry.models.servers import Server
 from skerry.runtime import Clock
 
@@ -23,6 +25,8 @@ class Note(NamedTuple):
     # The home's, when it said so. Being gone is not final either: a restore brings servers back.
     revision: int
     noted_at: float
+    # Of one that does not exist: the last row that this endpoint had of it.
+    last: Server | None = None
 
 
 class Forwarded:
@@ -33,6 +37,8 @@ class Forwarded:
         # Both oldest first. A key has the project, as a stranger is told that nothing exists.
         self._notes: dict[tuple[str, str], Note] = {}
         self._by_project: dict[str, dict[str, Note]] = {}
+        # By project and oldest first, when the latest note was made that there was no room for.
+        self._lost_at: dict[str, float] = {}
 
     def __len__(self) -> int:
         return len(self._notes)
@@ -40,7 +46,10 @@ class Forwarded:
     def add(
         self, server_id: str, site: int, project_id: str, server: Server | None, revision: int
     ) -> None:
-        note = Note(server_id, site, project_id, server, revision, self._clock.monotonic())
+        earlier, last = self._notes.get((project_id, server_id)), None
+        if server is None or server.status == "DELETED":
+            server, last = None, server or (earlier and (earlier.server or earlier.last))
+        note = Note(server_id, site, project_id, server, revision, self._clock.monotonic(), last)
         self.put(note)
         self.on_added(note)
 
@@ -57,9 +66,23 @@ class Forwarded:
         in_project = self._by_project.setdefault(project_id, {})
         in_project[server_id] = note
         if len(in_project) > MAX_NOTES_PER_PROJECT:
-            self.drop(next(iter(in_project.values())))
+            self._lose(next(iter(in_project.values())))
         if len(self._notes) > MAX_NOTES:
-            self.drop(next(iter(self._notes.values())))
+            self._lose(next(iter(self._notes.values())))
+
+    def lost_at(self, project_id: str | None) -> float:
+        """A listing has all of this endpoint's writes only if its sites' rows are newer."""
+        if project_id is not None:
+            return self._lost_at.get(project_id, -math.inf)
+        unlisted = list(self._notes.values())[:-MAX_NOTES_PER_PROJECT]
+        return max([-math.inf, *self._lost_at.values(), *(note.noted_at for note in unlisted)])
+
+    def _lose(self, note: Note) -> None:
+        self.drop(note)
+        lost_at, bound_at = self._lost_at, self._clock.monotonic() - BOUND_S
+        lost_at[note.project_id] = max(lost_at.pop(note.project_id, -math.inf), note.noted_at)
+        while lost_at and lost_at[oldest := next(iter(lost_at))] < bound_at:
+            del lost_at[oldest]
 
     def drop(self, note: Note) -> None:
         if self._notes.get((note.project_id, note.server_id)) is note:

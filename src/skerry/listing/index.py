@@ -15,9 +15,8 @@ from collections.abc import Iterable
 from enum import Enum, auto
 
 from skerry.listing import deletions
-from skerry.listing.arrivals import FROM_THE_START, Arrivals, Outage
+from skerry.listing.arrivals import FROM_THE_START, Arrivals
 from skerry.listing.deletions import Grave
-from skerry.listing.rounds import DOUBTED_S
 from skerry.listing.rows import ID_BYTES, REVISION, Row, project_of, site_of
 from skerry.listing.shelf import EVERY_PROJECT, Shelves
 from skerry.listing.site_copy import Mark, SiteCopy, Update, Version
@@ -49,7 +48,7 @@ class Index:
         self.partial: dict[int, SiteCopy] = {}
         self.shelves, self.graves = Shelves(), Shelves()
         self.grave_bytes = 0
-        # For a poll from any later time, no outage matters and no grave is missing.
+        # For a poll from any later time, no grave is missing.
         self.stirred_at = -math.inf
         # Rises whenever any row changes.
         self.changes = 0
@@ -97,8 +96,6 @@ class Index:
             self.stirred_at = now
             if update.arrivals:
                 copy.arrivals = Arrivals.from_ages(update.arrivals, now)
-        elif was.as_of < now - DOUBTED_S:
-            self.note_outage(copy, Outage(was.as_of, now, was.revision))
         version.as_of = update.as_of
         if not update.project:
             copy.hosts = update.hosts
@@ -134,10 +131,6 @@ class Index:
             if rows and first < last:
                 copy.sort_from(first)
         return True
-
-    def note_outage(self, copy: SiteCopy, outage: Outage) -> None:
-        copy.arrivals.note_outage(outage)
-        self.stirred_at = max(self.stirred_at, outage.ended)
 
     def hold(self, copy: SiteCopy, as_of: float) -> None:
         self.watermarks[copy.number] = copy.as_of = as_of
@@ -214,7 +207,6 @@ class Index:
         return (
             not (update.graves or update.apart or copy.late or update.forgotten is None)
             and max(update.omitted, update.forgotten or 0) <= copy.revision
-            and copy.as_of >= self._now() - DOUBTED_S
         )
 
     def _unbury(self, copy: SiteCopy, server_id: bytes) -> None:

@@ -2,7 +2,9 @@
 
 An index is always being asked, and reports a change at once, although new rows are sent only as
 the allowance permits. So rows that are not marked as outdated were current when contact ended.
-Outdated rows are still listed, but do not show that any other server is absent.
+That holds only until any index answers again: the next cut is another, and the rows are outdated
+unless they were confirmed between the two. Outdated rows are still listed, but do not show that any
+other server is absent.
 """
 
 import asyncio
@@ -10,12 +12,13 @@ import math
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from skerry.listing.asking import Indexes, Patience
 from skerry.listing.merge import LONGEST_CALL_S, Copy
 from skerry.listing.protocol import PROVIDE, Ages, Codec, Provide, Provided
 from skerry.listing.provisions import HOLD_S, MAX_PROJECTS
-from skerry.listing.rounds import BOUND_S
+from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.rows import key_of
 from skerry.listing.search import Sought
 from skerry.mapper import Homes
@@ -40,6 +43,8 @@ class Kept(msgspec.Struct, array_like=True):
     # Of the latest answer that these rows agreed with.
     ages: Ages
     asked_at: float
+    # When the node's standing request failed, if none has been answered since.
+    lapsed_at: float = math.inf
 
     @property
     def is_current(self) -> bool:
@@ -57,6 +62,7 @@ class KeptRows:
         self._site = homes.topology.group(homes.site).number
         # By the project's key, least recently sent first.
         self._projects: dict[int, Kept] = {}
+        self._lapsed_at = math.inf
         self._local, self._reserves_changed = homes.local, asyncio.Event()
         if not homes.is_worker:
             homes.watch(ReserveHolder, lambda _: self._reserves_changed.set())
@@ -80,10 +86,14 @@ class KeptRows:
         sites = int.from_bytes(kept.ages.held) & ~(1 << self._site)
         # They have no revision to rank a note by, so they are dated as the oldest note may be.
         asked_at = kept.asked_at - LONGEST_CALL_S
-        return [Copy(found, True, sites, kept.ages, asked_at, is_outdated=not kept.is_current)]
+        is_outdated = not kept.is_current or self._indexes.in_touch_at > kept.lapsed_at
+        return [Copy(found, True, sites, kept.ages, asked_at, is_outdated=is_outdated)]
 
     async def _serve_kept(self, _node: Identity, project_id: str) -> Kept | None:
-        return self._projects.get(key_of(project_id.encode()))
+        kept = self._projects.get(key_of(project_id.encode()))
+        if kept and self._indexes.in_touch_at > self._lapsed_at:
+            return replace(kept, digest=None)
+        return kept and replace(kept, lapsed_at=self._lapsed_at)
 
     async def _follow(self) -> None:
         clock, paid_at = self._runtime.clock, -math.inf
@@ -92,13 +102,16 @@ class KeptRows:
             asked_at, holders = clock.monotonic(), self._local.query(ReserveHolder)
             held = {key: kept.digest for key, kept in self._projects.items()}
             reserved = tuple(holder.project_id for holder in holders.limit(MAX_PROJECTS))
-            request = Provide(held, max(paid_at - asked_at, 0.0), reserved)
+            is_renewal = self._lapsed_at < math.inf
+            request = Provide(held, max(paid_at - asked_at, 0.0), reserved, is_renewal)
             news = await self._ask(request)
             if self._reserves_changed.is_set():
                 continue
             if news is None:
-                await asyncio.sleep(BOUND_S)
+                self._lapsed_at = min(self._lapsed_at, clock.monotonic())
+                await asyncio.sleep(SILENT_S)
                 continue
+            self._lapsed_at = math.inf
             size = len(encode(request)) + len(encode(news))
             self._runtime.counts["listing_kept_bytes"] += size
             current = sum(digest is not None for digest in held.values())

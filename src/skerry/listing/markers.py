@@ -18,6 +18,7 @@ from skerry.net.topology import Identity
 from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 SITE_TIMEOUT_S = 3.0
+_CHANGED_BY_DELETION = frozenset(("updated_at", "vm_state", "status"))
 
 # It takes a token and an id, and also finds a server that was lately deleted.
 FIND = Method[tuple[str, str], Server | None](
@@ -50,7 +51,14 @@ class Markers:
                 home.name == query.site and not query.is_by_change
             )
             if server := await self._find(caller, home.name, marker, is_listed_by_home):
-                return query.position(server)
+                keys = query.sort.replace("-", "").split(",")
+                is_as_listed = server.status != "DELETED" or query.with_deleted
+                if is_as_listed or _CHANGED_BY_DELETION.isdisjoint(keys):
+                    return query.position(server)
+                raise Invalid(
+                    f"The marker {marker} has been deleted, which lost its place in a listing "
+                    f"sorted by {query.sort}. Use the link to the next page, which needs no server."
+                )
         raise Invalid(
             f"The marker {marker} is not a server that exists or was lately deleted. In a listing "
             f"sorted by {query.sort}, use the link to the next page, which needs no server."

@@ -44,6 +44,8 @@ class Copy:
     doubted: int = 0
     # It had heard of later changes than it has, so it does not show that any server is absent.
     is_outdated: bool = False
+    # Of a poll: the sites that it may name.
+    left_out: int = 0
 
     def age_ms(self, site: int, now: float) -> int:
         if self.exact >> site & 1:
@@ -155,8 +157,11 @@ def _overlay(
 ) -> list[Server | Rendered]:
     query, servers = sought.query, {server.id: server for server in listed}
     for note in notes:
-        if (server := note.server) is None:
-            held = servers.get(note.server_id)
+        held, server = servers.get(note.server_id), note.server
+        is_gone = server is None or server.status == "DELETED"
+        if is_gone and isinstance(held, Server) and held.status == "DELETED":
+            continue
+        if server is None:
             # Only one project's rows come rendered, and the notes are then that project's.
             if held and (isinstance(held, Rendered) or held.project_id == note.project_id):
                 del servers[note.server_id]

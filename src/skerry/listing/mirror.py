@@ -12,11 +12,10 @@ from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 from skerry.listing import deletions, polls, rows
-from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
+from skerry.listing.arrivals import FROM_THE_START, Floors
 from skerry.listing.deletions import Grave
 from skerry.listing.index import Index
 from skerry.listing.query import ListQuery
-from skerry.listing.rounds import BOUND_S
 from skerry.listing.search import Found, Searcher, Sought
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.site_copy import SiteCopy, Update
@@ -49,9 +48,6 @@ class Mirror:
         # own revision moves only when every project's changes are shelved, with their graves.
         self._followed = 0
         self._loading = asyncio.Lock()
-        # When this replica applied its changes, for a poll that finds no index.
-        self._applied, self._dated_revision = Arrivals(), FROM_THE_START
-        homes.runtime.spawn(self._keep_dates(), "date this site's changes")
         # The store keeps a table's feed once it has been asked.
         homes.changes(Server, homes.local.revision)
 
@@ -102,11 +98,6 @@ class Mirror:
         hosts = self._homes.local.query(Host)
         return {host.name: host.status for host in hosts if host.status != "UP"}
 
-    def floors(self, since: float) -> Floors:
-        self._date()
-        is_future = since > self._clock.monotonic()
-        return polls.NOTHING_NEW if is_future else self._applied.floors(since, self._followed)
-
     async def catch_up(self, project_id: str | None = None) -> bool:
         """Make it hold what this replica has applied, which may be stale. False if it could not."""
         if not self._follow_feed():
@@ -121,16 +112,6 @@ class Mirror:
             if is_following := self._follow_feed():
                 self._shelve_all(graves)
             return is_following
-
-    async def _keep_dates(self) -> None:
-        while True:
-            self._date()
-            await asyncio.sleep(BOUND_S)
-
-    def _date(self) -> None:
-        if (revision := self._homes.local.revision) != self._dated_revision:
-            self._applied.note(self._clock.monotonic(), self._dated_revision)
-            self._dated_revision = revision
 
     def _follow_feed(self) -> bool:
         copy, waiting, head_of = self.copy, self._waiting, rows.head_of

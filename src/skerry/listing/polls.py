@@ -4,26 +4,25 @@ A poll asks for the time at which the last one was sent, less the bound. If that
 site, it had all that the site had committed by that time, so whatever it lacked reached every index
 later. A row is therefore listed if it *arrived* since then, as well as if it was stamped since.
 
-If that one named the site, other nodes may have had the missing changes for long. So a node tells
-its peers of each outage in which it has answered polls, and they list those changes again.
-`untold.py` sees to it that a restart loses none of that.
+If that one named the site, other nodes may have had the missing changes for long. The witnesses
+say which sites any poll has left out since then, and from which revision (see `witness.py`).
 """
 
 import math
-from collections.abc import Callable
-from functools import cached_property, partial
+from collections.abc import Callable, Iterable
+from functools import cached_property
 from itertools import compress
 
 from skerry.listing import rows
-from skerry.listing.arrivals import FROM_THE_START, Floors, Outage, joined
+from skerry.listing.arrivals import FROM_THE_START, Floors
+from skerry.listing.hearings import Debt
 from skerry.listing.index import Index
 from skerry.listing.protocol import Omissions
-from skerry.listing.rounds import BOUND_S, DOUBTED_S
 from skerry.listing.shelf import EVERY_PROJECT, Block
 from skerry.listing.site_copy import SiteCopy
+from skerry.listing.witness import Revisions
 from skerry.runtime import Clock
 
-MAX_OUTAGES_TO_TELL = 4096
 # A block forgets what polls listed only now and then, as its next may be from a little earlier.
 SETTLE_MS = 10_000
 # For a time that is still to come.
@@ -31,6 +30,7 @@ NOTHING_NEW = Floors(2**63, 2**63)
 
 _START_OVER = "Not every change can be listed, so list all the servers, and poll on from there."
 SITE_RETIRED = f"Since that time a site was retired, with any servers there. {_START_OVER}"
+FORGOTTEN = f"What polls have left out since that time is no longer known. {_START_OVER}"
 
 
 class News(dict[bytes, bytes]):
@@ -85,10 +85,60 @@ def why_incomplete(copy: SiteCopy, project: bytes, floors: Floors, site_name: st
     losses = copy.losses
     lost = max(losses.get(project, 0), losses.get(EVERY_PROJECT, 0)) if project else copy.forgotten
     if lost > max(floors.deleted, 0):
+        when = "Since" if floors.deleted > 0 else "Perhaps since"
         return (
-            f"Since that time {site_name} was restored, or deleted more than is kept. {_START_OVER}"
+            f"{when} that time {site_name} was restored, or deleted more than is kept. "
+            f"{_START_OVER}"
         )
     return None
+
+
+class Poll:
+    """Where one poll begins in each of an index's copies."""
+
+    def __init__(self, index: Index, now: float, debt: Debt, named: Iterable[int]) -> None:
+        """Those `named` are sure to be named again, so their rows would only be UNKNOWN again."""
+        self._index, self._is_future, self.debt = index, debt.since > now, debt
+        self._named = set(named)
+
+    def floors(self, site: int) -> Floors:
+        """A site that was left out is listed whole once it is back, so no row stays UNKNOWN."""
+        if self._is_future:
+            return NOTHING_NEW
+        left_out = self.debt.left_out
+        if left_out is None or site not in self._index.copies:
+            return Floors(FROM_THE_START, FROM_THE_START)
+        floor = self._arrived(site)
+        if site not in left_out:
+            return Floors(floor, floor)
+        floor = min(floor, left_out[site])
+        return Floors(floor if site in self._named else FROM_THE_START, floor)
+
+    def news(self, stamp_ms: int) -> News:
+        since, left_out = self.debt
+        is_calm = (
+            left_out is not None
+            and self._index.stirred_at < since
+            and not self._is_future
+            and all(
+                self.floors(site).living == self._arrived(site)
+                for site in left_out.keys() & self._index.copies.keys()
+            )
+        )
+        return News(stamp_ms, self.floors, (since, since) if is_calm else None)
+
+    def why_incomplete(self, project: bytes, sites: dict[int, str]) -> str | None:
+        """Why some deletion may be missing."""
+        (since, left_out), copies = self.debt, self._index.copies
+        doubted = copies if left_out is None or since <= self._index.stirred_at else left_out
+        for site in sorted(sites.keys() & copies.keys() & doubted.keys()):
+            if why := why_incomplete(copies[site], project, self.floors(site), sites[site]):
+                return why
+        return None
+
+    def _arrived(self, site: int) -> int:
+        copy = self._index.copies[site]
+        return copy.arrivals.floor(self.debt.since, copy.revision)
 
 
 class Polls:
@@ -96,107 +146,39 @@ class Polls:
 
     def __init__(self, index: Index, clock: Clock) -> None:
         self._index, self._now = index, clock.monotonic
-        self._started_at = self._now()
-        # By site and start, least recently extended first.
-        self._to_tell: dict[tuple[int, float], Outage] = {}
-        # By site and revision, those that were told before this node had a copy.
-        self._waiting: dict[tuple[int, int], Outage] = {}
         # No earlier than each site's retirement.
         self._retired_at: dict[int, float] = {}
         self._seen_retiring: set[int] = set()
 
-    def news(self, stamp_ms: int, since: float, asker: int) -> News:
-        copies, now = self._index.copies, self._now()
-        is_any_in_doubt = any(
-            now - BOUND_S <= at < now - DOUBTED_S for at in self._index.watermarks.values()
-        )
-        if since <= self._index.stirred_at or since > now or is_any_in_doubt or self._is_out(asker):
-            return News(stamp_ms, partial(self.floors, since=since, asker=asker), None)
+    def older_than(self, age_s: float, sites: Iterable[int], project: bytes) -> Revisions:
+        """Those of the sites of which the project's rows are older, each with its revision."""
+        oldest, found = self._now() - age_s, {}
+        for site in sites:
+            if (copy := self._index.copies.get(site)) is None:
+                found[site] = FROM_THE_START
+            elif (mark := copy.of_project(project)).as_of < oldest:
+                found[site] = mark.revision
+        return found
 
-        def calm_floors(site: int) -> tuple[int, int]:
-            copy = copies.get(site)
-            return (copy.arrivals.floor(since, copy.revision) if copy else FROM_THE_START,) * 2
-
-        return News(stamp_ms, calm_floors, (since, since))
-
-    def floors(self, site: int, since: float, asker: int | None = None) -> Floors:
-        """A site that is out here is listed whole unless the asker is sure to name it.
-
-        The asker never names its own, and may not name one that is still within the bound.
-        """
-        copy, now = self._index.copies.get(site), self._now()
-        if since > now:
-            return NOTHING_NEW
-        if copy is None:
-            return Floors(FROM_THE_START, FROM_THE_START)
-        is_out = self._is_out(site)
-        floors = copy.arrivals.floors(since, copy.revision, is_available=not is_out)
-        if is_out and (site == asker or copy.as_of >= now - BOUND_S):
-            return floors._replace(living=FROM_THE_START)
-        return floors
-
-    def _is_out(self, site: int) -> bool:
-        return self._index.watermarks.get(site, -math.inf) < self._now() - DOUBTED_S
-
-    def why_incomplete(
-        self, project: bytes, since: float, sites: dict[int, str], is_of_all: bool
-    ) -> str | None:
-        """Why some deletion may be missing."""
-        if is_of_all and since <= max(self._retired_at.values(), default=-math.inf):
+    def why_retired(self, debt: Debt) -> str | None:
+        """A poll that left a site out may have come from a node that had not heard of that."""
+        since, left_out = debt
+        if since <= max(self._retired_at.values(), default=-math.inf):
             return SITE_RETIRED
-        copies = self._index.copies
-        for site in sites.keys() & copies.keys() if since <= self._index.stirred_at else ():
-            if why := why_incomplete(copies[site], project, self.floors(site, since), sites[site]):
-                return why
-        return None
+        if left_out is None:
+            return FORGOTTEN if self._retired_at else None
+        return SITE_RETIRED if left_out.keys() & self._retired_at.keys() else None
 
     def note_retired(self, site: int) -> None:
         self._retired_at.setdefault(site, self._now())
         if site in self._index.copies:
             self._seen_retiring.add(site)
 
-    def note_answer_without(self, site: int, as_of: float | None) -> int:
-        """A poll lacks that site's changes since that time, or all. Returns the revision it has."""
-        began, revision = self._started_at, FROM_THE_START
-        if as_of is not None and (copy := self._index.copies.get(site)):
-            began, revision = as_of, copy.arrivals.floor(as_of + DOUBTED_S, copy.oldest().revision)
-        self._to_tell.pop((site, began), None)
-        self._to_tell[site, began] = Outage(began, self._now(), revision)
-        if len(self._to_tell) > MAX_OUTAGES_TO_TELL:
-            del self._to_tell[next(iter(self._to_tell))]
-        return revision
-
-    def outages_since(self, since: float) -> list[tuple[int, Outage]]:
-        outages = []
-        for (site, _), outage in reversed(self._to_tell.items()):
-            if outage.ended < since:
-                break
-            outages.append((site, outage))
-        return outages
-
     def retired_s(self) -> dict[int, float]:
         return {site: self._now() - at for site, at in self._retired_at.items()}
 
-    def take_outage(self, site: int, outage: Outage) -> None:
-        copy, now = self._index.copies.get(site), self._now()
-        if copy is None:
-            earlier = self._waiting.get((site, outage.revision), outage)
-            self._waiting[site, outage.revision] = joined(earlier, outage)
-            return
-        # A copy that is as far behind will have an outage of its own.
-        is_as_far_behind = copy.revision <= outage.revision and copy.as_of < now - DOUBTED_S
-        if not (is_as_far_behind or copy.arrivals.covers(outage)):
-            # Until now, as this node may have answered those polls' successors already.
-            self._index.note_outage(copy, Outage(outage.began, now, outage.revision))
-
-    def take_waiting_outages(self) -> None:
-        for key in [key for key in self._waiting if key[0] in self._index.copies]:
-            self.take_outage(key[0], self._waiting.pop(key))
-
     def take_omissions(self, omissions: Omissions) -> None:
         now = self._now()
-        for site, ages in omissions.outages:
-            self.take_outage(site, ages.to_times(now))
         for site, age_s in omissions.retired_s.items():
             if site in self._retired_at and site not in self._seen_retiring:
                 self._retired_at[site] = min(self._retired_at[site], now - age_s)

@@ -1,5 +1,6 @@
 """The messages between sites and index nodes."""
 
+import math
 from collections.abc import Callable
 from functools import lru_cache
 from hashlib import sha224
@@ -11,7 +12,6 @@ import zstandard
 from msgspec.structs import replace
 
 from skerry.listing import rows
-from skerry.listing.arrivals import Outage
 from skerry.listing.query import TO_HASH, ListQuery, Rendered, SiteSummary
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.site_copy import Update
@@ -23,6 +23,13 @@ from skerry.runtime.errors import Invalid
 MAX_EXPANDED_BYTES = 8 << 20
 COMPRESSION_LEVEL = 1
 MAX_KEPT_HASHES = 4096
+# After compression. It takes the worst link about a second, and holds 1,000 ordinary servers.
+MAX_SENT_PAGE_BYTES = 80 << 10
+# An index counts a poll's time back from the request's arrival, which is allowed to take this long.
+POLL_TRIP_S = 0.5
+
+# To and from an index of 0.5.0: how long ago it began and ended, and the revision that polls had.
+Outage = tuple[float, float, int]
 
 
 class Subscribe(msgspec.Struct, array_like=True):
@@ -35,6 +42,8 @@ class Subscribe(msgspec.Struct, array_like=True):
     told: tuple[int, float] | None = None
     # An index of 0.4.0 is not, and reads neither graves nor bare rows.
     is_current: bool = False
+    # An index of 0.5.0 does not.
+    has_witnesses: bool = False
 
 
 class Omissions(msgspec.Struct, array_like=True):
@@ -42,6 +51,7 @@ class Omissions(msgspec.Struct, array_like=True):
 
     outages: list[tuple[int, Outage]]
     retired_s: dict[int, float]
+    has_witnesses: bool = False
 
 
 class Subscribed(msgspec.Struct, array_like=True):
@@ -101,6 +111,8 @@ class PageRequest(msgspec.Struct, array_like=True):
     held_digest: bytes | None = None
     # Of a poll: at most this long before the request's arrival was the time that it asks for.
     since_s: float | None = None
+    # Of a poll: the endpoint's wall clock. One of 0.5.0 does not say.
+    stamp: float | None = None
 
 
 class LookUp(msgspec.Struct, array_like=True):
@@ -141,6 +153,11 @@ class Answer(msgspec.Struct, array_like=True):
     refusal: str | None = None
     # Of a poll: the retirements that this node has taken into account.
     retired_sites: tuple[int, ...] = ()
+    # Of a poll: the only sites that it may name. An index of 0.5.0 does not say.
+    left_out: tuple[int, ...] | None = None
+    # Of a poll: how long this node had the request, and how far back from its arrival it looked.
+    held_s: float = 0.0
+    span_s: float = -math.inf
 
 
 class SitePage(msgspec.Struct, array_like=True):
@@ -155,6 +172,8 @@ class Provide(msgspec.Struct, array_like=True):
     rows_in_s: float
     # Projects that have a reserve at the site. Their rows are kept even if they have none there.
     reserved: tuple[str, ...] = ()
+    # Its last request failed, so it needs to hear that nothing has changed, too.
+    is_renewal: bool = False
 
 
 class Provision(msgspec.Struct, array_like=True):
@@ -242,6 +261,15 @@ class Codec:
             return [_with_rows(u, rows.framed, False) if u.is_bare else u for u in updates]
         except (*MALFORMED, ValueError, OverflowError) as error:
             raise Invalid(f"Cannot read a listing update: {error}") from None
+
+
+def first_that_fit(
+    found: list[rows.Row], pack: Callable[[list[rows.Row]], bytes]
+) -> tuple[list[rows.Row], bytes]:
+    """As much of a page as may be sent at once, and at least one row."""
+    while len(packed := pack(found)) > MAX_SENT_PAGE_BYTES and len(found) > 1:
+        found = found[: max(int(0.9 * len(found) * MAX_SENT_PAGE_BYTES / len(packed)), 1)]
+    return found, packed
 
 
 @lru_cache(MAX_KEPT_HASHES)

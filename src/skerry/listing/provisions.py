@@ -54,7 +54,7 @@ class Provisions:
         began_at, held, seen = self._clock.monotonic(), request.held, None
         current = [key for key, digest in held.items() if digest is not None]
         reserved = {key_of(p): p for p in map(str.encode, request.reserved[:MAX_PROJECTS])}
-        if not current and request.rows_in_s > 0:
+        if not (current or request.is_renewal) and request.rows_in_s > 0:
             await asyncio.sleep(min(request.rows_in_s, HOLD_S))
         while True:
             check()
@@ -76,7 +76,7 @@ class Provisions:
                     k for k in wanted if held.get(k) is not None and k not in fit[: len(sent)]
                 ]
                 dropped = [key for key in (held if may_send else current) if key not in due]
-                if sent or outdated or dropped or is_overdue:
+                if sent or outdated or dropped or is_overdue or request.is_renewal:
                     return Provided(NO_AGES, sent, outdated, dropped)
             await asyncio.sleep(rounds.ROUND_S)
 

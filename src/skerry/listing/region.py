@@ -8,15 +8,17 @@ from skerry.directory import Tokens
 from skerry.listing import rows, use
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.collection import Collection
+from skerry.listing.hearings import Debt, Hearings
 from skerry.listing.index import Index
 from skerry.listing.lateness import LAGGING_S, PATIENCE_S, State
 from skerry.listing.merge import site_in
-from skerry.listing.polls import News
+from skerry.listing.polls import News, Poll
 from skerry.listing.protocol import (
     LOOK_UP,
     NO_AGES,
     PAGE,
     POLL,
+    POLL_TRIP_S,
     PROVIDE,
     SUMMARIES,
     USE,
@@ -27,12 +29,15 @@ from skerry.listing.protocol import (
     PageRequest,
     Provide,
     Provided,
+    first_that_fit,
 )
 from skerry.listing.provisions import Provisions
-from skerry.listing.query import BOUND_MS, SiteSummary
+from skerry.listing.query import BOUND_MS, ListQuery, SiteSummary
 from skerry.listing.renderings import Renderings, Styles
+from skerry.listing.rounds import BOUND_S, DOUBTED_S
 from skerry.listing.search import Searcher, Sought
 from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.witness import Revisions
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT, at_most_ms
 from skerry.models.servers import site_number_of
@@ -66,6 +71,7 @@ class RegionListing:
         self.index = Index(self._clock)
         self.collection = Collection(homes.rpc, self.index, self._codec, disk)
         self._lateness, self._polls = self.collection.lateness, self.collection.polls
+        self._hearings = Hearings(homes.rpc)
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
         self._provisions = Provisions(self._clock, self.index, self._codec)
@@ -87,31 +93,50 @@ class RegionListing:
         return (await self._page(peer, request, arrived_at))[0]
 
     async def _serve_poll(self, peer: Identity, request: PageRequest) -> Answer:
-        arrived_at, query, lateness = self._clock.monotonic(), request.query, self._lateness
+        arrived_at, query = self._clock.monotonic(), request.query
         await self._admit(request)
         if request.since_s is None or query.updated_at__gte is None:
             return (await self._page(peer, request, arrived_at))[0]
-        since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
-        asker = self._rpc.topology.group(peer.site).number
-        self._polls.take_waiting_outages()
-        news = self._polls.news(query.updated_at__gte, since, asker)
-        answer, (_, watermarks, _, state) = await self._page(peer, request, arrived_at, news)
-        # What this node leaves out of a poll, every other has to list again for all of them.
-        if state >= State.BEHIND or lateness.is_in_minority():
-            raise self._behind()
-        answer.floors = self._polls.floors(request.without_site, since, asker)
-        sites = lateness.live_sites
+        self._require_in_touch(peer, query)
+        sites, time = self._lateness.live_sites, query.updated_at__gte / 1000
         if query.site is not None:
             sites = {number: name for number, name in sites.items() if name == query.site}
+        left_out = self._polls.older_than(DOUBTED_S, sites, query.project)
+        self.collection.old_indexes.note_ours(left_out)
+        stamp = time + request.since_s - POLL_TRIP_S if request.stamp is None else request.stamp
+        since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
+        debt = await self._hearings.exchange(stamp, math.floor(time), left_out)
+        debt = self.collection.old_indexes.added_to(debt._replace(since=min(since, debt.since)))
+        answer, poll = await self._page_of_changes(peer, request, arrived_at, debt, left_out)
         # After the search, as graves may have been dropped during it.
-        if query.with_deleted and (
-            why := self._polls.why_incomplete(query.project, since, sites, query.site is None)
-        ):
+        why = None if query.site else self._polls.why_retired(debt)
+        if query.with_deleted and (why := why or poll.why_incomplete(query.project, sites)):
             return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)
+        answer.floors, answer.left_out = poll.floors(request.without_site), tuple(left_out)
         answer.retired_sites = tuple(self._polls.retired_s())
-        unheld = lateness.served_sites - watermarks.keys() - {request.without_site}
-        await self.collection.untold.note_answer(watermarks, unheld, arrived_at)
+        answer.held_s, answer.span_s = self._clock.monotonic() - arrived_at, arrived_at - debt.since
         return answer
+
+    async def _page_of_changes(
+        self, peer: Identity, request: PageRequest, arrived_at: float, debt: Debt, out: Revisions
+    ) -> tuple[Answer, Poll]:
+        """It begins again if a site comes back during the search. The asker never names its own."""
+        query, named = request.query, out.keys() - {self._rpc.topology.group(peer.site).number}
+        while True:
+            named = set(self._polls.older_than(BOUND_S, named, query.project))
+            poll = Poll(self.index, self._clock.monotonic(), debt, named)
+            news = poll.news(query.updated_at__gte or 0)
+            answer, standing = await self._page(peer, request, arrived_at, news)
+            if standing.state >= State.BEHIND:
+                raise self._behind()
+            if len(self._polls.older_than(BOUND_S, named, query.project)) == len(named):
+                return answer, poll
+
+    def _require_in_touch(self, peer: Identity, query: ListQuery) -> None:
+        """What this node leaves out of a poll, every other has to list again for all of them."""
+        state = self._lateness.state(query.project or None, peer.site)
+        if state >= State.BEHIND or self._lateness.is_in_minority():
+            raise self._behind()
 
     async def _admit(self, request: PageRequest) -> None:
         self._require_ready()
@@ -142,19 +167,28 @@ class RegionListing:
         ages = _date(dated, arrived_at, standing)
         answer = Answer(self._rpc.name, standing.is_behind, ages, b"", found.is_all)
         if request.held_digest is not None:
-            tags = b"".join([row[rows.TAG] for row in found.rows])
-            answer.digest = blake2b(tags, digest_size=16).digest()
+            answer.digest = _digest(found.rows)
         if answer.digest is None or answer.digest != request.held_digest:
+            self._fill(answer, found.rows, request)
+        return answer, standing
+
+    def _fill(self, answer: Answer, found: list[rows.Row], request: PageRequest) -> None:
+        def pack(some: list[rows.Row]) -> bytes:
             answer.is_rendered = (
                 request.style in self._renderings.styles
-                and sum(map(len, found.rows)) <= MAX_BYTES_TO_RENDER
+                and sum(map(len, some)) <= MAX_BYTES_TO_RENDER
             )
-            answer.servers = (
-                self._codec.pack_rendered(self._renderings.of(found.rows, request.style, query))
-                if answer.is_rendered
-                else self._codec.pack_servers(found.rows)
+            if not answer.is_rendered:
+                return self._codec.pack_servers(some)
+            return self._codec.pack_rendered(
+                self._renderings.of(some, request.style, request.query)
             )
-        return answer, standing
+
+        sent, answer.servers = first_that_fit(found, pack)
+        if len(sent) < len(found):
+            answer.is_all, answer.digest = False, answer.digest and _digest(sent)
+            if answer.digest and answer.digest == request.held_digest:
+                answer.servers = b""
 
     async def _serve_look_up(self, peer: Identity, request: LookUp) -> Answer:
         arrived_at = self._clock.monotonic()
@@ -234,6 +268,10 @@ class RegionListing:
         now = self._clock.monotonic()
         ages = (at_most_ms(now - copy.as_of) for copy in self.index.copies.values())
         return max((age for age in ages if age <= BOUND_MS), default=0)
+
+
+def _digest(found: list[rows.Row]) -> bytes:
+    return blake2b(b"".join([row[rows.TAG] for row in found]), digest_size=16).digest()
 
 
 def _date(sites: set[int], arrived_at: float, standing: _Standing) -> Ages:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Container
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import cast
 
@@ -20,11 +20,19 @@ from skerry.listing.markers import Markers
 from skerry.listing.merge import MixedPage, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.plans import Route, plan_of, route_of
-from skerry.listing.protocol import SITE_PAGE, SUMMARIES, Codec, PageRequest, SitePage
+from skerry.listing.protocol import (
+    SITE_PAGE,
+    SUMMARIES,
+    Codec,
+    PageRequest,
+    SitePage,
+    first_that_fit,
+)
 from skerry.listing.publisher import Publisher
 from skerry.listing.query import AS_STORED, MAX_PAGE_ROWS, Listed, ListQuery, Showing, SiteSummary
+from skerry.listing.rounds import ROUND_S
 from skerry.listing.search import Sought
-from skerry.listing.sources import Sources, Wanted
+from skerry.listing.sources import FellSilent, Sources, Wanted
 from skerry.mapper import Homes
 from skerry.mapper.ages import AgedPage, Freshness, at_most_ms, some_of
 from skerry.mapper.fleet import FleetReader, Source
@@ -81,7 +89,7 @@ class SiteListing:
         filters = self._check(query)
         self._sources.reuse.count_page()
         async with _in_time(self._clock):
-            page = await self._page(caller, query, filters, showing)
+            page = await self._page_with_own_writes(caller, query, filters, showing)
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters):
@@ -137,7 +145,7 @@ class SiteListing:
         return summaries
 
     def note_write(self, server: Server) -> None:
-        """Another site returned this server to this endpoint."""
+        """Another site returned this server to this endpoint. It may be DELETED."""
         self._note(server.id, server.project_id, server, server.revision)
 
     def note_gone(self, server_id: str, project_id: str, revision: int | None) -> None:
@@ -148,6 +156,18 @@ class SiteListing:
         site = site_number_of(server_id)
         if site is not None and site != self._number:
             self.forwarded.add(server_id, site, project_id, server, revision)
+
+    async def _page_with_own_writes(
+        self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
+    ) -> MixedPage:
+        """It waits for the index to have those that there was no room to remember."""
+        lost_at = self.forwarded.lost_at(query.project_id)
+        while True:
+            with suppress(FellSilent):
+                page = await self._page(caller, query, filters, showing)
+                if self._clock.monotonic() - page.freshness.age_ms / 1000 >= lost_at:
+                    return page
+            await asyncio.sleep(ROUND_S)
 
     async def _page(
         self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
@@ -224,4 +244,5 @@ class SiteListing:
         if not await self._mirror.refresh(query=query):
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
         found = await self._mirror.search(sought)
-        return SitePage(self._codec.pack_servers(found.rows), found.is_all)
+        sent, packed = first_that_fit(found.rows, self._codec.pack_servers)
+        return SitePage(packed, found.is_all and len(sent) == len(found.rows))

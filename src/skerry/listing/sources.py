@@ -3,7 +3,6 @@
 This site's own rows are read last, after every wait for an index, so that their age of 0 is true.
 """
 
-import math
 import sys
 from bisect import bisect_left
 from collections.abc import Container
@@ -12,9 +11,10 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from skerry.directory import Caller
-from skerry.listing import rows
+from skerry.listing import deletions, rows
 from skerry.listing.arrivals import Floors
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Answered, Indexes, Patience
+from skerry.listing.dates import Dates
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import Forwarded, Note
 from skerry.listing.kept import KeptRows
@@ -22,11 +22,23 @@ from skerry.listing.merge import Copy, MixedPage, exact_copy, merge, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges
 from skerry.listing.polls import SITE_RETIRED
-from skerry.listing.protocol import LOOK_UP, POLL, SITE_PAGE, USE, Codec, LookUp, PageRequest
+from skerry.listing.protocol import (
+    LOOK_UP,
+    POLL,
+    POLL_TRIP_S,
+    SITE_PAGE,
+    USE,
+    Codec,
+    LookUp,
+    PageRequest,
+)
 from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
 from skerry.listing.reuse import Reuse
+from skerry.listing.rounds import DOUBTED_S
 from skerry.listing.search import NO_SITE, Sought
+from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.views import position_of_row
+from skerry.listing.witness import MAX_BEHIND_S
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import HEDGE_AFTER_S
@@ -38,10 +50,10 @@ SITE_TIMEOUT_S = 3.0
 AGED_AFTER_S = 1.0
 # For rows of this site that turn out to have been deleted since the index heard from it.
 SPARE_ROWS = 3
-# An index counts a poll's time back from the request's arrival, which is allowed to take this long.
-POLL_TRIP_S = 0.5
-# A site that deletes thousands a second keeps them too briefly, so its polls go by the index alone.
-POLLS_REST_S = 30.0
+
+
+class FellSilent(Unavailable):
+    """The same poll is answered if it is made again."""
 
 
 class Wanted(NamedTuple):
@@ -71,7 +83,7 @@ class Sources:
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
         self._kept = KeptRows(homes, indexes, codec)
         self.reuse = Reuse(homes.runtime, indexes)
-        self._polls_rest_until = -math.inf
+        self._dates = Dates(homes)
         # When this node heard of each site's retirement, after which it no longer names that site.
         self._retired_at: dict[int, float] = {}
         self._read_fleet_map()
@@ -81,6 +93,7 @@ class Sources:
         topology = self._homes.topology
         self.every_site = sum(1 << site.number for site in topology.sites())
         self._served_elsewhere = sum(1 << s.number for s in topology.served_sites()) & ~self._own
+        self._known = sum(1 << group.number for group in topology.groups() if group.kind == "site")
         for group in topology.groups():
             if group.kind == "site" and group.retired:
                 self._retired_at.setdefault(group.number, self._now())
@@ -94,19 +107,15 @@ class Sources:
                 raise Invalid(SITE_RETIRED)
 
     def merge(self, wanted: Wanted, copies: list[Copy], notes: list[Note]) -> MixedPage:
-        now = self._now()
         if wanted.since is not None and wanted.sites & ~self.every_site:
             raise Unavailable("A site was retired just now. Ask again with the same times.")
-        if wanted.since is not None and any(
-            copy.date(copy.sites, now)[1]
-            != copy.date(copy.sites, min(copy.asked_at + 0.99, now))[1]
-            for copy in copies
-        ):
-            # The index did not know that this site would be named, and so will not list it again.
-            raise Unavailable(
-                "The listing index answered too slowly. Ask again with the same times."
-            )
-        return merge(wanted.sought, wanted.sites, copies, notes, self._homes.topology, now)
+        topology = self._homes.topology
+        page = merge(wanted.sought, wanted.sites, copies, notes, topology, self._now())
+        for name in page.freshness.unavailable_sites if wanted.since is not None else ():
+            if not any(copy.left_out >> topology.group(name).number & 1 for copy in copies):
+                # No witness knows that it would be named, so no later poll would make up for it.
+                raise FellSilent(f"{name} fell silent just now. Ask again with the same times.")
+        return page
 
     async def look_up(self, caller: Caller, server_id: str, with_deleted: bool) -> Listed | None:
         query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
@@ -116,7 +125,7 @@ class Sources:
             LookUp(caller.token, server_id, with_deleted),
             Sought(query, Filters(query), None, 1),
         )
-        answered = await self._indexes.ask(LOOK_UP, request, FOR_A_PAGE)
+        answered = await self._indexes.ask(LOOK_UP, request, FOR_A_PAGE._replace(insists=False))
         copies = await self._with_kept(answered, sought, 1 << site_in(server_id))
         page = self.merge(Wanted(caller, sought, AS_STORED, self.every_site), copies, notes)
         found = (s for s in page.rows if s.id == server_id and isinstance(s, Server))
@@ -152,8 +161,6 @@ class Sources:
     async def with_own_rows(self, wanted: Wanted) -> MixedPage | None:
         """With this site exact. None if it has no quorum, or has forgotten what a poll needs."""
         began_at, query = self._now(), wanted.sought.query
-        if wanted.since is not None and began_at < self._polls_rest_until and query.site is None:
-            return None
         # A busy site's rows change too fast to patch, and an answer without them lasts longer.
         may_patch = not self.reuse.is_busy and self._own_changes.is_worth_trying()
         may_patch &= query.project_id is not None and wanted.sites != self._own
@@ -171,14 +178,14 @@ class Sources:
                 return page
             self._homes.runtime.counts["listing_pages_asked_twice"] += 1
             indexed = await self._ask(wanted, self._number)
+        floors = await self._own_floors(wanted, indexed)
         if not await self._mirror.refresh(began_at, query):
             return None
         try:
-            own = await self._from_mirror(wanted, indexed)
+            own = await self._from_mirror(wanted, indexed, floors)
         except Invalid:
             if indexed.answered is None:
                 raise
-            self._polls_rest_until = self._now() + POLLS_REST_S
             return None
         return self.merge(wanted, [own, *indexed.copies], indexed.notes)
 
@@ -187,10 +194,10 @@ class Sources:
         copies, notes, answered = await self._ask(wanted, NO_SITE)
         if answered is None:
             return None
-        if wanted.sites & self._own and wanted.since is None:
+        if wanted.sites & self._own:
             # A client counts on seeing at its own site what it just did there. Without a quorum
-            # that cannot be promised, so the site is named, and this replica adds what it can.
-            copies[0] = replace(copies[0], doubted=self._own)
+            # that cannot be promised, so a listing names the site. This replica adds what it can.
+            copies[0] = replace(copies[0], doubted=self._own * (wanted.since is None))
             notes += await self._applied_after(copies[0], wanted)
         return self.merge(wanted, copies, notes)
 
@@ -210,9 +217,9 @@ class Sources:
             return _Indexed([], [], None)
         notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
         if query.is_by_change:
-            # Only the index has a deleted server's row. What it has yet to get is as new as now.
-            is_due = since is None or since <= self._now()
-            notes = [note for note in notes if note.server and is_due]
+            if not all(note.server for note in notes):
+                showing = showing._replace(style="")  # To tell the rows that are deleted already.
+            notes = [_as_change(note, query) for note in notes if self._is_due(wanted)]
         home = sites.bit_length() - 1 if sites.bit_count() == 1 else self._number
         about = sorted({home, *(note.site for note in notes)})
         # A note can take a row out of the page, so the index is asked for one more for each.
@@ -232,6 +239,11 @@ class Sources:
             )
         if answered:
             notes = self._standing_notes(notes, answered.copy)
+            if query.site is None and _hides_a_site(answered.copy, self._known):
+                raise Unavailable(
+                    "The fleet has a site that this one has yet to hear of. Try again shortly, or "
+                    "at another site."
+                )
         wanted_of_kept = 0 if query.is_by_change else sites
         return _Indexed(
             await self._with_kept(answered, wanted.sought, wanted_of_kept), notes, answered
@@ -247,25 +259,40 @@ class Sources:
     async def _poll(
         self, request: PageRequest, patience: Patience, wanted: Wanted
     ) -> Answered | None:
-        allowed_s, since = POLL_TRIP_S, wanted.since
+        allowed_s, since, is_own = POLL_TRIP_S, wanted.since, wanted.sites == self._own
         while True:
-            began_at = self._now()
+            began_at, request.stamp = self._now(), self._homes.runtime.clock.wall()
             request.since_s = None if since is None else began_at - since + allowed_s
-            asked = await self._indexes.ask(POLL, request, patience)
+            try:
+                asked = await self._indexes.ask(
+                    POLL, request, patience._replace(insists=not is_own)
+                )
+            except Unavailable as error:
+                if is_own:
+                    return None
+                raise Unavailable(
+                    f"Some changes could be missed. {error} Ask again with the same times."
+                ) from None
             if asked is None:
-                if wanted.sites == self._own:
+                if is_own:
                     return None
                 raise Unavailable(
                     "No listing index that is in touch with the fleet answers, so some changes "
                     "could be missed. Ask again later with the same times."
                 )
-            if asked.answer.refusal:
-                raise Invalid(asked.answer.refusal)
-            if since is not None:
-                self.refuse_if_retired(request.query, since, but=asked.answer.retired_sites)
-            if (took_s := self._now() - began_at) <= allowed_s or since is None:
+            if (answer := asked.answer).refusal:
+                raise Invalid(answer.refusal)
+            if since is None:
                 return asked
+            reached = min(since, self._now() - answer.span_s)
+            self.refuse_if_retired(request.query, reached, but=answer.retired_sites)
+            if (took_s := self._now() - began_at - answer.held_s) <= allowed_s:
+                return asked._replace(copy=replace(asked.copy, left_out=_left_out(asked)))
             allowed_s = 2 * took_s
+
+    def _is_due(self, wanted: Wanted) -> bool:
+        """Whether a change that is as new as now belongs in it, though this clock may be behind."""
+        return wanted.since is None or wanted.since <= self._now() + MAX_BEHIND_S
 
     def _patched(self, wanted: Wanted, indexed: _Indexed) -> MixedPage | None:
         """With this site's latest changes. None if they are unknown, or leave the page short."""
@@ -273,18 +300,22 @@ class Sources:
         own = self._own_changes.missing_from(first, query)
         if own is None:
             return None
-        if wanted.since is not None and wanted.since > self._now():
+        if not self._is_due(wanted):
             own = [
                 n for n in own if n.server and n.server.updated_at >= (query.updated_at__gte or 0)
             ]
         page = self.merge(wanted, [replace(first, exact=self._own), *rest], indexed.notes + own)
-        return None if page.cursor and len(page.rows) < query.limit else page
+        is_short = page.cursor and len(page.rows) < query.limit <= len(first.servers)
+        return None if is_short else page
 
-    async def _from_mirror(self, wanted: Wanted, indexed: _Indexed) -> Copy:
-        sought, showing, floors = wanted.sought, wanted.showing, None
-        if wanted.since is not None:
-            told = indexed.answered and indexed.answered.answer.floors
-            floors = Floors(*told) if told else self._mirror.floors(wanted.since)
+    async def _own_floors(self, wanted: Wanted, indexed: _Indexed) -> Floors | None:
+        if wanted.since is None:
+            return None
+        told = indexed.answered and indexed.answered.answer.floors
+        return Floors(*told) if told else await self._dates.floors(wanted.since)
+
+    async def _from_mirror(self, wanted: Wanted, indexed: _Indexed, floors: Floors | None) -> Copy:
+        sought, showing = wanted.sought, wanted.showing
         (found, is_all), query = await self._mirror.search(sought, floors), sought.query
         if len(indexed.copies) == 1 and not (other := indexed.copies[0]).is_all and other.servers:
             # Rows past the end of the index's cannot be on the page, so they are not decoded.
@@ -307,10 +338,34 @@ class Sources:
 
     async def _applied_after(self, indexed: Copy, wanted: Wanted) -> list[Note]:
         revision, now = indexed.ages.revisions.get(self._number), self._now()
-        if revision is None or not await self._mirror.catch_up():
+        if revision is None or not (self._is_due(wanted) and await self._mirror.catch_up()):
             return []
+        query, copy = wanted.sought.query, self._mirror.copy
+        update = copy.since(revision)
+        buried = [copy.graves[grave.id][1].row for grave in update.graves]
+        listed = (*update.rows, *(buried if query.with_deleted else ()))
+        own = [row for row in listed if query.project in (EVERY_PROJECT, rows.project_of(row))]
         return [
             Note(server.id, self._number, server.project_id, server, server.revision, now)
-            for server in map(rows.unpack, self._mirror.copy.since(revision).rows)
-            if wanted.sought.query.project_id in (None, server.project_id)
+            for server in map(rows.unpack, own)
         ]
+
+
+def _hides_a_site(copy: Copy, known: int) -> bool:
+    return bool(copy.sites & ~known) and any(not known >> site_in(s.id) & 1 for s in copy.servers)
+
+
+def _as_change(note: Note, query: ListQuery) -> Note:
+    """With no row to make a deleted one from, it is left out until the index has the deletion."""
+    if note.last is None or not query.with_deleted:
+        return note
+    return note._replace(server=deletions.remains(note.last, note.revision, note.last.updated_at))
+
+
+def _left_out(asked: Answered) -> int:
+    """An index of 0.5.0 does not say, but makes up for every site that it doubts."""
+    copy = asked.copy
+    if (sites := asked.answer.left_out) is not None:
+        return sum(1 << site for site in sites)
+    doubted = (site for site, age_ms in copy.ages.by_site.items() if age_ms > DOUBTED_S * 1000)
+    return sum(1 << site for site in doubted) | ~copy.sites

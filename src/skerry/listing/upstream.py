@@ -12,11 +12,11 @@ from collections import deque
 from msgspec.structs import replace
 
 from skerry.listing import rows
-from skerry.listing.arrivals import Outage
 from skerry.listing.clocks import PeerClock
 from skerry.listing.deletions import Grave
 from skerry.listing.index import Fit, Index, Key
 from skerry.listing.lateness import LAGGING_S, Lateness
+from skerry.listing.old_indexes import OldIndexes
 from skerry.listing.polls import Polls
 from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Part, Pull, Push, Subscribe
 from skerry.listing.rounds import BOUND_S, LEASE_S, MARGIN_S, ROUND_S, SILENT_S
@@ -50,8 +50,7 @@ class Intake:
         self.beat_at = rpc.runtime.clock.monotonic()
         self.lateness = Lateness(index, rpc.runtime.clock)
         self.polls = Polls(index, rpc.runtime.clock)
-        # What this node had not told each peer when it restarted, until it hears from that peer.
-        self.untold: dict[str, list[tuple[int, Outage]]] = {}
+        self.old_indexes = OldIndexes(rpc.runtime.clock)
         # For each copy that is being pulled: from whom.
         self.pulling: dict[Key, set[Upstream]] = {}
         # Sites heard from directly since this node last published, and those that it waits for.
@@ -123,9 +122,8 @@ class Upstream:
     async def _subscribe(self) -> None:
         intake, asked_at = self._intake, self._now()
         if self._only_site is None:
-            request = Subscribe(
-                intake.run, intake.lateness.lacking(LAGGING_S), None, self._told, True
-            )
+            lacking = intake.lateness.lacking(LAGGING_S)
+            request = Subscribe(intake.run, lacking, None, self._told, True, has_witnesses=True)
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
             request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S, is_current=True)
@@ -140,13 +138,12 @@ class Upstream:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
                 self.introduced_at = self._now()
             self.is_busy = reply.is_busy
-            for site, outage in intake.untold.pop(self.publisher, ()):
-                if site not in intake.index.copies:
-                    intake.polls.take_outage(site, outage)
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
             if reply.omissions and self._only_site is None:
                 intake.polls.take_omissions(reply.omissions)
+                if not reply.omissions.has_witnesses:
+                    intake.old_indexes.hear(reply.omissions.outages)
                 self._told = reply.run, reply.clock
             if self.publisher in intake.lateness.compared_at:
                 intake.lateness.compared_at[self.publisher] = asked_at
@@ -221,9 +218,12 @@ class Upstream:
                 del pulling[key]
 
     def _needs(self, key: Key, offer: Mark) -> bool:
-        """A copy is pulled from one publisher at a time, unless that one has stalled."""
-        others = self._intake.pulling.get(key, set()) - {self}
-        is_free = all(self._now() - other.pulled_at > SILENT_S for other in others)
+        """A copy is pulled from one publisher at a time, unless that one has stalled.
+
+        Never twice from the same, which keeps one transfer of it, so each would end the other.
+        """
+        pulls = self._intake.pulling.get(key, ())
+        is_free = all(u is not self and self._now() - u.pulled_at > SILENT_S for u in pulls)
         return is_free and self._intake.index.is_behind(key, offer)
 
     async def _pull(self, key: Key, since: int | None) -> Fit:

@@ -9,6 +9,7 @@ while, and its next frame puts it back in use at no cost (see journal/collapse.m
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Annotated, Any, Generic, TypeVar
@@ -39,6 +40,8 @@ CALL, REPLY, ERROR, MESSAGE, PROBE, ALIVE, CLOCK, PACK = range(8)
 MAX_BACKLOG_BYTES = 32 << 20
 # Larger frames are sent once. TCP mends a loss sooner when more packets follow it.
 MAX_TWIN_BYTES = 8192
+# A larger one keeps the slowest link busy for half a second.
+LARGE_FRAME_BYTES = 32 << 10
 # Three round trips on the slowest link. A peer that is silent for longer may be in trouble.
 PATIENCE_S = 1.0
 # A little less, so that a hedge does not follow the first attempt into a silent peer.
@@ -189,6 +192,7 @@ class Channel:
         self.round_trip_s = self._heard_at - link.began_at
         self._probed_at: float | None = None
         self._packer: Packer | None = None
+        self.large_frames_at: deque[float] = deque(maxlen=2)
 
     def start(self, is_far: bool = False) -> None:
         self.link.start(self._receive, self.close)
@@ -327,6 +331,8 @@ class Channel:
     def _receive(self, frame: bytes, is_packed: bool = False) -> None:
         self._heard_at = now = self._clock.monotonic()
         self._doubt_at = self._probe_at = self._dead_at = math.inf
+        if len(frame) > LARGE_FRAME_BYTES:
+            self.large_frames_at.append(now)
         if self.is_set_aside:
             self.is_set_aside = False
             self._on_change(self)

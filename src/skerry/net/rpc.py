@@ -100,6 +100,11 @@ class Rpc(Server):
     def is_down(self, member: str) -> bool:
         return self._dialer.health(member) is Health.DOWN
 
+    def is_crowded(self, member: str, since: float) -> bool:
+        """Whether it has sent several large frames since then, behind which others had to wait."""
+        channels = self._dialer.open.get(member, ())
+        return sum(at > since for channel in channels for at in channel.large_frames_at) > 1
+
     def widen(self, member: str, links: int) -> None:
         """For bulk calls. Under loss each link is slow by itself, and several add up."""
         self._dialer.widen(member, links)

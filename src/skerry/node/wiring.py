@@ -21,6 +21,7 @@ from skerry.compute.settings import unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.directory.taking_back import serve_taking_back
 from skerry.listing import RegionListing, SiteListing
+from skerry.listing.witness import Witness
 from skerry.mapper import Homes, Transaction
 from skerry.models.servers import LaunchKey
 from skerry.monitoring.service import Monitoring
@@ -92,6 +93,7 @@ async def start_node(
     node: SiteNode | RegionNode
     if network.identity.role == "region":
         index = RegionListing(homes, tokens, disk, INDEX_STYLES) if member.keeps_index else None
+        Witness(rpc)
         serve_pins(homes, tokens)
         serve_region_room(homes)
         clear_away(homes, LaunchKey)

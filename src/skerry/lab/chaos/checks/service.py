@@ -20,6 +20,7 @@ from skerry.lab.chaos.history import (
     Run,
     workers_name,
 )
+from skerry.listing.witness import Bench
 
 ANSWER_WITHIN_S = 10.0
 RESUME_WITHIN_S = 1.0
@@ -87,9 +88,14 @@ class Service:
         self._apart = [_until_healed(*both) for both in zip(self._site_out, self._cut, strict=True)]
         regions_out = [without_majority(nodes) for nodes in run.regions.values()]
         self._split = _until_healed(*self._site_out, *self._cut, *regions_out)
-        indexes = (Spans(out[node] + out[run.site_of.get(node, "")]) for node in run.index_nodes)
-        indexes_out = (span for index in indexes for span in index.spans)
-        self._no_index = _until_healed(Spans(indexes_out, len(run.index_nodes)))
+
+        def out_of_reach(nodes: list[str], count: int) -> Spans:
+            each = (Spans(out[node] + out[run.site_of.get(node, "")]) for node in nodes)
+            return _until_healed(Spans((span for spans in each for span in spans.spans), count))
+
+        self._no_index = out_of_reach(run.index_nodes, len(run.index_nodes))
+        bench = Bench.among(list(run.regions.values()))
+        self._no_witnesses = out_of_reach(bench.names, bench.majority)
         self._strained = [
             Spans(span for node in site.nodes for span in out[node] + run.crowds.get(node, []))
             for site in run.sites
@@ -150,7 +156,8 @@ class Service:
             if call.wants_complete:
                 return bool(self._run.cut_throughout) or self._any_fault.touch(call)
             reaches_no_index = self._apart[call.site].touch(call) or self._no_index.touch(call)
-            return may_find_nothing and reaches_no_index
+            lacks_witnesses = bool(call.poller) and self._no_witnesses.touch(call)
+            return may_find_nothing and (reaches_no_index or lacks_witnesses)
         if isinstance(call, Launch) and call.status == 503 and self._run.found_no_room(call):
             return True
         # The record does not say which sites hold a tenant's rights.

@@ -1,0 +1,107 @@
+"""An endpoint shows its own writes, and answers for its own zone."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from skerry.listing import deletions, forwarded
+from tests.compute.test_restore import back_up, restore
+from tests.listing.test_changes import Poller, come_and_go, restart
+
+HERE, THERE = "site-004/node-1", "site-002"
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(sites=4)
+
+
+def ids(reply):
+    return [row["id"] for row in reply.expect(200).json["servers"]]
+
+
+@pytest.mark.parametrize("limit", ["MAX_NOTES", "MAX_NOTES_PER_PROJECT"])
+@pytest.mark.parametrize("query", ["", "changes-since=2000-01-01", "all_tenants=1"])
+def test_it_lists_more_launches_than_it_can_remember(fleet, monkeypatch, limit, query):
+    monkeypatch.setattr(forwarded, limit, 2)
+    tenant = fleet.tenant.at(HERE)
+    reader = fleet.admin.at(HERE) if "all" in query else tenant
+    for made in (4, 8, 12):
+        tenant.launch(site=THERE, min_count=4, max_count=4).expect(202)
+        assert len(ids(reader.list(query))) == made
+
+
+def test_a_poll_shows_a_deletion_that_this_endpoint_has_seen(fleet):
+    tenant = fleet.tenant.at(HERE)
+    servers = [tenant.boot(site=THERE) for _ in range(5)]
+    poller = Poller(fleet, tenant)
+    for server_id in servers:
+        tenant.destroy(server_id).expect(204)
+        while tenant.show(server_id).status != 404:
+            pass
+        poller.poll(after_s=0).expect(200)
+        assert poller.latest[server_id] == "DELETED"
+
+
+def test_a_404_takes_no_earlier_deletion_out_of_a_poll(fleet):
+    tenant, poller = fleet.tenant.at(HERE), Poller(fleet, fleet.tenant.at(HERE))
+    gone = come_and_go(fleet.tenant, THERE)
+    fleet.world.run_for(20)
+    fleet.tenant.at(THERE).launch(site=THERE).expect(202)
+    tenant.show(gone).expect(404)
+    poller.poll(after_s=0).expect(200)
+    assert poller.seen[gone] == "DELETED"
+
+
+def test_a_poll_that_a_restore_refused_costs_no_other_poll_its_own_writes(fleet):
+    site, tenant = SimpleNamespace(fleet=fleet, name="site-004"), fleet.tenant.at(HERE)
+    poller = Poller(fleet, tenant)
+    restore(site, back_up(site))
+    fleet.world.run_for(15)
+    later = Poller(fleet, tenant)
+    for _ in range(3):
+        poller.poll().expect(400)
+        server_id = tenant.launch(site=site.name).expect(202).id
+        later.poll(after_s=0).expect(200)
+        assert server_id in later.latest
+
+
+@pytest.mark.parametrize("long_ago", ["it was restored", "it deleted more than it keeps"])
+def test_a_restarted_node_of_a_cut_site_answers_a_poll_of_its_zone(fleet, monkeypatch, long_ago):
+    site = SimpleNamespace(fleet=fleet, name="site-004")
+    monkeypatch.setattr(deletions, "MAX_KEPT", 3)
+    if long_ago == "it was restored":
+        restore(site, back_up(site))
+    for _ in range(1 if long_ago == "it was restored" else 5):
+        come_and_go(fleet.tenant, site.name)
+    fleet.world.run_for(20)
+    poller = Poller(fleet, fleet.tenant.at(HERE), f"availability_zone={site.name}")
+    fleet.cut(site.name)
+    gone = come_and_go(fleet.tenant, site.name)
+    restart(fleet[HERE])
+    poller.poll(after_s=10).expect(200)
+    assert poller.seen == {gone: "DELETED"}
+
+
+@pytest.mark.parametrize("skew_s", [-60, 60])
+def test_a_node_of_a_cut_site_answers_no_poll_by_a_wrong_clock(fleet, skew_s):
+    fleet.world.run_for(100)
+    fleet.cut("site-004")
+    fleet[HERE].wall_skew_s = skew_s
+    poller = Poller(fleet, fleet.tenant.at(HERE), "availability_zone=site-004")
+    assert b"clock" in poller.poll(after_s=10).expect(503).body
+
+
+@pytest.mark.parametrize("key", ["updated_at", "vm_state", "display_name"])
+def test_a_deleted_marker_skips_nothing(fleet, key):
+    tenant, order = fleet.tenant.at(HERE), f"sort_key={key}&sort_dir=asc"
+    servers = [tenant.boot(site=THERE, name=name) for name in "abc"]
+    fleet.world.run_for(2)
+    (marker,) = ids(tenant.list(f"{order}&limit=1"))
+    tenant.destroy(marker).expect(204)
+    fleet.world.run_for(5)
+    reply = tenant.list(f"{order}&marker={marker}")
+    if key == "display_name":
+        assert ids(reply) == servers[1:]
+    else:
+        assert b"has been deleted" in reply.expect(400).body
