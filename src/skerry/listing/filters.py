@@ -54,7 +54,7 @@ class Filters:
         return all(test(server) for test in self._tests)
 
     def is_sought(self, server: Server) -> bool:
-        """Of one that it admits: a search for "db.eu" is settled by neither "db.eu2" nor "db-eu"."""
+        """Of one that it admits: neither "db.eu2" nor "db-eu" settles a search for "db.eu"."""
         return all(getattr(server, field) in whole for field, whole in self._wholes.items())
 
     def candidates(

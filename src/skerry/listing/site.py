@@ -183,7 +183,8 @@ class SiteListing:
             if since is not None:
                 sources.refuse_if_retired(query, since)
             return AgedPage([], Freshness(), None)
-        if query.project_id is None or query.name__matches or not query.is_by_id:
+        is_search = query.name__matches or query.address__matches
+        if query.project_id is None or is_search or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         sought = Sought(query, filters, await self._markers.position(caller, query), query.limit)
         wanted, page = Wanted(caller, sought, showing, sites, since), None
@@ -227,7 +228,7 @@ class SiteListing:
         self, caller: Caller, page: MixedPage, query: ListQuery, filters: Filters
     ) -> bool:
         """Whether any page of the listing has what is sought, whichever of them was asked for."""
-        if query.marker is not None and not query.name__matches:
+        if query.marker is not None and not (query.name__matches or query.address__matches):
             return True
         marker, is_first = None, query.marker is None
         while not any(map(filters.is_sought, cast(list[Server], page.rows))):

@@ -1,0 +1,13 @@
+# A deleted marker skipped the rest of a listing
+
+**Found by** a model, testing listings on real processes.
+
+**How it showed.** A client paged by `updated_at`, deleted the page, and went on from its last id. It got 200 and none of the other servers.
+
+**Cause.** The marker's place was read from its grave, whose `updated_at` and `vm_state` the deletion had changed.
+
+**Fix.** In those two orders a deleted marker gets 400, unless the listing shows deleted servers. A `next` link was never affected.
+
+**Cost.** Such a client has to follow the link.
+
+**Test.** `test_a_deleted_marker_skips_nothing` in `tests/listing/test_own_writes.py`.
