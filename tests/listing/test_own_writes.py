@@ -92,6 +92,14 @@ def test_a_node_of_a_cut_site_answers_no_poll_by_a_wrong_clock(fleet, skew_s):
     assert b"clock" in poller.poll(after_s=10).expect(503).body
 
 
+@pytest.mark.parametrize("order", ["", "sort_key=availability_zone&"])
+def test_a_batch_is_listed_in_the_order_of_its_creation(fleet, order):
+    tenant = fleet.tenant.at(HERE)
+    tenant.launch(name="web", min_count=9, max_count=9).expect(202)
+    rows = tenant.list(f"{order}sort_dir=asc").expect(200).json["servers"]
+    assert [row["name"] for row in rows] == [f"web-{number}" for number in range(1, 10)]
+
+
 @pytest.mark.parametrize("key", ["updated_at", "vm_state", "display_name"])
 def test_a_deleted_marker_skips_nothing(fleet, key):
     tenant, order = fleet.tenant.at(HERE), f"sort_key={key}&sort_dir=asc"

@@ -1,5 +1,7 @@
 """The launch transaction: host, address, quota, record and idempotency key, all or nothing."""
 
+from functools import partial
+
 import msgspec
 
 from skerry.compute import addresses, affinity, keys
@@ -142,18 +144,22 @@ class Launches:
         need = Need(launch.flavor, launch.group, order.host, None, (), launch.runs_on)
         if order.max_count > MAX_LIGHT_COUNT:
             tx.take_long_turn(caller.project_id)
+        create = partial(self._create, tx, caller, launch, sealed)
         if order.max_count == 1:
             host = self._scheduler.choose(tx, need)
             (address,) = _free_addresses(tx, network, order, 1)
             self._quota.spend(tx, caller.project_id, size)
-            servers = [self._create(tx, caller, launch, sealed, host, address, 0, order.name)]
+            server_id = new_id(self._site_number, tx.now_ms, tx.random)
+            servers = [create(server_id, host, address, 0, order.name)]
         else:
             hosts = self._scheduler.plan(tx, need, order.min_count, order.max_count)
             free = _free_addresses(tx, network, order, len(hosts))
             count = self._quota.spend_up_to(tx, caller.project_id, size, order.min_count, len(free))
             names = [f"{order.name}-{i + 1}" for i in range(count)] if count > 1 else [order.name]
+            # Listings break ties by id, and these share their millisecond.
+            in_order = sorted(new_id(self._site_number, tx.now_ms, tx.random) for _ in names)
             servers = [
-                self._create(tx, caller, launch, sealed, host_named(tx, hosts[i]), free[i], i, name)
+                create(in_order[i], host_named(tx, hosts[i]), free[i], i, name)
                 for i, name in enumerate(names)
             ]
         ids = tuple([server.id for server in servers])
@@ -166,6 +172,7 @@ class Launches:
         caller: Caller,
         launch: Launch,
         sealed: Sealed | None,
+        server_id: str,
         host: Host,
         address: str | None,
         index: int,
@@ -175,7 +182,7 @@ class Launches:
         has_setup = not (order.user_data is None and launch.public_key is None and sealed is None)
         server = tx.add(
             Server(
-                id=new_id(self._site_number, now_ms, tx.random),
+                id=server_id,
                 project_id=caller.project_id,
                 user_id=caller.user_id,
                 name=name,
