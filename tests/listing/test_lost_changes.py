@@ -46,9 +46,10 @@ def test_nothing_is_lost_with_the_node_that_named_a_site(fleet, fate):
 def test_nothing_is_lost_when_the_region_is_restored_onto_empty_disks(make_fleet):
     """Only the second region's indexes have heard the site all along."""
     fleet = make_fleet(sites=6, regions=2, replicas=1)
+    poller = Poller(fleet, fleet.tenant.at("site-001"))
     idle, region = fleet.tenant.at("site-006").boot(site="site-006"), "region-01"
     site = SimpleNamespace(fleet=fleet, name=region)
-    backup, poller = back_up(site), Poller(fleet, fleet.tenant.at("site-001"))
+    backup = back_up(site)
     near = [*at(fleet, "site-001"), *at(fleet, "site-002")]
     fleet.world.internet.partition(near, [*at(fleet, "site-006"), *index_names(fleet, "region-02")])
     fleet.world.run_for(15)
