@@ -50,6 +50,7 @@ def test_nothing_is_lost_when_the_region_is_restored_onto_empty_disks(make_fleet
     idle, region = fleet.tenant.at("site-006").boot(site="site-006"), "region-01"
     site = SimpleNamespace(fleet=fleet, name=region)
     backup = back_up(site)
+    fleet.world.run_for(2)
     near = [*at(fleet, "site-001"), *at(fleet, "site-002")]
     fleet.world.internet.partition(near, [*at(fleet, "site-006"), *index_names(fleet, "region-02")])
     fleet.world.run_for(15)

@@ -92,6 +92,17 @@ def test_a_node_of_a_cut_site_answers_no_poll_by_a_wrong_clock(fleet, skew_s):
     assert b"clock" in poller.poll(after_s=10).expect(503).body
 
 
+def test_a_poll_from_the_endpoints_future_shows_no_old_row_of_its_own_site(fleet):
+    tenant = fleet.tenant.at(HERE)
+    fleet.world.run_for(10)
+    poller, server_id = Poller(fleet, tenant), tenant.boot(site="site-004", name="old")
+    fleet.world.run_for(3)
+    for process in fleet.world.processes.values():
+        process.wall_skew_s -= 120
+    tenant.put(f"/compute/v2.1/servers/{server_id}", {"server": {"name": "new"}}).expect(200)
+    assert b'"old"' not in poller.poll(after_s=0).expect(200).body
+
+
 @pytest.mark.parametrize("order", ["", "sort_key=availability_zone&"])
 def test_a_batch_is_listed_in_the_order_of_its_creation(fleet, order):
     tenant = fleet.tenant.at(HERE)

@@ -136,6 +136,12 @@ RIGHTS = {
     "listing.provide": SITES,
     # A node answers only itself and its workers.
     "listing.kept": set(),
+    "listing.is_crowded": set(),
+    "listing.floor": PEER,
+    "listing.witness": REGIONS,
+    "listing.reached": REGIONS,
+    "listing.recall_polls": REGIONS,
+    "listing.saved_last": REGIONS,
     "listing.pull": REGIONS,
     "listing.subscribe": REGIONS,
     "listing.unsubscribe": REGIONS,

@@ -301,8 +301,11 @@ class Sources:
         if own is None:
             return None
         if not self._is_due(wanted):
+            # One that is not listed must still take the index's older row out.
+            since_ms = query.updated_at__gte or 0
             own = [
-                n for n in own if n.server and n.server.updated_at >= (query.updated_at__gte or 0)
+                n if n.server and n.server.updated_at >= since_ms else n._replace(server=None)
+                for n in own
             ]
         page = self.merge(wanted, [replace(first, exact=self._own), *rest], indexed.notes + own)
         is_short = page.cursor and len(page.rows) < query.limit <= len(first.servers)
