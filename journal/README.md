@@ -148,3 +148,63 @@ failed. An entry describes the product as it was then, and says at its top if a 
 
 - [A lab's processes are forked from one parent](lab-processes.md)
 - [The lab's WAN is a relay that works out what TCP would do](wan-relay.md)
+
+## Bugs
+
+One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues) lists those that are open.
+
+- [A batch made 4 servers where 72 fitted](bug-batch-in-a-cut.md)
+- [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
+- [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
+- [A failed evacuation split an affinity group over two sites](bug-affinity-split-by-evacuation.md)
+- [A failed rebuild showed a key, user data or image that the guest did not have](bug-failed-rebuild-shows-new-setup.md)
+- [A fence freed the quota of a resize that had happened](bug-fence-frees-quota.md)
+- [A follower failed the reads that met its disk filling up](bug-reads-at-a-filling-disk.md)
+- [A host named SITE/x could act for every host of its site](bug-slashed-host-name.md)
+- [A keyed repeat got 409 once its affinity group had moved](bug-keyed-repeat-after-group-moved.md)
+- [A large page hid every other site](bug-large-page-hides-sites.md)
+- [A login that raced a change got a lasting token for a disabled project](bug-token-for-disabled-project.md)
+- [A lost disk was replaced by a blank one, and the server read ACTIVE](bug-blank-disk.md)
+- [A member removed an admin's lock](bug-member-removed-admins-lock.md)
+- [A mistaken vouch started no recount](bug-mistaken-vouch.md)
+- [A node trusted its copy of the directory however stale it was](bug-stale-directory.md)
+- [A planted bug did not always strike](bug-planted-deadline-bug-missed.md)
+- [A poll lost a change for good](bug-polls-lose-changes.md)
+- [A removed host came back with guests that had been deleted](bug-removed-host-returns.md)
+- [A restarted node of a cut site refused a poll of its own zone](bug-cut-site-refuses-own-poll.md)
+- [A restore discarded a group that had come back](bug-restore-discards-a-group-that-came-back.md)
+- [A restore reused the numbers of instructions](bug-restore-reuses-numbers.md)
+- [A restore that failed left its disks full](bug-failed-restore-fills-disks.md)
+- [A restored ledger dropped reserves, showed no limit and ignored a lower one](bug-restored-ledger.md)
+- [A restored region undid what other groups still held](bug-restore-undoes-what-others-hold.md)
+- [A restored site trusted the fences in its backup](bug-restore-trusts-old-fences.md)
+- [A revert, a confirmation or a failed evacuation erased the only copy within reach](bug-only-copy-erased.md)
+- [A revoked token could be exchanged for one that was good everywhere](bug-exchange-outlives-revocation.md)
+- [A rotation of token keys gave a revoked node its key back](bug-rotation-unrevokes-tokens.md)
+- [A search said that a name was free](bug-name-wrongly-free.md)
+- [A second evacuation started a stopped server](bug-evacuation-starts-stopped-server.md)
+- [A server that moved since the backup ran twice, or gave its address away](bug-moved-server-runs-twice.md)
+- [A site that was restored while cut took tokens that had been revoked](bug-restored-site-takes-revoked-token.md)
+- [A site whose leader alone lost the WAN never heard of revocations](bug-leader-without-uplink.md)
+- [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
+- [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
+- [After a restore, any action could grow a guest unchecked](bug-restored-guest-grows.md)
+- [An accepted loss skipped a restore's steps](bug-accepted-loss-skips-restore-steps.md)
+- [An application credential worked again once its user was enabled or given the role again](bug-credential-comes-back.md)
+- [An election in the only region gave an admin a token for one site](bug-local-admin-token-after-election.md)
+- [An endpoint did not show its own writes](bug-endpoint-forgets-writes.md)
+- [An interrupted restore could not be finished](bug-interrupted-restore.md)
+- [An old operator's directory could found a group twice](bug-group-founded-twice.md)
+- [CI took an hour on 32 cores](bug-ci-length.md)
+- [Connections that never began TLS locked everybody out of a node](bug-silent-connections.md)
+- [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
+- [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
+- [Pages of images and flavors had no bound in bytes](bug-pages-without-a-bound.md)
+- [Parallel edits of one record got 409](bug-parallel-edits.md)
+- [Revocations arrived late, behind a tenant's images or a silent region](bug-late-revocations.md)
+- [The console said untrue things](bug-console-untruths.md)
+- [The simulator outgrew its machine, and then hung](bug-simulator-outgrew-its-machine.md)
+- [Three small breaks of the API's rules](bug-small-api-rules.md)
+- [Two pulls of one copy ended each other for ever](bug-pulls-end-each-other.md)
+- [Whether a site had enrolled was guessed](bug-enrolment-was-guessed.md)
+- [Withdrawing old token keys missed a node that had been replaced](bug-withdrawal-misses-replaced-node.md)
