@@ -12,10 +12,11 @@ waited 3 s, and then tried other regions one at a time with a poll that looks th
 revocations, flavors and the fleet map, and deleted credentials. They are applied at once, and remembered until their turn
 comes, so that a source which is behind cannot undo them. Pacing tenants would not have helped a copy that is behind after a cut.
 
-A source now answers every second and is overdue after two. The reader then asks the other regions how far they have got, a
-quarter of a second apart, and reads from the first to answer.
+A source is now overdue after 2.5 s. The reader then asks the other regions how far they have got, a
+quarter of a second apart, and reads from the first to answer. Polls of one second were tried too. They double the
+share of changes that fall between two polls and wait a round trip longer, which `tests/waits` caught.
 
-**Cost.** An idle reader polls twice as often. A backlog's urgent entries are sent twice. Images, key pairs, server groups and
+**Cost.** A backlog's urgent entries are sent twice. Images, key pairs, server groups and
 new credentials still wait behind a backlog, and so does everything while the reader or its source runs 0.5.0.
 
 **Test.** `tests/directory/test_late_changes.py`.

@@ -7,7 +7,7 @@ before deleted a server through a healthy node, and a first launch there got 503
 
 **Cause.** Only the leader follows the directory, over its own links, and it cannot tell its own loss from its site's cut.
 
-**Fix.** A leader that hears no region for 2 s has a follower read for it. If that works for 4 s while it still reaches no
+**Fix.** A leader that hears no region for 2.5 s has a follower read for it. If that works for 4 s while it still reaches no
 region itself, it hands over to that follower. It waits, as at the end of a cut a follower's links may come back first.
 
 **Cost.** At a cut site the followers try the WAN too. Calls that need the leader's own links fail until the hand-over.

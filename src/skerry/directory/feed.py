@@ -26,9 +26,9 @@ from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import Elsewhere, SkerryError
 
-HOLD_S = 1.0
+HOLD_S = 2.0
 """An empty answer this often is how a reader tells a quiet source from a lost one."""
-OVERDUE_S = 2.0
+OVERDUE_S = 2.5
 POLL_TIMEOUT_S = 12.0
 PACE_S = 0.4
 """The pause after a batch, so that a burst of changes costs each reader few transactions."""
