@@ -193,3 +193,45 @@ def test_a_real_disk_that_grew_after_the_backup_stays_counted_and_shown(site):
     assert (flavor["vcpus"], flavor["disk"], site.host(HOST_1).used.disk_gb) == (1, 20, 20)
     migrate(site, server_id, HOST_2)
     assert site.guests_of(server_id)[HOST_2].shape.disk_gb == 20
+
+
+def power_cycle(site, between=lambda node: None):
+    nodes = site.fleet.nodes(site.name)
+    for node in nodes:
+        node.power_off()
+    results = {node: between(node) for node in nodes}
+    for node in nodes:
+        node.start()
+    site.fleet.wait_until_serving()
+    return results
+
+
+def test_disks_that_all_went_back_unannounced_give_no_address_out_twice(site):
+    images = power_cycle(site, lambda node: node.drive.image())
+    forgotten = [site.admin.boot(networks="auto") for _ in range(5)]
+    site.agent.kill()
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.admin.launch(networks="auto").expect(503)
+
+    site.agent.start()
+    site.world.run_for(5)
+    site.admin.launch(networks="auto").expect(409)
+    assert sorted(guest.server_id for guest in running(site)) == sorted(forgotten)
+
+
+def test_a_power_cut_waits_for_a_dead_host_only_until_it_is_down(site):
+    site.switch_off(HOST_1)
+    power_cycle(site)
+    site.admin.launch().expect(503)
+    site.world.run_for(20)
+    site.admin.boot()
+
+
+def test_a_reboot_of_the_leader_alone_waits_for_no_host(site):
+    site.switch_off(HOST_1)
+    for _ in range(3):
+        leader = site.fleet.leader(site.name)
+        leader.power_off()
+        leader.start()
+        site.fleet.wait_until_serving()
+        site.admin.launch().expect(202)

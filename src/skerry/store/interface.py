@@ -157,6 +157,13 @@ class LocalReplica(Protocol):
     def is_recovering(self) -> bool: ...
 
     @property
+    def follows_blackout(self) -> bool:
+        """It and other replicas have rebooted together, and it has yet to see a leader serve.
+
+        There may then have been no running replica to notice that their disks went back.
+        """
+
+    @property
     def is_stuck(self) -> bool:
         """Whether its disk keeps it from taking what is committed, so that `sync` refuses."""
 

@@ -69,6 +69,8 @@ class Raft:
         self.leadership: Leadership | None = None
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
+        # Until it sees a leader serve: another replica was recovering while this one was.
+        self.recovered_with_others = False
         # Asked each time, as a disk fails and is mended between ticks.
         self.disk_is_failing: Callable[[], object] = lambda: False
         # Set by the caller: its timers ran late lately; and so late, so long, that it refuses work.
@@ -237,6 +239,7 @@ class Raft:
                 self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
                 self._campaign(now, is_pre_vote=False)
             case Survey():
+                self.recovered_with_others |= self.recovery is not None
                 answer_survey(self.stable, sender, message, self.recovery is not None)
             case SurveyReply() if self.recovery:
                 self.recovery.hear(sender, message, now)

@@ -112,6 +112,10 @@ class Replica:
         return self.raft.recovery is not None
 
     @property
+    def follows_blackout(self) -> bool:
+        return self.raft.recovered_with_others
+
+    @property
     def transactions(self) -> Transactions | None:
         """Where to run a transaction, if this replica leads and is not handing over."""
         transactions, leadership = self._transactions, self.raft.leadership
@@ -406,6 +410,8 @@ class Replica:
                 self._runtime, raft, leadership, self.machine, self.wake
             )
             self._duty_tasks = [self._runtime.spawn(d(), "a leader's duty") for d in self._duties]
+        if self._transactions or (raft.leader is not None and not leadership):
+            raft.recovered_with_others = False
         known = (raft.leader, raft.recovery is None, self.is_leader)
         if known != self._known:
             if known[:2] != self._known[:2]:

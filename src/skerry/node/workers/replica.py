@@ -28,7 +28,7 @@ Waiters = list[tuple[float, Then]]
 
 
 class BorrowedReplica:
-    is_leader = is_recovering = False
+    is_leader = is_recovering = follows_blackout = False
     working_since = math.inf
 
     def __init__(self, clock: Clock, line: Line) -> None:
