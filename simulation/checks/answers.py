@@ -1,5 +1,6 @@
 """Judges what the API tells its clients against what was committed while they waited."""
 
+import math
 import re
 from collections import Counter, defaultdict
 from typing import Any
@@ -70,7 +71,9 @@ class Effects:
         is_undone = went_back_at >= began and not any(versions.since(went_back_at))
         if is_refusal(reply) and not is_undone:
             self._deletes_not_refused[server_id] -= 1
-            if is_going and rewound_at < began:
+            after_rewind = versions.since(math.nextafter(rewound_at, math.inf))
+            is_forgotten = rewound_at >= 0 and not any(after_rewind)
+            if is_going and rewound_at < began and not is_forgotten:
                 self._check_deleted_on_request(server_id)
 
     def _server(self, before: Server | None, after: Server | None) -> None:
