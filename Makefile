@@ -32,8 +32,9 @@ test-slow-simulated: setup
 	$(SLOW) --maxprocesses 8 $(SIMULATED)
 
 # Apart from the rest, as each trial forks, which takes long in a process that other tests have grown.
+# They are dealt in turn, or one worker would get both of the long ones.
 test-waits: setup
-	$(SLOW) --maxprocesses 5 tests/waits
+	$(SLOW) --maxprocesses 5 --dist load tests/waits
 
 lint: setup
 	$(BIN)/ruff check .
