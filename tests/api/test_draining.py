@@ -10,7 +10,6 @@ from tests.api.test_server import GET
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="A restart leaves a request that waits over 6 s unanswered")
 def test_a_node_that_stops_first_answers_a_request_that_takes_all_its_time():
     async def run():
         arrived, answered = asyncio.Event(), asyncio.Event()

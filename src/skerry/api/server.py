@@ -20,6 +20,7 @@ from skerry.api.request_reader import CLOSES, STAYS_OPEN, Arrival, KnownHeads, R
 from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.listener import Listener, Lobby, share_of_files
+from skerry.runtime.errands import TIMEOUT_S
 
 # It responds exactly once, either before it returns or later.
 Handle = Callable[[Request, Respond], None]
@@ -39,7 +40,8 @@ REQUEST_TIMEOUT_S = 10.0
 STALL_TIMEOUT_S = 30.0
 IDLE_TIMEOUT_S = 300.0
 SWEEP_EVERY_S = 5.0
-DRAIN_TIMEOUT_S = 6.0
+# Outlasts a request that has just begun.
+DRAIN_TIMEOUT_S = TIMEOUT_S + 1.5
 DRAIN_SILENCE_S = 1.5
 DRAIN_STEP_S = 0.25
 _HOLDS_TOO_MUCH = (

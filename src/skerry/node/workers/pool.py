@@ -10,6 +10,7 @@ import math
 from typing import Protocol
 
 from skerry.api.messages import Request, Respond
+from skerry.api.server import DRAIN_TIMEOUT_S
 from skerry.listing.forwarded import Note
 from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
@@ -38,7 +39,7 @@ SILENT_REVIEWS = 4
 STARTING_REVIEWS = 60
 MAX_BACKLOG_BYTES = 256 << 20
 LONGEST_PAUSE_S = 60.0
-LEAVE_TIMEOUT_S = 7.0
+LEAVE_TIMEOUT_S = DRAIN_TIMEOUT_S + 1.0
 
 log = logging.getLogger(__name__)
 
