@@ -11,10 +11,15 @@
 | A full site had hosts "open to more". | The count is of hosts in service. | It says so. |
 | A whole name got "No server matches". | Only 40 characters are sent, and a page of near misses came first. | Such pages are skipped, and one that is not the last never says that nothing matches. |
 | `..` as a project showed a script's error. | The browser resolved it in the path. | It is an unknown name. |
+| A cut site called its healthy region "down" for some seconds. | The overview had its own rule, which waited until every site was unreachable. | It shares the rule of a group's page. |
+| The first look after a cut called a region "unreachable". | A question that was still open counted as a failure. | The region is unknown until it ends. |
+| `if-cut` promised 20 servers on a /28, and a flavor that no image fitted. | It knew only of quota and hosts. | It counts addresses, skips such flavors and images that no host runs, and knows of the wait after a restore. |
+| It said "nothing" behind 64 private flavors. | It took the 64 smallest, and then asked whose they were. | It asks first. |
 
-**Cost.** A search may fetch up to eleven pages.
+**Cost.** A search may fetch up to eleven pages. `if-cut` counts the site's addresses, and may read every image. A region whose only
+live node is at the viewer's site reads "unreachable" and not "down", as its own page already did.
 
-**Tests.** `tests/monitoring/test_console_truth.py`.
+**Tests.** `tests/monitoring/test_console_truth.py`, `test_forecast_bounds.py` and `test_overview_blame.py`.
 
-**Still open**, each with a test that is expected to fail there or in `test_forecast_bounds.py` and `test_overview_blame.py`: the
-bounds that `if-cut` leaves out, whom the overview blames in a fault, and a cut site's search for part of a name.
+**Still open.** With every region dead, all sites read as cut off: an endpoint hears of sites only through regions, and would have
+to ask one itself. `if-cut` counts the room of fake and real hosts together, at a site that has both. A cut site refuses a search for part of a name.

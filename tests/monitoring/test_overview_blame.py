@@ -18,7 +18,6 @@ def states_over(client, group, seconds):
     return states
 
 
-@pytest.mark.xfail(strict=True, reason="A cut site calls its healthy region down for some seconds")
 def test_a_cut_site_never_calls_its_region_down(fleet):
     admin = fleet.admin.at("site-003")
     fleet.world.run_for(3)
@@ -27,7 +26,6 @@ def test_a_cut_site_never_calls_its_region_down(fleet):
     assert "down" not in states_over(admin, "region-01", 12)
 
 
-@pytest.mark.xfail(strict=True, reason="The first look after a cut calls a region unreachable")
 @pytest.mark.parametrize("site", ["site-004", "site-005", "site-006"])
 def test_a_region_that_has_lost_one_node_to_a_cut_is_not_unreachable(fleet, site):
     fleet.world.run_for(3)

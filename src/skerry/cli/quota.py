@@ -141,7 +141,8 @@ def _forecast(forecast: Forecast | None) -> tuple[str, str | None]:
     if forecast is None:
         return "not known", None
     servers = f"{forecast.servers} of {_safe(forecast.flavor or '')}"
-    return servers if forecast.servers else "nothing", BOUNDS[forecast.bound_by]
+    bound = "the site's addresses" if forecast.lacks_addresses else BOUNDS[forecast.bound_by]
+    return servers if forecast.servers else "nothing", bound
 
 
 def _words(size: Size | None) -> str | None:

@@ -7,7 +7,7 @@ from ipaddress import IPv4Address, IPv4Network
 from itertools import chain, repeat
 from typing import NamedTuple
 
-from skerry.mapper import Transaction
+from skerry.mapper import Reader, Transaction
 from skerry.models.hosts import Address, SiteSettings
 from skerry.runtime.errors import Conflict, Invalid
 
@@ -70,6 +70,13 @@ def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
         if tx.get(Address, address) is None:
             tx.put(Address(address=address, server_id=""))
     return gateway
+
+
+def count_free(reader: Reader, network: str) -> int:
+    numbers = usable(network)
+    special = (numbers.start - 2, numbers.start - 1, numbers.stop)
+    beside = sum(reader.get(Address, _text(number)) is not None for number in special)
+    return len(numbers) - reader.query(Address).count() + beside
 
 
 def find_free(tx: Transaction, network: str, count: int) -> list[str]:

@@ -71,9 +71,13 @@ def minimum_of(image: Image) -> Shape:
     return Shape(0, image.min_ram_mb, image.min_disk_gb)
 
 
-def check_image_fits(flavor: ServerFlavor, minimum: Shape) -> None:
+def image_fits(flavor: ServerFlavor, minimum: Shape) -> bool:
     # As in Nova, a flavor with no disk takes the size of its image.
-    if flavor.ram_mb < minimum.ram_mb or 0 < flavor.disk_gb < minimum.disk_gb:
+    return flavor.ram_mb >= minimum.ram_mb and not 0 < flavor.disk_gb < minimum.disk_gb
+
+
+def check_image_fits(flavor: ServerFlavor, minimum: Shape) -> None:
+    if not image_fits(flavor, minimum):
         raise Invalid(
             f"Flavor {flavor.name} is too small for the image, which needs {minimum.ram_mb} MB of "
             f"memory and {minimum.disk_gb} GB of disk. Nothing was done."

@@ -1,6 +1,6 @@
 """What a site could launch if it were cut now, within its idle rights and its hosts' room."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -9,17 +9,19 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from skerry.compute import images
-from skerry.compute.demands import promised
+from skerry.compute import addresses, images
+from skerry.compute.demands import image_fits, minimum_of, promised
 from skerry.compute.placement import room_for
+from skerry.compute.settings import settings_of, unheard_host
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, replace
 from skerry.models.directory import Flavor, Image, Project
 from skerry.models.hosts import Host
 from skerry.models.quota import Rights
-from skerry.models.servers import ServerFlavor
+from skerry.models.servers import ServerFlavor, Shape
 from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
+from skerry.net.topology import Group
 from skerry.quota.rights import read_rights
 from skerry.quota.usage import require
 from skerry.runtime.errors import Invalid
@@ -27,6 +29,7 @@ from skerry.runtime.errors import Invalid
 # A page holds up the site's event loop for a few milliseconds.
 ROWS_A_PAGE = 500
 
+# Of those that a project may use.
 MAX_FLAVORS = 64
 
 Bound = Literal["instances", "cores", "ram", "room", "hosts", "flavors", "images", "disabled"]
@@ -39,6 +42,8 @@ class Forecast(Struct, frozen=True):
     servers: int
     bound_by: Bound
     flavor: str | None = None
+    # The room that binds is the network's. It is no `Bound`, as 0.5.0 can read no other.
+    lacks_addresses: bool = False
 
 
 class Headroom(Struct, frozen=True):
@@ -63,7 +68,9 @@ HEADROOM = Procedure[PageAsk, list[Headroom]]("monitoring.headroom", PageAsk, li
 
 
 def serve_headroom(homes: Homes, tokens: Tokens) -> None:
-    homes.serve_read(HEADROOM, partial(_page, tokens), nodes_and_operators)
+    homes.serve_read(
+        HEADROOM, partial(_page, tokens, homes.topology.group(homes.site)), nodes_and_operators
+    )
 
 
 async def headroom_at(homes: Homes, token: str | None, site: str) -> list[Headroom]:
@@ -87,14 +94,20 @@ def headrooms(reader: Reader, after: str = "") -> Iterator[Headroom]:
 
 
 class _Forecaster:
-    def __init__(self, reader: Reader) -> None:
+    def __init__(self, reader: Reader, site: Group) -> None:
         self._reader, self._hosts = reader, reader.query(Host).all()
-        self._flavors = list(islice(_smallest_first(reader), MAX_FLAVORS))
+        self._flavors = list(_smallest_first(reader))
         self._room: dict[str, int] = {}
+        self._awaits_a_host = unheard_host(reader, site.name) is not None
+        self._has_real_guests = any(host.real_guests for host in self._hosts)
+        network = addresses.network_of(settings_of(reader, site.name), site.number)
+        self._addresses = addresses.count_free(reader, network.cidr)
         self._images: list[Image] | None = None
         if any(map(images.as_neighbour, self._hosts)):
             held = (reader.get(Image, row.id) for row in images.at_site(reader) if row.hosts)
             self._images = [image for image in held if image and image.status == "active"]
+        bootable = reader.query(Image) if self._images is None else self._images
+        self._shared_minimums = self._minimums(filter(_is_shared, bootable))
 
     def images_of(self, project_id: str) -> tuple[str, ...] | None:
         if self._images is None:
@@ -102,7 +115,7 @@ class _Forecaster:
         return tuple(
             image.name or image.id
             for image in self._images
-            if image.visibility in ("public", "community") or image.owner == project_id
+            if _is_shared(image) or image.owner == project_id
         )
 
     def of(self, row: Headroom) -> Forecast:
@@ -110,15 +123,40 @@ class _Forecaster:
         project = self._reader.get(Project, row.project_id)
         if project is None or not project.enabled:
             return Forecast(0, "disabled")
-        if self.images_of(project.id) == ():
+        if self._awaits_a_host:
+            return Forecast(0, "hosts")
+        if not (minimums := self._minimums_for(project.id)):
             return Forecast(0, "images")
+        usable = (
+            flavor
+            for listed, flavor in self._flavors
+            if (listed.is_public or project.id in listed.access)
+            and any(image_fits(flavor, minimum) for minimum in minimums)
+        )
         smallest = None
-        for listed, flavor in self._flavors:
-            if listed.is_public or project.id in listed.access:
-                if (forecast := self._with(flavor, row.idle)).servers:
-                    return forecast
-                smallest = smallest or forecast
+        for flavor in islice(usable, MAX_FLAVORS):
+            if (forecast := self._with(flavor, row.idle)).servers:
+                return forecast
+            smallest = smallest or forecast
         return smallest or Forecast(0, "flavors")
+
+    def _minimums_for(self, project_id: str) -> set[Shape]:
+        if Shape() in self._shared_minimums:
+            return self._shared_minimums
+        own: Iterable[Image] = self._reader.query(Image).where(owner=project_id)
+        if self._images is not None:
+            own = (image for image in self._images if image.owner == project_id)
+        return self._shared_minimums | self._minimums(own)
+
+    def _minimums(self, among: Iterable[Image]) -> set[Shape]:
+        """Of those that boot here. It reads no further than one that any flavor fits."""
+        found: set[Shape] = set()
+        for image in among:
+            if image.status == "active" and (self._has_real_guests or not image.location):
+                found.add(minimum_of(image))
+                if Shape() in found:
+                    break
+        return found
 
     def _with(self, flavor: ServerFlavor, idle: Size) -> Forecast:
         if flavor.id not in self._room:
@@ -129,7 +167,13 @@ class _Forecaster:
         for unit, held, each in zip(_QUOTAS, astuple(idle), astuple(flavor.size), strict=True):
             bounds[unit] = held // each
         tightest = min(bounds, key=bounds.__getitem__)
+        if self._addresses < bounds[tightest]:
+            return Forecast(self._addresses, "room", flavor.name, lacks_addresses=True)
         return Forecast(bounds[tightest], tightest, flavor.name)
+
+
+def _is_shared(image: Image) -> bool:
+    return image.visibility in ("public", "community")
 
 
 def _smallest_first(reader: Reader) -> Iterator[tuple[Flavor, ServerFlavor]]:
@@ -139,9 +183,9 @@ def _smallest_first(reader: Reader) -> Iterator[tuple[Flavor, ServerFlavor]]:
             yield flavor, promised(flavor)
 
 
-def _page(tokens: Tokens, reader: Reader, ask: PageAsk) -> list[Headroom]:
+def _page(tokens: Tokens, site: Group, reader: Reader, ask: PageAsk) -> list[Headroom]:
     require(tokens, reader, ask.token, "admin")
-    forecaster, rows = _Forecaster(reader), headrooms(reader, ask.after_project)
+    forecaster, rows = _Forecaster(reader, site), headrooms(reader, ask.after_project)
     return [
         replace(row, could_launch=forecaster.of(row), images=forecaster.images_of(row.project_id))
         for row in islice(rows, ROWS_A_PAGE)

@@ -42,6 +42,9 @@ class Sighting(Struct, frozen=True):
     room: Room | None = None
     age_ms: int | None = None
     fault: str | None = None
+    # The one site at which a region with no leader was heard.
+    only_at: str | None = None
+    is_pending: bool = False
 
 
 class Standing(Struct, frozen=True):
@@ -79,8 +82,8 @@ class _Sightings:
 
     async def at(self, groups: list[str], token: str) -> dict[str, Sighting]:
         ask = partial(ask_group, self._homes, ask=Ask(token), timeout_s=GROUP_TIMEOUT_S)
-        latest = await self._polls.look(groups, ask)
-        return {group: _sighting(group, latest[group]) for group in groups}
+        latest, topology = await self._polls.look(groups, ask), self._homes.topology
+        return {group: _sighting(topology.group(group), latest[group]) for group in groups}
 
 
 class RegionSurveyor:
@@ -131,6 +134,11 @@ class Overviews:
                 return Standing(
                     group.name, group.region, "unknown", [], sighting.room, sighting.age_ms
                 )
+            if sighting.only_at == here and not sighting.fault:
+                troubles = [seen_only_here(group.name, here)]
+                return replace(
+                    _standing(group, sighting, None), state="unreachable", troubles=troubles
+                )
             if group.kind == "region" or listed.value is None:
                 return _standing(group, sighting, None)
             age_ms, servers = listed.value.get(group.name, (None, 0))
@@ -143,8 +151,6 @@ class Overviews:
         others = [site.state for site in sites if site.name != here]
         is_cut_off = bool(others) and all(state == "unreachable" for state in others)
         in_regions = [standing(region) for region in topology.regions()]
-        if is_cut_off:
-            in_regions = [_from_a_cut_site(region, here) for region in in_regions]
         return Overview(self._homes.rpc.name, here, is_cut_off, BOUND_MS, in_regions, sites)
 
     def _with_last_room(self, group: str, sighting: Sighting) -> Sighting:
@@ -189,44 +195,51 @@ def host_troubles(site: str, room: Room | None) -> Iterator[Trouble]:
             yield Trouble("warning", state, site, f"{count} of its {room.hosts} hosts are {state}.")
 
 
+def heard_only_at(group: Group, report: GroupReport) -> str | None:
+    """Seen from that site, the group may be well, as it is the site that may be cut off."""
+    heard = {member.site for member in group.members if member.name in report.heard}
+    is_spread = any(member.site not in heard for member in group.members)
+    return heard.pop() if len(heard) == 1 and is_spread and not report.has_leader else None
+
+
 def seen_only_here(region: str, site: str) -> Trouble:
     message = f"It answers only at {site}, which may be cut off from its other nodes."
     return Trouble("critical", "unreachable", region, message)
-
-
-def _from_a_cut_site(region: Standing, site: str) -> Standing:
-    """Its node at this site has lost the others, which says nothing about them."""
-    if region.state != "down":
-        return region
-    return replace(region, state="unreachable", troubles=[seen_only_here(region.name, site)])
 
 
 def _is_in(group: Group, region: str) -> bool:
     return group.region == region and not group.retired
 
 
-def _sighting(group: str, latest: Latest[GroupReport]) -> Sighting:
+def _sighting(group: Group, latest: Latest[GroupReport]) -> Sighting:
     report = latest.value
     if report is None:
-        return Sighting(fault=latest.fault)
-    troubles = tuple(group_troubles(group, report))[:MAX_TROUBLES_A_GROUP]
-    return Sighting(report.has_leader, troubles, report.room, latest.age_ms, latest.fault)
+        return Sighting(fault=latest.fault, is_pending=latest.is_pending)
+    troubles = tuple(group_troubles(group.name, report))[:MAX_TROUBLES_A_GROUP]
+    room, only_at = report.room, heard_only_at(group, report)
+    return Sighting(
+        report.has_leader, troubles, room, latest.age_ms, latest.fault, only_at, latest.is_pending
+    )
 
 
 def _from_survey(group: str, survey: Latest[dict[str, Sighting]] | None) -> Sighting:
     sighting = survey.value.get(group) if survey and survey.value else None
     if survey is None or sighting is None:
-        return Sighting(fault=(survey and survey.fault) or "Its region does not know it yet.")
+        fault = (survey and survey.fault) or "Its region does not know it yet."
+        return Sighting(fault=fault, is_pending=bool(survey and survey.is_pending))
     age_ms = None if sighting.age_ms is None else sighting.age_ms + survey.age_ms
-    return replace(sighting, age_ms=age_ms, fault=survey.fault or sighting.fault)
+    why = survey if survey.fault else sighting
+    return replace(sighting, age_ms=age_ms, fault=why.fault, is_pending=why.is_pending)
 
 
 def _standing(group: Group, sighting: Sighting, listed: tuple[int | None, int] | None) -> Standing:
     name, room, troubles = group.name, sighting.room, list(sighting.troubles)
     age_ms, servers = listed or (None, None)
     state: State
-    if sighting.fault and not is_stale(age_ms):
-        # Its rows still arrive, so it is more likely slow than cut.
+    if sighting.fault and (
+        not is_stale(age_ms) or (sighting.is_pending and group.kind == "region")
+    ):
+        # Its rows still arrive, or it has not had its time yet, so it is more likely slow than cut.
         state, troubles = "unknown", []
     elif sighting.fault:
         state, troubles = "unreachable", [Trouble("critical", "unreachable", name, sighting.fault)]

@@ -25,6 +25,8 @@ class Latest(NamedTuple, Generic[T]):
     value: T | None
     age_ms: int
     fault: str | None
+    # The fault is only that the first question in a while is still open.
+    is_pending: bool = False
 
 
 @dataclass
@@ -57,9 +59,10 @@ class Polls(Generic[T]):
         """Asks nobody. `fault` is the viewer's own reason for having nothing newer."""
         poll = self._polls.get(party) or _Poll()
         age_s, fault = self._now() - poll.value_at, fault or poll.fault
-        if fault is None and age_s > TRUST_FOR_S:
+        if is_pending := fault is None and age_s > TRUST_FOR_S:
             fault = f"{party} has not answered yet."
-        return Latest(poll.value, 0 if poll.value is None else math.ceil(age_s * 1000), fault)
+        age_ms = 0 if poll.value is None else math.ceil(age_s * 1000)
+        return Latest(poll.value, age_ms, fault, is_pending)
 
     async def _refresh(
         self, poll: _Poll[T], party: str, ask: Callable[[str], Awaitable[T]]

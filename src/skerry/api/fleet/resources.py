@@ -16,6 +16,7 @@ from skerry.monitoring.overview import (
     GROUP_TIMEOUT_S,
     Overviews,
     Standing,
+    heard_only_at,
     host_troubles,
     seen_only_here,
 )
@@ -56,8 +57,7 @@ class FleetRoutes:
         replicas = [_replica(name, sites.get(name), node) for name, node in report.members.items()]
         body = {"name": group.name, "kind": group.kind, "region": group.region}
         troubles = [*group_troubles(group.name, report), *host_troubles(group.name, report.room)]
-        here = {self._homes.site}
-        if not report.has_leader and set(map(sites.get, report.heard)) == here != {*sites.values()}:
+        if heard_only_at(group, report) == self._homes.site:
             troubles = [seen_only_here(group.name, self._homes.site)]
         return json_response(
             {

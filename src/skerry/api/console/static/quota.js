@@ -127,7 +127,7 @@ export function ifCut(projects, site, showsAll) {
     .map((row) => [
       link(row.project, "quota", { project: row.project }),
       launches(row.could_launch),
-      BOUNDS[row.could_launch?.bound_by],
+      row.could_launch?.lacks_addresses ? "the site's addresses" : BOUNDS[row.could_launch?.bound_by],
       amount(row.idle, "none"),
       amount(row.used),
       reserveAt({ ...row, age_ms: 0 }),
