@@ -5,13 +5,14 @@ member be evacuated before the others, so it cannot be lifted while any of them 
 """
 
 from collections.abc import Iterator
+from itertools import chain
 
 from skerry.compute.claims import host_named
 from skerry.directory import log
 from skerry.mapper import Reader
 from skerry.models.directory import ServerGroup
 from skerry.models.hosts import Claim, Stranded
-from skerry.models.servers import GroupRule, Server
+from skerry.models.servers import GroupRule, Server, WaitingBoot
 from skerry.runtime.errors import Conflict
 
 # To a soft policy, hosts with this many members are all alike.
@@ -54,7 +55,8 @@ class Members:
 def stranded_members(reader: Reader) -> list[Server]:
     """They have no claim, and yet keep their groups at this site, as they may be started here."""
     stranded = reader.query(Stranded).join("server_id", Server)
-    return [server for _, server in stranded if server.group]
+    waiting = reader.query(WaitingBoot).join("server_id", Server)
+    return [server for _, server in chain(stranded, waiting) if server.group]
 
 
 def is_bound_elsewhere(reader: Reader, server: Server, host: str) -> bool:

@@ -179,7 +179,7 @@ class Compute:
             return first
         try:
             launch = await self._resolve(caller, order, request_id)
-        except (Invalid, Forbidden, Conflict):
+        except (Invalid, Forbidden, Conflict, Unavailable):
             if first := await self._recall(caller, order):
                 return first
             raise

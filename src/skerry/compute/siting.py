@@ -7,6 +7,8 @@ site has committed that it will never land. Attempt 0 is always local, and canno
 key has a route.
 """
 
+from contextlib import suppress
+
 import msgspec
 
 from skerry.compute import canvass
@@ -14,12 +16,14 @@ from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch
 from skerry.compute.orders import Launched
 from skerry.compute.search import Search
 from skerry.mapper import Homes, Procedure, Transaction, replace
-from skerry.models.servers import LaunchRoute
+from skerry.models.servers import LaunchKey, LaunchRoute
+from skerry.net.rpc import any_node
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import NoCapacity, Overloaded, SkerryError, Unavailable
+from skerry.runtime.errors import NoCapacity, Overloaded, Refused, SkerryError, Unavailable
 
 # An attempt with less time than this would only end as unknown.
 MIN_ATTEMPT_S = 1.0
+WITHDRAW_TIMEOUT_S = 1.5
 
 
 class Advance(msgspec.Struct, frozen=True):
@@ -47,6 +51,25 @@ def _advance(tx: Transaction, ask: Advance) -> LaunchRoute | None:
     )
 
 
+class Withdrawal(msgspec.Struct, frozen=True):
+    project_id: str
+    key: str
+    attempt: int
+
+
+# Whether that attempt of the caller's site has not landed. If so, it now never will.
+WITHDRAW: Procedure[Withdrawal, bool] = Procedure("compute.withdraw_attempt", Withdrawal, bool)
+
+
+def _withdraw(tx: Transaction, ask: Withdrawal) -> bool:
+    unseen = LaunchKey(project_id=ask.project_id, key=ask.key, fingerprint=b"")
+    seen, entry = tx.get(LaunchKey, ask.project_id, ask.key) or unseen, tx.peer.site
+    if not seen.server_ids:
+        latest = max(ask.attempt, seen.declined.get(entry, -1))
+        tx.put(seen, declined=seen.declined | {entry: latest})
+    return not seen.server_ids
+
+
 class Siting:
     def __init__(self, homes: Homes) -> None:
         self._homes = homes
@@ -54,6 +77,7 @@ class Siting:
         self._sites, self._regions = canvass.of_sites(homes), canvass.of_regions(homes)
         canvass.serve_room(homes)
         homes.serve_write(ADVANCE, _advance, homes.rpc.own_group)
+        homes.serve_write(WITHDRAW, _withdraw, any_node)
 
     async def launch(self, launch: Launch, project_id: str) -> Launched:
         if (key := launch.order.idempotency_key) is not None:
@@ -96,9 +120,14 @@ class Siting:
         route = LaunchRoute(project_id=project_id, key=key, sent_to=here, attempt=0)
         while True:
             numbered = replace(launch, attempt=route.attempt)
-            outcome = await self._homes.write(
-                route.sent_to, LAUNCH, numbered, self.time_for_attempt()
-            )
+            try:
+                outcome = await self._homes.write(
+                    route.sent_to, LAUNCH, numbered, self.time_for_attempt()
+                )
+            except Refused as refusal:
+                if route.sent_to != here and not isinstance(refusal, Overloaded):
+                    await self._bring_home(route)
+                raise
             if isinstance(outcome, Launched):
                 return outcome
             search = search or self.search(launch, project_id)
@@ -114,6 +143,14 @@ class Siting:
             if chosen is None and later.sent_to == here:
                 raise search.refusal()
             route = later
+
+    async def _bring_home(self, route: LaunchRoute) -> None:
+        """So that a site where nothing landed cannot hold the key up. It may not answer."""
+        ask = Withdrawal(route.project_id, route.key, route.attempt)
+        with suppress(SkerryError):
+            timeout_s = min(WITHDRAW_TIMEOUT_S, self.time_for_attempt())
+            if await self._homes.write(route.sent_to, WITHDRAW, ask, timeout_s):
+                await self._after(route, self._homes.site)
 
     async def _after(self, declined: LaunchRoute, site: str | None) -> LaunchRoute | None:
         ask = Advance(declined.project_id, declined.key, declined.attempt, site)
