@@ -6,9 +6,10 @@
 
 **Cause.** A process dated its site's changes only from its own start, so any older loss might have been in the poll's span.
 
-**Fix.** It asks every node of its site, and believes the one that knows most (`listing/dates.py`). The same exchange checks its clock against theirs.
+**Fix.** It asks every node of its site, and believes the one that knows most (`listing/dates.py`). The same exchange checks its clock against theirs, and a change is also dated
+by the latest time that a clock has shown, in case all are set back.
 
-**Not taken.** Dating a loss by the stored times. They come from a leader's wall clock, and a slow one would hide a deletion. So if *all* of a cut site's nodes have restarted since the poll's time, it still gets 400,
+**Still open** (`tests/listing/test_open_bugs.py`). A loss could be dated by the stored times, but they come from a leader's wall clock, and a slow one would hide a deletion. So if *all* of a cut site's nodes have restarted since the poll's time, it still gets 400,
 which now says "perhaps".
 
 **Cost.** One exchange inside the site, for a poll that no index answers. It waits up to 1 s for a frozen node.

@@ -23,7 +23,8 @@ whole. So the next poll finds that moment whatever the two clocks say. The file 
 **Cost.** A poll takes two round trips, not one. It gets 503 without most witnesses, as when the first of two regions is lost, and at an endpoint whose clock is far off. When
 the witnesses have forgotten, one poll lists everything or gets 400; that includes the upgrade from 0.5.0. The chaos check now excuses a poll's 503 while most witnesses are out.
 
-**Still open.** A first time that comes from a plain listing's `Date` is checked by nobody, and a cut site whose clocks all go back together can miss changes in its own zone.
+**Limit.** A first time is checked less than later ones: a listing's `Date` is the
+earlier of its endpoint's and its index's, and no other reply's is checked.
 
 **Tests.** `tests/listing/test_lost_changes.py`. Its restored region is the first seed's case, and its index that was just cut off the second's. The simulator's poller now takes its time
 from the last endpoint's clock, compares names too, and no longer excuses a server that a restore changed.

@@ -1,5 +1,6 @@
 """Whatever becomes of the node that named a site in a poll, the next poll pays what was owed."""
 
+from email.utils import parsedate_to_datetime
 from types import SimpleNamespace
 
 import pytest
@@ -113,6 +114,15 @@ def test_an_endpoints_wrong_clock_hides_no_change(fleet, skew_s):
         else:
             assert client is bad and abs(skew_s) > 2 and b"clock" in reply.expect(503).body
         gone.append(come_and_go(fleet.tenant, "site-002"))
+
+
+@pytest.mark.parametrize("skew_s", [10, 3600])
+def test_polls_can_begin_from_the_date_of_a_listing_at_an_endpoint_that_is_ahead(fleet, skew_s):
+    poller, ahead = Poller(fleet, fleet.tenant.at("site-001")), fleet["site-004/node-1"]
+    ahead.wall_skew_s = skew_s
+    date = fleet.tenant.at(ahead).list().expect(200).headers.get("date")
+    poller._since = parsedate_to_datetime(date).timestamp() if date else ahead.runtime.clock.wall()
+    assert_is_paid(poller, come_and_go(fleet.tenant, "site-002"))
 
 
 def test_no_change_is_hidden_when_every_clock_is_set_back(fleet):

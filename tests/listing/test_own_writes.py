@@ -92,6 +92,19 @@ def test_a_node_of_a_cut_site_answers_no_poll_by_a_wrong_clock(fleet, skew_s):
     assert b"clock" in poller.poll(after_s=10).expect(503).body
 
 
+def test_a_cut_site_whose_clocks_are_all_set_back_hides_no_change(fleet):
+    come_and_go(fleet.tenant, "site-004")  # Which leaves rights there for another.
+    fleet.world.run_for(20)
+    fleet.cut("site-004")
+    poller = Poller(fleet, fleet.tenant.at(HERE), "availability_zone=site-004")
+    poller.poll(after_s=10).expect(200)
+    for node in fleet.nodes("site-004"):
+        node.wall_skew_s -= 60
+    gone = come_and_go(fleet.tenant, "site-004")
+    poller.poll().expect(200)
+    assert poller.seen == {gone: "DELETED"}
+
+
 def test_a_poll_from_the_endpoints_future_shows_no_old_row_of_its_own_site(fleet):
     tenant = fleet.tenant.at(HERE)
     fleet.world.run_for(10)
@@ -124,3 +137,13 @@ def test_a_deleted_marker_skips_nothing(fleet, key):
         assert ids(reply) == servers[1:]
     else:
         assert b"has been deleted" in reply.expect(400).body
+
+
+def test_a_worker_of_a_cut_site_answers_a_poll_of_its_zone(make_fleet):
+    fleet = make_fleet(sites=4, workers=1)
+    gone = come_and_go(fleet.tenant, "site-004")
+    fleet.cut("site-004")
+    fleet.world.run_for(10)
+    (worker,) = fleet.workers(fleet[HERE])
+    reply = fleet.tenant.through(worker).list("availability_zone=site-004&changes-since=2000-01-01")
+    assert ids(reply) == [gone]

@@ -50,7 +50,7 @@ class Stream:
         self.now += 0.01
         self.source.hold(self.copy, self.now)
         update = self.copy.watermark(apart=self.apart)
-        self.upstream.receive(Push(RUN, self.codec.pack_updates([update], True)))
+        self.upstream.receive(Push(RUN, self.codec.pack_updates([update])))
         await asyncio.sleep(0)
 
 

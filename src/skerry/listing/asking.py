@@ -127,7 +127,9 @@ class Indexes:
         return answered
 
     async def _is_crowded(self) -> bool:
-        return await self._rpc.call(self._rpc.name, IS_CROWDED, None, LAST_S)
+        with suppress(*NO_ANSWER):
+            return await self._rpc.call(self._rpc.name, IS_CROWDED, None, LAST_S)
+        return True
 
     async def _serve_is_crowded(self, _node: Identity, _request: None) -> bool:
         since, near = self._clock.monotonic() - BOUND_S, self._read_lines()[:NEAR_REGIONS]
@@ -154,9 +156,8 @@ class Indexes:
         sites = int.from_bytes(answer.ages.held)
         if isinstance(request, PageRequest) and sites >> request.without_site & 1:
             sites ^= 1 << request.without_site
-        return Answered(
-            answer, Copy(servers, answer.is_all, sites, answer.ages, best.asked_at), size
-        )
+        copy = Copy(servers, answer.is_all, sites, answer.ages, best.asked_at, wall=answer.wall)
+        return Answered(answer, copy, size)
 
     async def _best(self, inquiry: _Inquiry) -> _Asked | None:
         """The first answer from a node that is not behind, or else the best, or else None."""

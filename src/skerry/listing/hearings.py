@@ -55,11 +55,11 @@ class _Hearing:
         found = [each.findings[time] for each in self.heard if is_near(stamp, each.wall)]
         known = [each.left_out for each in found if each.left_out is not None]
         is_known = len(known) >= majority
-        if not found or len(found) + self.forgetful < majority:
+        if len(found) + self.forgetful < majority:
             return None
         if not is_known and len(known) + may_come >= majority:
             return None
-        span_s = max(each.span_s for each in found)
+        span_s = max((each.span_s for each in found), default=stamp - time)
         since = self.sent_at - span_s - abs(span_s) * MAX_DRIFT
         return Debt(since, lowest(known) if is_known else None)
 
@@ -81,11 +81,11 @@ class Hearings:
                 await hearing.changed.wait()
             else:
                 return debt
-            if len(hearing.heard) + hearing.forgetful >= hearing.bench.majority:
-                off_s = max((stamp - each.wall for each in hearing.heard), key=abs, default=0)
-                why = f"the endpoint's clock and a region node's are {abs(off_s):.0f} s apart."
+            gaps = [abs(stamp - t.wall) for t in hearing.heard if not is_near(stamp, t.wall)]
+            if len(gaps) >= hearing.bench.majority:
+                why = f"the endpoint's clock is {min(gaps):.0f} s from most region nodes'."
                 raise Unavailable(why, by_clock=True)
-        raise Unavailable(f"{self._rpc.name} cannot reach most of the nodes that witness polls.")
+        raise Unavailable("Too few of the nodes that witness polls answer, or agree on the time.")
 
     def _join(self, stamp: float, time: int, left_out: Revisions, judged_at: float) -> _Hearing:
         if (hearing := self._next) is None:

@@ -46,6 +46,8 @@ class Copy:
     is_outdated: bool = False
     # Of a poll: the sites that it may name.
     left_out: int = 0
+    # Its index's wall clock, at no earlier than `asked_at`.
+    wall: float = math.inf
 
     def age_ms(self, site: int, now: float) -> int:
         if self.exact >> site & 1:

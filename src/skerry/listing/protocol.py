@@ -40,8 +40,8 @@ class Subscribe(msgspec.Struct, array_like=True):
     push_in_s: float | None = None
     # To an index node: the run and the clock of its last reply, whose omissions have been taken.
     told: tuple[int, float] | None = None
-    # An index of 0.4.0 is not, and reads neither graves nor bare rows.
-    is_current: bool = False
+    # A publisher of 0.5.0 sends no graves without it.
+    is_current: bool = True
     # An index of 0.5.0 does not.
     has_witnesses: bool = False
 
@@ -81,9 +81,9 @@ class Pull(msgspec.Struct, array_like=True):
     # For one project, or else for all but those that are late at the asker.
     project: bytes = EVERY_PROJECT
     apart: tuple[bytes, ...] = ()
-    # Only a publisher of 0.4.0 reads it, and makes its parts this many times as large.
+    # A publisher of 0.5.0 expects these two.
     stretch: int = 1
-    is_current: bool = False
+    is_current: bool = True
 
 
 class Part(msgspec.Struct, array_like=True):
@@ -91,7 +91,7 @@ class Part(msgspec.Struct, array_like=True):
     transfer: int
     update: bytes
     is_last: bool
-    # With the first part: where each of the others begins. A publisher of 0.4.0 does not say.
+    # With the first part: where each of the others begins.
     offsets: list[int] = []
 
 
@@ -158,6 +158,8 @@ class Answer(msgspec.Struct, array_like=True):
     # Of a poll: how long this node had the request, and how far back from its arrival it looked.
     held_s: float = 0.0
     span_s: float = -math.inf
+    # Of a page: this node's wall clock when the request arrived.
+    wall: float = math.inf
 
 
 class SitePage(msgspec.Struct, array_like=True):
@@ -202,7 +204,7 @@ PUSH: Method[Push, None] = Method("listing.push", Push, None)
 CONFIRM: Method[None, None] = Method("listing.confirm", None, None)
 PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part, is_bulk=True)
 PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer, may_shed=True)
-# A page by time of change. It has its own name so that an index of 0.4.0 does not answer it.
+# A page by time of change.
 POLL: Method[PageRequest, Answer] = Method("listing.changes", PageRequest, Answer, may_shed=True)
 SITE_PAGE: Method[PageRequest, SitePage] = Method("listing.site_page", PageRequest, SitePage)
 LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer, may_shed=True)
@@ -249,11 +251,9 @@ class Codec:
         whole = map(b"".join, zip(heads, map(_hashed, plain), tails, strict=True))
         return list(map(Rendered, map(bytes.decode, map(_id_in, heads)), whole))
 
-    def pack_updates(self, updates: list[Update], is_bare: bool = False) -> bytes:
+    def pack_updates(self, updates: list[Update]) -> bytes:
         """A row's frame is a third of its compressed size, as it has a hash and a second id."""
-        if is_bare:
-            updates = [_with_rows(update, rows.body_of, is_bare) for update in updates]
-        return self.compress(encode(updates))
+        return self.compress(encode([_with_rows(update, rows.body_of, True) for update in updates]))
 
     def unpack_updates(self, packed: bytes) -> list[Update]:
         try:

@@ -14,8 +14,6 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from skerry.listing.index import Index
 from skerry.listing.protocol import (
     CONFIRM,
@@ -49,7 +47,6 @@ def index_nodes(topology: Topology) -> Allow:
 @dataclass(slots=True)
 class _Lease:
     ends_at: float = 0.0
-    is_current: bool = True
     # Pushed since the subscriber was last asked to confirm.
     pushed_bytes: int = 0
     unconfirmed_since: float = math.inf
@@ -76,7 +73,7 @@ class Publisher:
     def subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         now = self._clock.monotonic()
         lease = self._leases.setdefault(peer.name, _Lease())
-        lease.ends_at, lease.is_current = now + LEASE_S, request.is_current
+        lease.ends_at = now + LEASE_S
         self.has_subscribers.set()
         copies = (self._index.copies.get(site) for site in request.lacking)
         return Subscribed(self.run, now, [c.watermark() for c in copies if c])
@@ -123,9 +120,7 @@ class Publisher:
     def _pack_within(self, updates: list[Update], most_bytes: float) -> bytes | None:
         if sum(map(Update.size_bytes, updates)) > MAX_PLAIN_BYTES:
             return None
-        if not (is_bare := all(lease.is_current for lease in self._leases.values())):
-            updates = [replace(u.for_old_index(), graves=u.graves) for u in updates]
-        packed = self._codec.pack_updates(updates, is_bare)
+        packed = self._codec.pack_updates(updates)
         return packed if len(packed) <= most_bytes else None
 
     def _push(self, subscriber: str, lease: _Lease, push: Push, now: float) -> None:

@@ -23,7 +23,7 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
     indexed_by: ClassVar = "project_id"
     sort_keys: ClassVar = (
         *("created_at", "updated_at", "name", "id", "site", "host", "vm_state"),
-        "status",  # What an endpoint of 0.4.0 sends for vm_state.
+        "status",
     )
     # An index finds these fields' values without reading the other rows.
     looked_up: ClassVar = ("group_id", "port_status")
@@ -48,7 +48,6 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
     tags__lacks_all: tuple[str, ...] = field(default=(), name="not_tags_any")
     updated_at__gte: int | None = field(default=None, name="changes_since_ms")
     updated_at__lte: int | None = field(default=None, name="changes_before_ms")
-    # An index of 0.4.0 ignores these, so whoever sets them also tests the rows that come.
     group_id__in: tuple[str, ...] = ()
     port_status__in: tuple[str, ...] = ()
 

@@ -166,6 +166,7 @@ class RegionListing:
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
         ages = _date(dated, arrived_at, standing)
         answer = Answer(self._rpc.name, standing.is_behind, ages, b"", found.is_all)
+        answer.wall = self._clock.wall() - (self._clock.monotonic() - arrived_at)
         if request.held_digest is not None:
             answer.digest = _digest(found.rows)
         if answer.digest is None or answer.digest != request.held_digest:

@@ -46,15 +46,15 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     as_of: float
     # In order of revision.
     rows: tuple[Row, ...] = ()
-    # The ids of removed servers, end to end, for an index of 0.4.0, which reads no graves.
+    # Always empty. It keeps the places of the others, in saved files and for 0.5.0.
     gone: bytes = b""
     # There are no other rows in the projects that it covers.
     is_whole: bool = False
     # It covers one project, or else all but those set apart, of which its sender has these states.
     project: bytes = EVERY_PROJECT
     apart: dict[bytes, Mark] = {}
-    # The revisions of the latest deletion that its sender no longer knows (None from 0.4.0, which
-    # knows none), and of the latest that it knows and leaves out.
+    # The revisions of the latest deletion that its sender no longer knows (None in a file of 0.4.0,
+    # which knew none), and of the latest that it knows and leaves out.
     forgotten: int | None = None
     omitted: int = 0
     graves: tuple[Grave, ...] = ()
@@ -66,16 +66,11 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     hosts: dict[str, str] | None = None
 
     def gone_ids(self) -> list[bytes]:
-        gone = (self.gone[at : at + ID_BYTES] for at in range(0, len(self.gone), ID_BYTES))
-        return list(dict.fromkeys([*gone, *(grave.id for grave in self.graves)]))
+        return list(dict.fromkeys(grave.id for grave in self.graves))
 
     def as_watermark(self) -> "Update":
         omitted = max([self.omitted, *(grave.revision for grave in self.graves)])
-        return replace(self, rows=(), gone=b"", graves=(), omitted=omitted)
-
-    def for_old_index(self) -> "Update":
-        gone = b"" if self.is_whole else b"".join([grave.id for grave in self.graves])
-        return replace(self, gone=gone, graves=())
+        return replace(self, rows=(), graves=(), omitted=omitted)
 
     def size_bytes(self) -> int:
         return sum(map(len, self.rows)) + sum(ID_BYTES + len(grave.row) for grave in self.graves)

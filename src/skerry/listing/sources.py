@@ -3,12 +3,15 @@
 This site's own rows are read last, after every wait for an index, so that their age of 0 is true.
 """
 
+import math
 import sys
 from bisect import bisect_left
 from collections.abc import Container
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
+
+from msgspec import structs
 
 from skerry.directory import Caller
 from skerry.listing import deletions, rows
@@ -50,6 +53,8 @@ SITE_TIMEOUT_S = 3.0
 AGED_AFTER_S = 1.0
 # For rows of this site that turn out to have been deleted since the index heard from it.
 SPARE_ROWS = 3
+# How far this node's clock may be ahead of its index's, and still date a page.
+MAX_LEAD_S = 0.5
 
 
 class FellSilent(Unavailable):
@@ -115,7 +120,10 @@ class Sources:
             if not any(copy.left_out >> topology.group(name).number & 1 for copy in copies):
                 # No witness knows that it would be named, so no later poll would make up for it.
                 raise FellSilent(f"{name} fell silent just now. Ask again with the same times.")
-        return page
+        # A client polls on from a listing's date, so that must not be ahead. A poll's never is.
+        wall = min((copy.wall + self._now() - copy.asked_at for copy in copies), default=math.inf)
+        is_ahead = wanted.since is None and wall < self._homes.runtime.clock.wall() - MAX_LEAD_S
+        return structs.replace(page, wall=wall) if is_ahead else page
 
     async def look_up(self, caller: Caller, server_id: str, with_deleted: bool) -> Listed | None:
         query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
@@ -315,7 +323,8 @@ class Sources:
         if wanted.since is None:
             return None
         told = indexed.answered and indexed.answered.answer.floors
-        return Floors(*told) if told else await self._dates.floors(wanted.since)
+        time = (wanted.sought.query.updated_at__gte or 0) / 1000
+        return Floors(*told) if told else await self._dates.floors(time, wanted.since)
 
     async def _from_mirror(self, wanted: Wanted, indexed: _Indexed, floors: Floors | None) -> Copy:
         sought, showing = wanted.sought, wanted.showing

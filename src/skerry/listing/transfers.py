@@ -69,7 +69,7 @@ class Transfers:
             and pull.offset in held.ends
         ):
             transfer, end = held, held.ends.pop(pull.offset)
-            part = self._part(transfer, pull, pull.offset, end)
+            part = self._part(transfer, pull.offset, end)
         else:
             raise Unavailable(f"{self._rpc.name} no longer has that transfer. Start again.")
         self._open.pop(key, None)
@@ -92,27 +92,24 @@ class Transfers:
             update = copy.since(pull.since, pull.project)
         else:
             update = without_bulk(copy, pull.since, pull.apart)
-        if not pull.is_current:
-            update = update.for_old_index()
         self._last_number += 1
         transfer = _Transfer(self._last_number, update, [*update.rows, *update.graves], self._now())
         # How many rows fill a part is known only once some have been compressed.
         transfer.cut(0, 2 * PART_BYTES)
         end, transfer.ends = transfer.ends.get(0, 0), {}
-        part = self._part(transfer, pull, 0, end)
+        part = self._part(transfer, 0, end)
         plain_bytes = sum(map(_size_of, transfer.items[:end]))
         transfer.cut(end, min(plain_bytes * PART_BYTES // len(part.update), MAX_PLAIN_BYTES))
         return transfer, replace(part, offsets=list(transfer.ends))
 
-    def _part(self, transfer: _Transfer, pull: Pull, start: int, end: int) -> Part:
+    def _part(self, transfer: _Transfer, start: int, end: int) -> Part:
         whole, is_last = transfer.update, end == len(transfer.items)
         first, last = (max(at - len(whole.rows), 0) for at in (start, end))
         update = replace(whole, rows=whole.rows[start:end], graves=whole.graves[first:last])
-        update.gone *= is_last
         copy = self._index.copies.get(update.site)
         if is_last and update.is_whole and copy and self._rpc.identity.role == "region":
             update.arrivals = copy.arrivals.to_ages(self._now())
-        packed = self._codec.pack_updates([update], is_bare=pull.is_current)
+        packed = self._codec.pack_updates([update])
         return Part(self._run, transfer.number, packed, is_last)
 
 

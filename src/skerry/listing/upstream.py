@@ -123,10 +123,10 @@ class Upstream:
         intake, asked_at = self._intake, self._now()
         if self._only_site is None:
             lacking = intake.lateness.lacking(LAGGING_S)
-            request = Subscribe(intake.run, lacking, None, self._told, True, has_witnesses=True)
+            request = Subscribe(intake.run, lacking, None, self._told, has_witnesses=True)
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
-            request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S, is_current=True)
+            request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S)
         try:
             reply = await intake.rpc.call(self.publisher, SUBSCRIBE, request, BOUND_S)
             self._shortest_trip_s = min(self._shortest_trip_s, self._now() - asked_at)
@@ -232,7 +232,7 @@ class Upstream:
         intake.pulling.setdefault(key, set()).add(self)
         self.pulled_at = self._now()
         apart = tuple(intake.index.partial[site].late) if site in intake.index.partial else ()
-        request = Pull(site, since, 0, 0, project, apart, is_current=True)
+        request = Pull(site, since, 0, 0, project, apart)
         parts: dict[int, Update] = {}
         wanted, size = deque([0]), 0
 
@@ -247,12 +247,9 @@ class Upstream:
                 if not (part.is_last or intake.index.is_behind(key, update)):
                     raise _Overtaken
                 if not request.transfer:
-                    request.transfer, offsets[:] = part.transfer, part.offsets
-                    return wanted.extend(offsets or [count] * (not part.is_last))
-                if not (offsets or part.is_last):
-                    wanted.append(at + count)
+                    request.transfer = part.transfer
+                    return wanted.extend(part.offsets)
 
-        offsets: list[int] = []
         try:
             await fetch()
             await asyncio.gather(
@@ -308,7 +305,6 @@ def _is_own(update: Update, site: int) -> bool:
         and len(update.apart) <= MAX_LATE_PROJECTS
         and all(0 < len(project) <= MAX_PROJECT_BYTES for project in update.apart)
         and all(0 <= mark.revision < MAX_REVISION and math.isfinite(mark.as_of) for mark in marks)
-        and len(update.gone) % rows.ID_BYTES == 0
         and all(rows.is_well_formed(row, site) for row in update.rows)
         and all(0 <= each < MAX_REVISION for each in (update.forgotten or 0, update.omitted))
         and all(_is_own_grave(grave, site) for grave in update.graves)

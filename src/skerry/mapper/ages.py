@@ -31,6 +31,8 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
     age_of: Callable[[str], tuple[int, bool]] = lambda _: (0, False)
     # Some site's rows were not current even when contact ended, so any row may be there.
     is_blind: bool = False
+    # The time of day where the rows are kept, if this node's clock is ahead of that.
+    wall: float | None = None
 
 
 def at_most_ms(seconds: float) -> int:

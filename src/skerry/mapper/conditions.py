@@ -76,10 +76,6 @@ class Pattern:
         text = value.encode()
         return self.literal in text or bool(self._compiled and self._compiled.search(text))
 
-    def matches_whole(self, value: str) -> bool:
-        text = value.encode()
-        return self.literal == text or bool(self._compiled and self._compiled.fullmatch(text))
-
     def __repr__(self) -> str:
         return repr(self.literal.decode())
 

@@ -21,6 +21,7 @@ from skerry.runtime.errors import Invalid, Unavailable
 
 MAX_SELECTIONS = 32
 # For one page of rows that pass `keep`.
+# Full ones. A page of bulky rows is short, and counts for less.
 MAX_PAGES_READ = 10
 
 R = TypeVar("R", bound=Record)
@@ -138,12 +139,14 @@ class FleetQuery(Generic[R]):
             age_ms, is_unavailable = page.age_of(row_id)
             return age_ms and age_ms + at_most_ms(reader.now() - read_at), is_unavailable
 
-        for number in range(MAX_PAGES_READ):
+        count = 0.0
+        while count < MAX_PAGES_READ:
             # One row more than the page tells whether another page follows.
-            limit = MAX_PAGE_ROWS if number else min(size + 1, MAX_PAGE_ROWS)
+            limit = MAX_PAGE_ROWS if count else min(size + 1, MAX_PAGE_ROWS)
             parts = [replace(part, limit=limit, marker=after) for part in self._parts]
             pages, order = await asyncio.gather(*map(read, parts)), parts[0]
             rows = [row for page in pages for row in page.rows]
+            count += max(1, *(len(page.rows) for page in pages)) / limit
             for test in self._tests:
                 rows, _ = await reader.in_slices(row if test(row) else None for row in rows)
             rows, after = order.cut(rows, [order.position_at(p.cursor) for p in pages if p.cursor])

@@ -12,6 +12,16 @@ def test_a_listing_may_miss_only_what_is_younger_than_its_age(story):
     assert story.broken == {"listings"}
 
 
+def test_a_search_must_find_the_vm_of_that_name_unless_it_was_renamed(story):
+    story.launch(1, "a")
+    story.listing(3, label="b")
+    assert not story.broken
+    story.listing(3, label="a")
+    assert story.broken == {"listings"}
+    story.change(2, "a", "rename", 200, text="new")
+    assert not story.broken
+
+
 def test_a_site_lists_its_own_vms_at_once(story):
     story.launch(1, "a")
     story.listing(1.2, site=0, node=1)

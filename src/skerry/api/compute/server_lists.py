@@ -1,5 +1,6 @@
 """GET /servers and /servers/detail: Nova's filters, sorting and paging as a mapper query."""
 
+from email.utils import formatdate
 from functools import lru_cache
 from typing import Any, NamedTuple, get_args
 
@@ -128,7 +129,10 @@ async def _list(call: Call, is_detailed: bool) -> Response:
         members["freshness"] = page.freshness
     rows = server_rows.rows_of(page, style, asked.wants_ages, statuses)
     body = server_rows.body_of(rows, members, request.base_url)
-    return Response(200, body, age_headers(page.freshness))
+    headers = age_headers(page.freshness)
+    if page.wall is not None:
+        headers["Date"] = formatdate(page.wall // 1, usegmt=True)
+    return Response(200, body, headers)
 
 
 def _understand(call: Call) -> _Asked:

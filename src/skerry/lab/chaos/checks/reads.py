@@ -24,6 +24,14 @@ ROUNDING_S = 0.001
 EVERY_INDEX_S = 30.0
 
 
+def _is_sought(server: Server, read: Read) -> bool:
+    """A search is for the name that a VM was launched with."""
+    return not read.label or (
+        server.launch.label == read.label
+        and not any(c.action == "rename" and c.may_act for c in server.changes)
+    )
+
+
 class Reads:
     """Takes reads in the order of their answers."""
 
@@ -169,7 +177,7 @@ class Reads:
             self._wrong(read, "repeats a row, or is out of order")
         if read.home != NO_SITE and any(self._rows[n].site != read.home for n in read.rows):
             self._wrong(read, "shows a VM of another site")
-        if read.label or read.poller:
+        if read.poller:
             return
         self._catch_up(read.answered)
         oldest = ids[-1] if read.has_more and ids else None
@@ -187,7 +195,7 @@ class Reads:
         return read.home
 
     def _why_due(self, server: Server, read: Read) -> str:
-        if read.home not in (NO_SITE, server.site):
+        if read.home not in (NO_SITE, server.site) or not _is_sought(server, read):
             return ""
         if server.site in read.unavailable or (server.site == NO_SITE and read.unavailable):
             reached_an_index = len(read.unavailable) < len(self._run.sites) - 1
