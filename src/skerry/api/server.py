@@ -370,8 +370,8 @@ def _date(second: float) -> str:
 
 
 def _as_bytes(response: Response, arrival: Arrival) -> bytes:
-    status, headers, body = response.status, response.headers, response.body
-    headers["Date"] = _date(time.time() // 1)
+    status, body = response.status, response.body
+    headers = {"Date": _date(time.time() // 1), **response.headers}
     if status not in (204, 304):
         headers["Content-Type"], headers["Content-Length"] = response.content_type, f"{len(body)}"
     # A value may hold a user's text, which must not start a new line.
