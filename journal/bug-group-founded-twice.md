@@ -2,9 +2,9 @@
 
 **Found by** a model, reading the manual, which told the operator not to start such machines.
 
-**How it showed.** A site was imported, the operator's directory was copied, and the site enrolled. With the fleet down,
-`fleet serve` from the copy enrolled the site's first node again as a founder. Three such nodes are a blank site with the
-name of one that has served.
+**How it would show.** A site is imported, the operator's directory is copied, and the site enrols. With the fleet down,
+`fleet serve` from the copy enrols the site's nodes again as founders. They are a blank site with the name of one that has
+served. This was not run before the fix.
 
 **Cause.** Only the register knows that a machine has enrolled, and the check for an old copy passes when nobody answers.
 

@@ -17,7 +17,7 @@ directory (`node/repair/logbook.py`). A run with the same backup then only finis
 `fleet publish` now compares the regions' map with the register, and sends whatever they have in an older version.
 
 The logbook also keeps each group's last revision. Two restores used to be ordered by the clock alone when no disk
-survived between them, and with a clock that had gone back the second began below the first.
+survived between them, and with a clock that had gone back the second would begin below the first.
 
 **Cost.** To restore the same file anew after an interruption takes two runs. The first says that it only finished. A run
 from another copy of the operator's directory does not know of the first.
