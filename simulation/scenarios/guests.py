@@ -19,7 +19,7 @@ from skerry.agent.fake import Faults
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostChange, SettingsChange
 from skerry.mapper import replace
-from skerry.models.hosts import Host
+from skerry.models.hosts import Host, Hypervisor
 from skerry.models.servers import Server
 from skerry.models.size import Size
 from skerry.node.repair import backups
@@ -51,6 +51,9 @@ class GuestsScenario:
         self._world, self._chance = world, world.random_for("scenario")
         self._fleet = fleet = Fleet(world, Layout(sites=2, hosts=3, host_vcpus=8))
         self._hypervisor = fleet.hypervisors[SITE]
+        if self._chance.random() < 0.3:
+            real = {"real_guests": True, "hypervisor": Hypervisor(True, True, address="fake:1")}
+            self._hypervisor.hosts = [replace(spec, **real) for spec in self._hypervisor.hosts]
         self._specs = list(self._hypervisor.hosts)
         self._disks = Disks(list(fleet.hypervisors.values()), LIMIT)
         self._servers: list[str] = []

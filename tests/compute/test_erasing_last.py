@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
+from skerry.compute import claims, left_copies
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
 
 # A dead host reads as up for the first of these, and as down after the second.
@@ -133,9 +134,25 @@ def test_a_server_whose_evacuation_built_nothing_returns_to_its_disk(
     site.assert_books_balance()
 
 
+def test_the_disk_of_an_evacuation_that_failed_under_the_last_release_is_kept(
+    site, server_id, monkeypatch
+):
+    def give_up_at_once(tx, server, claim):
+        claims.release(tx, claim)
+        return server
+
+    site.switch_off(HOST_1)
+    with monkeypatch.context() as as_it_was:
+        as_it_was.setattr(left_copies, "leave", give_up_at_once)
+        fail_to_evacuate(site, server_id)
+    site.switch_on(HOST_1)
+    site.change(HOST_1, fenced=False)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert site.powers_of(server_id) == {HOST_1: "running"}
+
+
 def test_a_hard_reboot_after_a_failed_evacuation_prefers_the_old_disk(site, server_id):
     fail_to_evacuate(site, server_id)
-    site.misbehave()
     site.change(HOST_1, fenced=False)
     site.world.run_until(lambda: site.host(HOST_1).up)
     site.admin.act(server_id, "reboot", {"type": "HARD"}).expect(202)

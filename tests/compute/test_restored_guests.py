@@ -153,8 +153,10 @@ def test_no_step_starts_on_a_guest_whose_host_has_yet_to_be_heard(site, server_i
     forgotten = site.guests_of(server_id)[HOST_1].generation
     site.switch_off(HOST_1)
     restore(site, backup)
-    site.change(HOST_1, fenced=True), site.change(HOST_1, fenced=False)
+    site.change(HOST_1, fenced=True)
     site.world.run_for(10)
+    site.admin.boot()
+    site.change(HOST_1, fenced=False)
     site.admin.act(server_id, "rebuild", {"imageRef": IMAGE_ID}).expect(503)
 
     site.switch_on(HOST_1)
@@ -177,6 +179,26 @@ def test_a_fence_in_the_backup_proves_nothing(site, server_id):
     site.change(HOST_1, fenced=True)
     site.world.run_for(10)
     do(site, server_id, "evacuate", {"host": HOST_3})
+
+
+def test_a_fence_in_the_backup_frees_nothing_and_gives_up_no_disk(site, server_id):
+    deleted = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    migrate(site, server_id, HOST_2)
+    site.change(HOST_1, fenced=True)
+    backup = back_up(site)
+
+    site.misbehave(remove_ms=5000)
+    restore(site, backup)
+    site.world.run_for(10)
+    site.admin.destroy(deleted).expect(204)
+    site.admin.show(deleted).expect(200)
+    site.misbehave()
+    site.change(HOST_2, fenced=True)
+    site.admin.act(server_id, "evacuate", {}).expect(409)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(10)
+    do(site, server_id, "evacuate", {})
+    assert site.powers_of(server_id) == {HOST_1: "running"}
 
 
 def test_a_real_disk_that_grew_after_the_backup_stays_counted_and_shown(site):
