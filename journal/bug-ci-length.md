@@ -10,6 +10,8 @@ on [which worker was dealt `tests/waits`](bug-simulator-outgrew-its-machine.md).
 **Fix.** `.ci/lanes` runs rows of steps side by side, each on cores of its own. The slow tests are three steps: those of real
 processes, the simulated ones, and the table of waits. On two cores every lane takes both, so the steps still run in turn.
 
+**Result.** The first whole run took 21 minutes on 32 cores, beside other work.
+
 **Why not share the cores.** Six labs on three cores all failed the chaos check with 429s, and a lab on one core failed two runs of
 three. A lab needs little on average, and more than a core after a heal.
 
