@@ -1,6 +1,7 @@
 """The background work that must finish."""
 
 from collections.abc import Callable
+from functools import partial
 
 import pytest
 
@@ -10,9 +11,10 @@ from skerry.directory import project_region, trimming
 from skerry.mapper import Reader
 from skerry.models.directory import LogEntry, Project
 from skerry.models.servers import LaunchKey, LaunchRoute, Server
+from skerry.quota import mail
 from skerry.quota.notes import Pay
 from tests.api.things import IDENTITY, Things
-from tests.quota.probes import fill, remove
+from tests.quota.probes import fill, ledger_of, remove
 from tests.quota.test_lost_payments import kill_as_it_is_paid
 from tests.quota.test_repair import back_up, restore, retire
 from tests.waits.requests import Prepare, asking, in_a_group, launching, tenant_with_servers
@@ -142,6 +144,12 @@ def _(stage: Stage) -> Trial:
 @job("the recount after a retirement")
 def _(stage: Stage) -> Trial:
     tenant = tenant_with_servers(stage, stage.other, cores=2)
+    # Handshakes are not counted, and this ledger may never have had a word for some far site.
+    leader = stage.fleet.leader(ledger_of(tenant))
+    post = partial(leader.program.homes.rpc.post, is_urgent=False)
+    for site in stage.fleet.sites:
+        leader.call(post, site, mail.POST, (0, False, []))
+    stage.world.run_for(1)
     retire(stage.fleet, stage.other)
     return asking(stage, tenant, 202, launching(site=stage.entry))
 
