@@ -1,5 +1,6 @@
 """A node whose copy of the directory has fallen behind gives the right answer, or refuses."""
 
+import asyncio
 from dataclasses import dataclass
 
 import pytest
@@ -7,7 +8,9 @@ import pytest
 from simulation.fleet import COMPUTE
 from simulation.fleet.client import Client
 from simulation.fleet.fleet import PASSWORD
+from skerry.directory import standing
 from skerry.store import leadership
+from skerry.store.replica import Replica
 from tests.api.things import PUBLIC_KEY
 
 SITE, USERS, TOKENS = "site-004", "/identity/v3/users", "/identity/v3/auth/tokens"
@@ -216,3 +219,22 @@ def test_a_site_that_restarts_while_it_is_cut_serves(scene):
     asked = [tenant.begin("GET", f"{COMPUTE}/flavors"), tenant.begin_destroy(scene.server_id)]
     asked.append(tenant.begin_login("demo", PASSWORD, "demo"))
     assert [pending.result().status for pending in asked] == [200, 204, 201]
+
+
+def test_a_launch_at_a_slow_site_waits_for_one_confirmation(scene, monkeypatch):
+    fleet, sync = scene.fleet, Replica.sync
+    fleet.tenant.at(SITE).boot(site=SITE)
+    fleet.cut(SITE)
+    fleet.tenant.at(SITE).destroy(scene.server_id).expect(204)
+    fleet.world.run_for(10)
+
+    async def slowly(replica, timeout_s):
+        await sync(replica, timeout_s)
+        await asyncio.sleep(1.5)
+
+    monkeypatch.setattr(Replica, "sync", slowly)
+    # Or the confirmations of the node's own background work would do.
+    monkeypatch.setattr(standing, "TRUST_S", 0.0)
+    launch = fleet.tenant.at(SITE).begin_launch(site=SITE)
+    launch.result().expect(202)
+    assert 1.5 < launch.ended_at - launch.began_at < 2

@@ -148,7 +148,7 @@ class Gateway:
     async def _serve(self, visit: _Visit) -> None:
         request, route, task = visit.request, visit.route, asyncio.current_task()
         assert task is not None and route is not None
-        errand.set(Errand(visit.began_at + TIMEOUT_S, request.id))
+        errand.set(Errand(visit.began_at + TIMEOUT_S, request.id, visit.began_at))
         self._deadlines[task] = self._now() + TIMEOUT_S + GRACE_S
         try:
             if not self._is_watching:
@@ -162,7 +162,10 @@ class Gateway:
                 await visit.turn.granted
             if route.access is not _PUBLIC:
                 await self._confirm_caller(request, route)
-            response = await route.handler(request)
+            if (caller := request.authenticated) and self._tokens.is_local(caller):
+                response = await self._serve_local_admin(request, route)
+            else:
+                response = await route.handler(request)
         except asyncio.CancelledError:
             if task in self._deadlines or task.uncancel():
                 raise
@@ -182,6 +185,19 @@ class Gateway:
         if route.needs_own_copy:
             await self._standing.confirm()
         await self._tokens.confirm(request.headers["x-auth-token"])
+
+    async def _serve_local_admin(self, request: Request, route: Route) -> Response:
+        """Other sites refuse its token, which a list takes for their silence, even after a heal."""
+        try:
+            response = await route.handler(request)
+        except Unavailable:
+            if request.method == "GET":
+                await self._tokens.refuse_if_outlived()
+            raise
+        named = (response.headers | request.reply_headers).get("Skerry-Unavailable-Sites", "0")
+        if request.method == "GET" and named != "0":
+            await self._tokens.refuse_if_outlived()
+        return response
 
     def _response_to(self, error: Exception, request: Request) -> Response:
         if isinstance(error, SkerryError):

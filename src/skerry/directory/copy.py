@@ -46,13 +46,13 @@ class Copy:
 
     async def find(self, kind: type[R], *key: str) -> R | None:
         """The record; None only if its home says that there is none."""
-        if self.standing.is_level():
+        if self.standing.is_level_for_errand():
             return await self._find_here(kind, *key)
         body = await self.standing.ask(_FIND, Address(kind.schema.name, key))
         return None if body is None else decode_record(kind, body)
 
     async def find_named(self, kind: type[R], name: str) -> R | None:
-        if self.standing.is_level():
+        if self.standing.is_level_for_errand():
             return await self._find_named_here(kind, name)
         body = await self.standing.ask(_FIND_NAMED, Address(kind.schema.name, (name,)))
         return None if body is None else decode_record(kind, body)

@@ -24,15 +24,15 @@ def other_regions(homes: Homes, besides: str = "") -> list[str]:
 
 
 async def first_region(
-    homes: Homes, regions: list[str], origins: list[int]
+    homes: Homes, regions: list[str], origins: list[int], timeout_s: float = LOOK_TIMEOUT_S
 ) -> tuple[str, list[LogBatch]]:
     """The first to answer, with an empty batch for each log in which it is ahead of this copy."""
     ends = [Cursor.past_the_end(homes.local, origin) for origin in origins]
 
     async def ask(region: str) -> tuple[str, list[LogBatch]]:
-        return region, await homes.read(region, READ_LOG, ends, LOOK_TIMEOUT_S)
+        return region, await homes.read(region, READ_LOG, ends, timeout_s)
 
-    return await first_answer([partial(ask, region) for region in regions], LOOK_TIMEOUT_S)
+    return await first_answer([partial(ask, region) for region in regions], timeout_s)
 
 
 async def first_answer(

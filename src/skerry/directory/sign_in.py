@@ -15,7 +15,7 @@ from skerry.directory.claims import MAX_BETWEEN, Claims, Method
 from skerry.directory.editor import Editor
 from skerry.directory.passwords import Passwords
 from skerry.directory.placement import home_of
-from skerry.directory.tokens import Tokens
+from skerry.directory.tokens import REGIONS_TO_TRY, Tokens
 from skerry.mapper import Homes, replace
 from skerry.models.directory import (
     ApplicationCredential,
@@ -33,7 +33,6 @@ from skerry.runtime.errors import Conflict, OutcomeUnknown, Unauthenticated, Una
 
 TOKEN_LIFE_S = 12 * 3600
 ELEVATED_TOKEN_LIFE_S = 4 * 3600
-REGIONS_TO_TRY = 2
 REGIONS_TIMEOUT_S = 5.0
 """For all that are tried. A fleet's only region needs that long for an election."""
 SIGNING_S = 0.5

@@ -26,7 +26,7 @@ from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.directory import Rollback
 from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
 from skerry.net.topology import Identity
-from skerry.runtime.errands import deadline_within, time_left
+from skerry.runtime.errands import deadline_within, errand, time_left
 from skerry.runtime.errors import SkerryError, Unavailable
 
 Request = TypeVar("Request")
@@ -63,6 +63,11 @@ class Standing:
     def is_level(self) -> bool:
         return self._homes.is_worker or (self._age_s() <= TRUST_S and self._has_looked())
 
+    def is_level_for_errand(self) -> bool:
+        """As of the request's arrival, so that one on a slow node needs just one confirmation."""
+        waited_s = max(0.0, self._now() - errand.get().began_at)
+        return self.is_level() or (self._age_s() - waited_s <= TRUST_S and self._has_looked())
+
     def renew(self) -> None:
         """Confirm ahead of time, so that a busy node's requests never wait for it."""
         if not (self._homes.is_worker or self._is_renewing) and self._age_s() > TRUST_S / 2:
@@ -73,7 +78,7 @@ class Standing:
 
     async def confirm(self) -> None:
         """Return once the copy is level, or raise Unavailable."""
-        if self.is_level():
+        if self.is_level_for_errand():
             return self.renew()
         homes, asked_at = self._homes, self._now()
         deadline = deadline_within(homes.runtime.clock, PATIENCE_S)

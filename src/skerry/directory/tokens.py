@@ -23,6 +23,7 @@ from skerry.directory import log, sealing
 from skerry.directory.caller import Caller
 from skerry.directory.claims import Claims, Unverified
 from skerry.directory.copy import Copy
+from skerry.directory.nearby import first_region, other_regions
 from skerry.directory.placement import home_of
 from skerry.directory.standing import is_rolled_back
 from skerry.mapper import Homes, Reader
@@ -41,6 +42,9 @@ from skerry.runtime.errors import Unauthenticated, Unavailable
 
 MAX_CACHED_TOKENS = 8192
 MAX_DOUBTED_TOKENS = 1024
+REGIONS_TO_TRY = 2
+"""For an admin's token that is good everywhere."""
+OUTLIVED_WITHIN_S = 1.0
 ASK_EVERY_S = 1.0
 """Anybody can send a token that fits no key, so a node asks each home about them this seldom."""
 
@@ -116,7 +120,7 @@ class Tokens:
     async def confirm(self, token: str) -> Caller:
         """Like `authenticate`, but by a level copy: this node's, or else a witness's."""
         standing = self.copy.standing
-        if standing.is_level():
+        if standing.is_level_for_errand():
             standing.renew()
         else:
             with suppress(InDoubt):
@@ -135,6 +139,20 @@ class Tokens:
         except UnknownSigner:
             self._doubted[token].is_refused = True
             raise _badly_signed() from None
+
+    def is_local(self, caller: Caller) -> bool:
+        """Whether it is an admin whose token this site signed, as it could reach no region."""
+        return caller.is_admin and group_of(caller.claims.signer) == self._homes.group
+
+    async def refuse_if_outlived(self) -> None:
+        """For a local admin who lacks other sites: a new login helps, once a region answers."""
+        homes = self._homes
+        with suppress(Unavailable):
+            await first_region(homes, other_regions(homes)[:REGIONS_TO_TRY], [], OUTLIVED_WITHIN_S)
+            raise Unauthenticated(
+                f"This admin token is good only at {homes.group}, which now reaches the fleet "
+                "again. Log in again."
+            )
 
     def sign(self, claims: Claims) -> str:
         assert self._signing_key is not None

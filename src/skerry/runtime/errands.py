@@ -22,6 +22,8 @@ class Errand(msgspec.Struct, frozen=True, gc=False):
     deadline: float = math.inf
     # Of the API request, where it entered the fleet.
     request_id: str = ""
+    # When the API request arrived, in the process that it arrived at.
+    began_at: float = math.inf
 
 
 NO_ERRAND = Errand()
