@@ -43,6 +43,18 @@ def test_a_poll_shows_a_deletion_that_this_endpoint_has_seen(fleet):
         assert poller.latest[server_id] == "DELETED"
 
 
+def test_a_poll_shows_a_deletion_that_this_endpoint_only_read_of(fleet):
+    tenant, there = fleet.tenant.at(HERE), fleet.tenant.at(THERE)
+    for _ in range(5):
+        poller, server_id = Poller(fleet, tenant), there.boot(site=THERE)
+        fleet.world.run_for(2)
+        there.destroy(server_id).expect(204)
+        while tenant.show(server_id).status != 404:
+            pass
+        poller.poll(after_s=0).expect(200)
+        assert poller.seen.get(server_id) == "DELETED"
+
+
 def test_a_404_takes_no_earlier_deletion_out_of_a_poll(fleet):
     tenant, poller = fleet.tenant.at(HERE), Poller(fleet, fleet.tenant.at(HERE))
     gone = come_and_go(fleet.tenant, THERE)

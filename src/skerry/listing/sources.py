@@ -226,8 +226,8 @@ class Sources:
         notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
         if query.is_by_change:
             if not all(note.server for note in notes):
-                showing = showing._replace(style="")  # To tell the rows that are deleted already.
-            notes = [_as_change(note, query) for note in notes if self._is_due(wanted)]
+                showing = showing._replace(style="")  # Deleted rows are made from the index's.
+            notes = notes if self._is_due(wanted) else []
         home = sites.bit_length() - 1 if sites.bit_count() == 1 else self._number
         about = sorted({home, *(note.site for note in notes)})
         # A note can take a row out of the page, so the index is asked for one more for each.
@@ -247,6 +247,7 @@ class Sources:
             )
         if answered:
             notes = self._standing_notes(notes, answered.copy)
+            notes = _with_deletions(notes, answered.copy) if query.with_deleted else notes
             if query.site is None and _hides_a_site(answered.copy, self._known):
                 raise Unavailable(
                     "The fleet has a site that this one has yet to hear of. Try again shortly, or "
@@ -367,11 +368,15 @@ def _hides_a_site(copy: Copy, known: int) -> bool:
     return bool(copy.sites & ~known) and any(not known >> site_in(s.id) & 1 for s in copy.servers)
 
 
-def _as_change(note: Note, query: ListQuery) -> Note:
-    """With no row to make a deleted one from, it is left out until the index has the deletion."""
-    if note.last is None or not query.with_deleted:
-        return note
-    return note._replace(server=deletions.remains(note.last, note.revision, note.last.updated_at))
+def _with_deletions(notes: list[Note], indexed: Copy) -> list[Note]:
+    """A server that is known to be gone is DELETED, if there is any row to make that from."""
+    listed = {(s.project_id, s.id): s for s in indexed.servers if isinstance(s, Server)}
+    changes = []
+    for note in notes:
+        last = None if note.server else note.last or listed.get((note.project_id, note.server_id))
+        server = deletions.remains(last, note.revision, last.updated_at) if last else note.server
+        changes.append(note._replace(server=server))
+    return changes
 
 
 def _left_out(asked: Answered) -> int:
