@@ -70,7 +70,9 @@ class Leadership:
         self._asks_everybody = True
         self._told_successor = False
         self._adopt(self._log.config)
-        self.first_index = self.propose(b"")
+        # Logs are compared by term alone, so founders that were told different voters would never
+        # notice. A term's first entry says them again.
+        self.first_index = self.reconfigure(self._log.config)
 
     def propose(self, data: bytes) -> int:
         self._log.append(Entry(self.term, data))

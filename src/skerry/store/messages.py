@@ -24,7 +24,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """A transaction's effect, a change of members, or neither: a new leader's first entry."""
+    """A transaction's effect, or the members: changed, or said again by a new leader."""
 
     term: Count
     data: bytes = b""

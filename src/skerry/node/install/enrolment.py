@@ -40,8 +40,8 @@ class Grant(Struct, frozen=True):
     authorities: bytes
     certificate: bytes
     api_certificate: bytes | None
-    # The group's members, if this machine is to found it. That is granted once: a machine that
-    # enrols again may have voted before, and must learn the group's state from the others.
+    # The group's first members, if this machine is to found it. That is granted once: a machine
+    # that enrols again may have voted before, and must learn the group's state from the others.
     founders: list[str]
 
 
@@ -101,13 +101,14 @@ def _grant(register: Register, machine: Machine, keys: Application, *, founds: b
     api, api_certificate = urlsplit(machine.api), None
     if api.scheme == "https" and api.hostname:
         api_certificate = register.web_authority.issue(machine.name, api.hostname, keys.api_key)
-    founders: list[str] = []
+    group = register.group(machine.home)
     if machine.group:
         Ed25519PublicKey.from_public_bytes(keys.token_key)
-        group = register.group(machine.group)
         if machine.role == "site" and not group.is_enrolled:
             group = replace(group, must_open=True)
-        register.put_group(group.changing(machine.name, lambda m: signing_with(m, keys.token_key)))
-        founders = [member.name for member in group.members] if founds else []
+        group = group.changing(machine.name, lambda m: signing_with(m, keys.token_key))
+    # For an agent too: the new version shows that a copy of the register without it is old.
+    register.put_group(group)
+    founders = register.founders(group.name) if founds else []
     authorities = register.tls.authorities.read_bytes()
     return Grant(machine, authorities, certificate, api_certificate, founders)

@@ -38,6 +38,7 @@ PRAGMA user_version = {FORMAT_VERSION};
 """
 # Made on first use, as registers from earlier releases lack it and a copy may be read-only.
 _FORMER = "CREATE TABLE IF NOT EXISTS former (name TEXT, version INT, PRIMARY KEY (name, version))"
+_FOUNDERS = "CREATE TABLE IF NOT EXISTS founders (name TEXT PRIMARY KEY, members BLOB NOT NULL)"
 
 
 class Register:
@@ -160,11 +161,21 @@ class Register:
             has_enrolled = group.has_enough_keys or self._has_enrolled(group.name)
             group = replace(group, has_enrolled=has_enrolled)
             self._note_former_version(group.name)
+            with contextlib.suppress(NotFound):
+                self.founders(group.name)
             self.db.execute(
                 "INSERT INTO groups VALUES (?, ?, 0) "
                 "ON CONFLICT DO UPDATE SET body = excluded.body, published = 0",
                 (group.name, msgspec.json.encode(group)),
             )
+
+    def founders(self, name: str) -> list[str]:
+        """The group's members before any change to it. Raft needs all to be told the same."""
+        members = msgspec.json.encode([member.name for member in self.group(name).members])
+        self.db.execute(_FOUNDERS)
+        self.db.execute("INSERT OR IGNORE INTO founders VALUES (?, ?)", (name, members))
+        row = self.db.execute("SELECT members FROM founders WHERE name = ?", (name,)).fetchone()
+        return msgspec.json.decode(row[0], type=list[str])
 
     def _has_enrolled(self, name: str) -> bool:
         try:
@@ -223,10 +234,14 @@ class Register:
         return msgspec.json.decode(row[0], type=Machine)
 
     def put_machine(self, machine: Machine, *, founds: bool = False) -> None:
-        """Await its enrolment. Only a new group's first members found it; later ones copy it."""
+        """Await its enrolment. Only a new group's first members found it; later ones copy it.
+
+        A founder stays one until it enrols, as it can have promised nothing before that.
+        """
         self.db.execute(
-            "INSERT OR REPLACE INTO machines (name, body, founds) VALUES (?, ?, ?)",
-            (machine.name, msgspec.json.encode(machine), founds),
+            "INSERT OR REPLACE INTO machines (name, body, founds) "
+            "VALUES (:name, :body, :founds OR :name IN (SELECT name FROM machines WHERE founds))",
+            {"name": machine.name, "body": msgspec.json.encode(machine), "founds": founds},
         )
 
     def update_machine(self, machine: Machine) -> None:
