@@ -11,6 +11,7 @@ from skerry.cli.backup import backup, restore
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import (
+    await_turn,
     confirm,
     finish,
     finish_going_back,
@@ -214,6 +215,7 @@ def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
       skerry group remove oslo/node-5
     """
     confirm(yes, f"Remove {name} for good?")
+    await_turn(fleet_dir, "removal")
     _echo_voters(as_json, with_crew(fleet_dir, lambda crew: replicas.remove(crew, name)))
 
 

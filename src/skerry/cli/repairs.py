@@ -1,6 +1,7 @@
 """What the repair commands share: their options, their way into the fleet, and their endings."""
 
 import asyncio
+import fcntl
 import os
 import sys
 from collections.abc import Awaitable, Callable, Mapping
@@ -16,6 +17,7 @@ from skerry.node.install.register import Register
 from skerry.node.operator import operate
 from skerry.node.private_files import lock_directory
 from skerry.node.repair.crew import PATIENCE_S, Crew, listed
+from skerry.runtime.disk import private_opener
 
 T = TypeVar("T")
 
@@ -115,6 +117,18 @@ def run_alone(fleet_dir: Path) -> None:
             "Wait for it, or stop it.",
         )
     click.get_current_context().call_on_close(lambda: os.close(handle))
+
+
+def await_turn(fleet_dir: Path, kind: str) -> None:
+    """For a guard on the register that must still hold once the fleet has made the change."""
+    with Register(fleet_dir) as register:
+        handle = private_opener(register.path / f"{kind}.lock", os.O_RDWR | os.O_CREAT)
+    click.get_current_context().call_on_close(lambda: os.close(handle))
+    try:
+        fcntl.flock(handle, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        progress()(f"waiting for another {kind} to end")
+        fcntl.flock(handle, fcntl.LOCK_EX)
 
 
 def confirm(yes: bool, question: str) -> None:

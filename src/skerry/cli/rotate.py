@@ -23,7 +23,6 @@ from skerry.node.care.orders import Inspect, Report
 from skerry.node.install.register import Register
 from skerry.node.repair import api_authority, certificates, removal, token_keys
 from skerry.node.repair.crew import Crew, Failures, listed
-from skerry.runtime.errors import Conflict
 
 # These commands ask nothing, but operators' timers may pass it.
 unneeded_yes = click.option("--yes", is_flag=True, hidden=True, expose_value=False)
@@ -186,11 +185,6 @@ def revoke(
         if site:
             crew.site(site)
         machines += [m for m in crew.register.machines() if m.site == site and m not in machines]
-        if stopped := removal.regions_stopped_by_revoking(crew, machines):
-            raise Conflict(
-                f"{listed(stopped)} would lose its majority, and could not spread the news. "
-                "Nothing was changed. Replace its nodes one at a time, with `skerry group replace`."
-            )
         confirm(yes, f"Revoke {listed(machine.name for machine in machines)}?")
         await removal.revoke(crew, machines)
         return [machine.name for machine in machines]

@@ -36,6 +36,8 @@ class Vouch(msgspec.Struct, frozen=True):
 class MemberChange(msgspec.Struct, frozen=True):
     action: Literal["add_learner", "promote", "remove"]
     member: str
+    # A removal that would leave fewer is refused.
+    min_voters: Count = 0
 
 
 STATUS: Method[None, Status] = Method("store.status", None, Status)
@@ -61,6 +63,14 @@ async def salvage_backup(runtime: Runtime, rpc: Rpc, member: str) -> bytes:
     if not snapshot.head.base.index:
         raise Conflict(f"{member} holds no data. Try another member, or an older backup.")
     return b"".join(pieces)
+
+
+def refuse_too_few_voters(voters: tuple[str, ...], removal: MemberChange) -> None:
+    if removal.member in voters and len(voters) <= removal.min_voters:
+        raise Conflict(
+            f"{group_of(removal.member)} would have fewer than {removal.min_voters} voters. "
+            "Nothing was changed. Add one first, or see `skerry group replace`."
+        )
 
 
 class Operations:
@@ -107,6 +117,8 @@ class Operations:
             raise Elsewhere("An earlier change of members has not committed yet.")
         if self._rpc.name not in log.config.voters:
             raise Elsewhere(f"{self._rpc.name} is no voter, and is stepping down.")
+        if change.action == "remove":
+            refuse_too_few_voters(log.config.voters, change)
         if change.action == "remove" and change.member == self._rpc.name:
             await self._hand_over(_, None)
             raise Elsewhere("It has handed over, so that it can be removed.")

@@ -1,5 +1,7 @@
 """Putting machines out of the fleet: until they enrol again, or with their site for good."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from skerry.compute.host_admin import HostAdmin
@@ -7,13 +9,17 @@ from skerry.models.hosts import Host
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with
 from skerry.node.repair.crew import Crew, listed
-from skerry.runtime.errors import Conflict, Invalid, NotFound
+from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 from skerry.store.interface import Status
 
 
 async def revoke(crew: Crew, machines: list[Machine]) -> None:
     """Their certificates, and the tokens that they signed, stop working."""
+    regions = {machine.group for machine in machines if machine.role == "region"}
+    statuses = {region: await crew.statuses(region) for region in sorted(regions)}
     with crew.register.transaction():
+        for region, found in statuses.items():
+            _keep_majority(crew, region, found.values(), {machine.name for machine in machines})
         for machine in machines:
             group = crew.group(machine.home).revoking(machine.name)
             crew.save(group.changing(machine.name, only_signing_with))
@@ -25,18 +31,28 @@ async def revoke(crew: Crew, machines: list[Machine]) -> None:
     await crew.publish()
 
 
-def regions_stopped_by_revoking(crew: Crew, machines: list[Machine]) -> list[str]:
-    names = {machine.name for machine in machines}
-    return [
-        group.name
-        for group in crew.operator.topology.regions()
-        if 2 * sum(member.name in names for member in group.members) >= len(group.members)
-    ]
+def _keep_majority(
+    crew: Crew, region: str, statuses: Iterable[Status | SkerryError], leaving: set[str]
+) -> None:
+    """Both of the voters with good certificates, and of those among them that work now."""
+    group, heard = crew.group(region), [s for s in statuses if isinstance(s, Status)]
+    voters = max(heard, key=lambda status: status.commit).voters if heard else ()
+    voters = voters or tuple(member.name for member in group.members)
+    enrolled = {machine.name for machine in crew.machines([group])}.intersection(voters)
+    working = enrolled.intersection(status.name for status in heard if not status.recovering)
+    for counted in (enrolled, working):
+        if 2 * len(counted - leaving) <= len(voters) < 2 * len(counted):
+            absent = listed(set(voters) - counted)
+            advice = f"Bring back {absent} first, or replace" if absent else "Replace"
+            raise Conflict(
+                f"{region} would lose its majority, and could not spread the news. Nothing was "
+                f"changed. {advice} its nodes one at a time, with `skerry group replace`."
+            )
 
 
 async def host_named(admin: HostAdmin, name: str) -> Host:
     try:
-        return (await admin.find(None, name)).host
+        return (await admin.named(None, name)).host
     except NotFound:
         raise NotFound(f"The fleet has no host {name}. See `skerry host list`.") from None
 
@@ -67,8 +83,9 @@ async def retire(crew: Crew, name: str) -> None:
     if site.kind != "site":
         raise Invalid(f"{name} is a region, and only a site can be retired.")
     if not site.retired:
-        await _require_gone(crew, name)
+        statuses = await crew.statuses(name)
         with crew.register.transaction():
+            _require_gone(crew, name, statuses)
             crew.save(replace(crew.register.group(name), retired=True))
             for machine in crew.register.machines():
                 if machine.site == name:
@@ -76,7 +93,7 @@ async def retire(crew: Crew, name: str) -> None:
     await crew.publish()
 
 
-async def _require_gone(crew: Crew, name: str) -> None:
+def _require_gone(crew: Crew, name: str, statuses: dict[str, Status | SkerryError]) -> None:
     """Its rights go to other sites, so a site that still ran could spend them a second time."""
     guests = [m.name for m in crew.register.machines() if m.role == "region" and m.site == name]
     if guests:
@@ -84,7 +101,6 @@ async def _require_gone(crew: Crew, name: str) -> None:
             f"{listed(guests)} stands at {name}. Nothing was changed. Move it first, with "
             "`skerry group replace NODE --site OTHER --address HOST:PORT`."
         )
-    statuses = await crew.statuses(name)
     if alive := [member for member, status in statuses.items() if isinstance(status, Status)]:
         raise Conflict(
             f"{name} is not gone: {listed(alive)} answered. Nothing was changed. Stop its nodes "

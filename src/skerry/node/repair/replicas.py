@@ -24,6 +24,7 @@ from skerry.store.operations import (
     VOUCH,
     MemberChange,
     Vouch,
+    refuse_too_few_voters,
 )
 
 MIN_VOTERS = 3
@@ -151,17 +152,14 @@ def _was_removed(crew: Crew, name: str) -> bool:
 
 async def _take_out(crew: Crew, name: str) -> None:
     group = crew.group(node_named(crew, name).group)
-    voters = (await _leader(crew, group.name)).voters
-    if name in voters and len(voters) <= MIN_VOTERS:
-        raise Conflict(
-            f"{group.name} would have fewer than {MIN_VOTERS} voters. Nothing was changed. "
-            "Add one first, or see `skerry group replace`."
-        )
+    removal = MemberChange("remove", name, MIN_VOTERS)
+    # The leader checks this again as it commits, unless it runs 0.5.0.
+    refuse_too_few_voters((await _leader(crew, group.name)).voters, removal)
     if [member.name for member in group.members if member.keeps_index] == [name]:
         raise Conflict(
             f"Only {name} keeps the index of {group.name}. Add a node with --index first."
         )
-    await _change(crew, MemberChange("remove", name))
+    await _change(crew, removal)
     with crew.register.transaction():
         group = crew.group(group.name).revoking(name)
         crew.save(replace(group, members=tuple(m for m in group.members if m.name != name)))
@@ -171,15 +169,19 @@ async def _take_out(crew: Crew, name: str) -> None:
 async def replace_machine(crew: Crew, machine: Machine) -> None:
     """Give a replica's name and vote to a new machine, which recovers like any empty disk."""
     status = (await crew.operator.statuses([machine.name]))[machine.name]
-    if isinstance(status, Status) and not status.is_damaged:
-        others = await crew.statuses(machine.group)
-        del others[machine.name]
+    has_data = isinstance(status, Status) and not status.is_damaged
+    others = await crew.statuses(machine.group) if has_data else {}
+    others.pop(machine.name, None)
+    with crew.register.transaction():
+        # Another command may have revoked one since it answered.
+        for waiting in crew.register.machines(unenrolled=True):
+            if waiting.name in others:
+                others[waiting.name] = Unavailable(f"{waiting.name} awaits its enrolment.")
         if unwell := first_unwell(others):
             raise Conflict(
                 f"{machine.name} is running, and its group may need its data. Nothing was changed. "
                 f"First mend this: {unwell}"
             )
-    with crew.register.transaction():
         group = crew.group(machine.group).revoking(machine.name)
         keeps_index = any(m.keeps_index for m in group.members if m.name == machine.name)
         _place(crew, group, machine, keeps_index)
