@@ -60,7 +60,7 @@ class Aggregates:
         with suppress(NotFound):
             return await self.change(caller, number, AggregateChange(add_host=wanted))
         site = (await self.get(caller, number)).site
-        host = (await self._hosts.find(caller, wanted)).host
+        host = (await self._hosts.named(caller, wanted)).host
         if host.site != site:
             raise Conflict(
                 f"Host {host.name} is at {host.site}, and aggregate {number} holds only hosts of "
@@ -108,7 +108,7 @@ def _change(tx: Transaction, number: int, change: AggregateChange) -> Aggregate:
             raise Conflict(f"Aggregate {number} already has host {change.add_host}.")
         members.append(hosts.existing(tx, change.add_host).name)
     if (wanted := change.remove_host) is not None:
-        leaving = [name for name in members if hosts.existing(tx, name).answers_to(wanted)]
+        leaving = [name for name in members if wanted in (name, hosts.existing(tx, name).id)]
         if not leaving:
             raise NotFound(f"Aggregate {number} has no host {wanted}.")
         members.remove(wanted if wanted in members else leaving[0])

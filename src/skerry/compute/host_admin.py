@@ -1,6 +1,7 @@
 """What admins and operators do to hosts, from any process of the fleet."""
 
 import asyncio
+import re
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -27,7 +28,7 @@ from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S, Sessions
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings
+from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings, uuid_of_number
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
@@ -100,6 +101,11 @@ def serve_host_admin(
     )
 
 
+def number_in(text: str) -> int | None:
+    """If it is written as the API writes a host's number."""
+    return int(text) if re.fullmatch(r"[1-9][0-9]{0,10}", text) else None
+
+
 class HostAdmin:
     """A caller of None stands for this process's operator certificate."""
 
@@ -132,15 +138,16 @@ class HostAdmin:
         return found, silent
 
     async def find(self, caller: Caller | None, wanted: str) -> HostDetail:
-        """By name, UUID or number. The site that it seems to name is only the first one asked."""
-        if site := self._site_named_by(wanted):
+        """By number, or else as `named`. For where the API gives a host's id."""
+        number = number_in(wanted)
+        if number is not None and (site := self._site_numbered(number // NUMBERS_PER_SITE)):
             with suppress(NotFound):
-                return await self._calls.read(caller, site, FIND, wanted)
-        found, _ = await self.search(caller, lambda host: host.answers_to(wanted))
-        for host in found:
-            if host.answers_to(wanted):
-                return await self.detail(caller, host)
-        raise NotFound(f"Compute host {wanted[:255]} could not be found.")
+                return await self._calls.read(caller, site, FIND, uuid_of_number("host", number))
+        return await self._look_up(caller, wanted, lambda host: host.answers_to(wanted))
+
+    async def named(self, caller: Caller | None, wanted: str) -> HostDetail:
+        """By name or UUID. Never by number, as one host's name may be another's number."""
+        return await self._look_up(caller, wanted, lambda host: wanted in (host.name, host.id))
 
     async def detail(self, caller: Caller | None, host: Host) -> HostDetail:
         return await self._calls.read(caller, host.site, FIND, host.name)
@@ -189,15 +196,28 @@ class HostAdmin:
         message = "Its agent did not answer, so its guests were not compared with its claims."
         return found + [Finding("unchecked", host, message) for host in unchecked]
 
+    async def _look_up(
+        self, caller: Caller | None, wanted: str, is_wanted: Callable[[Host], bool]
+    ) -> HostDetail:
+        """The site that it seems to name is only the first one asked."""
+        if site := self._site_named_by(wanted):
+            with suppress(NotFound):
+                return await self._calls.read(caller, site, FIND, wanted)
+        found, _ = await self.search(caller, is_wanted)
+        if host := next(filter(is_wanted, found), None):
+            return await self._calls.read(caller, host.site, FIND, host.id)
+        raise NotFound(f"Compute host {wanted[:255]} could not be found.")
+
     def _site_named_by(self, wanted: str) -> str | None:
-        topology = self._homes.topology
-        is_number = wanted.isascii() and wanted.isdigit() and len(wanted) < 12
-        number = int(wanted) // NUMBERS_PER_SITE if is_number else site_number_of(wanted)
-        if number is not None:
-            group = topology.site_by_number(number)
-            return group.name if group and not group.retired else None
-        names = (site.name for site in topology.sites() if wanted.startswith(f"{site.name}-"))
+        if (number := site_number_of(wanted)) is not None:
+            return self._site_numbered(number)
+        sites = self._homes.topology.sites()
+        names = (site.name for site in sites if wanted.startswith(f"{site.name}-"))
         return max(names, key=len, default=None)
+
+    def _site_numbered(self, number: int) -> str | None:
+        group = self._homes.topology.site_by_number(number)
+        return group.name if group and not group.retired else None
 
     async def _empty(
         self,

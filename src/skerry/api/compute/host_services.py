@@ -4,9 +4,17 @@ from typing import Any, Literal
 
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Flag, Key, Text, convert, flag, show_exact_time
-from skerry.api.compute.hypervisors import all_hosts, find_host, health, in_slices, public_id
+from skerry.api.compute.hypervisors import (
+    all_hosts,
+    find_host,
+    health,
+    host_named,
+    in_slices,
+    public_id,
+)
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
+from skerry.compute.host_admin import number_in
 from skerry.compute.orders import HostChange
 from skerry.models.hosts import Host
 from skerry.runtime.errors import Invalid, NotFound
@@ -66,14 +74,13 @@ async def update(call: Call) -> Response:
         disabled_reason=sent.disabled_reason,
         fenced=None if sent.forced_down is None else flag(sent.forced_down, "forced_down"),
     )
-    host = await _change(call, call.request.params["host"], change)
+    host = await _change(call, await _host_in_path(call), change)
     now = show_exact_time(int(call.services.homes.runtime.clock.wall() * 1000))
     return json_response({"service": _render(call, host) | {"updated_at": now}})
 
 
 async def delete(call: Call) -> Response:
-    host = await find_host(call, call.request.params["host"])
-    await call.services.compute.hosts.remove(call.request.caller, host)
+    await call.services.compute.hosts.remove(call.request.caller, await _host_in_path(call))
     return Response(204)
 
 
@@ -97,12 +104,20 @@ async def _update_by_verb(call: Call, verb: str) -> Response:
             "Use enable, disable, disable-log-reason with a disabled_reason, "
             "or force-down with forced_down."
         )
-    await _change(call, sent.host, change)
+    await _change(call, await host_named(call, sent.host), change)
     return json_response({"service": reply | {"host": sent.host, "binary": BINARY}})
 
 
-async def _change(call: Call, name_or_id: str, change: HostChange) -> Host:
-    host = await find_host(call, name_or_id)
+async def _host_in_path(call: Call) -> Host:
+    """Digits are an id here, or a repeated delete would take a host that has them as its name."""
+    wanted = call.request.params["host"]
+    host = await find_host(call, wanted)
+    if number_in(wanted) not in (None, host.number):
+        raise NotFound(f"No service has the id {wanted}. That host's is {public_id(call, host)}.")
+    return host
+
+
+async def _change(call: Call, host: Host, change: HostChange) -> Host:
     return await call.services.compute.hosts.change(call.request.caller, host, change)
 
 

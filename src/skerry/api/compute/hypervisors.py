@@ -67,6 +67,10 @@ async def find_host(call: Call, name_or_id: str) -> Host:
     return (await call.services.compute.hosts.find(call.request.caller, name_or_id)).host
 
 
+async def host_named(call: Call, name: str) -> Host:
+    return (await call.services.compute.hosts.named(call.request.caller, name)).host
+
+
 def public_id(call: Call, host: Host) -> int | str:
     return host.id if call.version >= 53 else host.number
 

@@ -22,7 +22,7 @@ from skerry.api.compute.fields import (
     number,
     reference,
 )
-from skerry.api.compute.hypervisors import find_host
+from skerry.api.compute.hypervisors import host_named
 from skerry.api.compute.server_view import IN_DEFAULT_GROUP
 from skerry.api.compute.servers import view_for
 from skerry.api.messages import Response, json_response
@@ -189,7 +189,7 @@ def _placement(sent: _NewServer) -> tuple[str | None, str | None]:
 async def _site_of_host(call: Call, name: str) -> str:
     call.request.caller.require("admin")
     try:
-        return (await find_host(call, name)).site
+        return (await host_named(call, name)).site
     except NotFound as error:
         raise Invalid(error.message) from None
 
