@@ -9,6 +9,7 @@ import click
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option, progress
 from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with_crew, yes_option
+from skerry.compute.emptying import still_on
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Emptied, HostChange
 from skerry.models.hosts import Host
@@ -183,8 +184,10 @@ def _empty(
         failed: dict[str, str] = {}
 
         async def obstacle() -> str | None:
+            nonlocal failed
             outcome = await admin.outcome(None, found, begun.moving)
-            failed.update(outcome.failed)
+            # The first cause is the best, as a tenant's next action clears a server's fault.
+            failed = {each: failed.get(each, cause) for each, cause in outcome.failed.items()}
             if not outcome.waiting:
                 return None
             server_id, step = min(outcome.waiting.items())
@@ -192,8 +195,9 @@ def _empty(
             return f"{count} are on their way, and {server_id} is at {step}."
 
         await crew.until("the servers to move", obstacle)
-        moved = tuple(server_id for server_id in begun.moving if server_id not in failed)
-        return Emptied(moved, begun.staying | failed)
+        left = {each: still_on(name) for each, _ in (await admin.detail(None, found)).servers}
+        staying = left | begun.staying | failed
+        return Emptied(tuple(each for each in begun.moving if each not in staying), staying)
 
     emptied = _on_host(fleet_dir, name, work, patience_s)
     text = f"{len(emptied.moving)} servers left {name}, and {len(emptied.staying)} did not move."
