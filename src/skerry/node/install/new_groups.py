@@ -33,6 +33,11 @@ def plan_additions(
     for site in inventory.sites:
         if (old := known.get(site.name)) and (old.kind, old.region) != ("site", site.region):
             raise Conflict(f"{site.name} is already a {old.kind} in {old.region}.")
+        if old and site.position not in ((), old.position):
+            raise Conflict(
+                f"The fleet already has {site.name}, with another position. Nothing was imported. "
+                "A position cannot be changed, so leave its `x_ms` and `y_ms` empty."
+            )
     live_sites = {g.name for g in groups if g.kind == "site" and not g.retired}
     site_names = live_sites | {site.name for site in new_sites}
     nodes: defaultdict[str, list[Machine]] = defaultdict(list)

@@ -5,6 +5,7 @@ import io
 import math
 import re
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
 from skerry.compute.orders import HostSpec
@@ -26,6 +27,9 @@ KINDS = ("node", "region_node", "index_node", "host")
 # Sizes are whole, so a mark before each last three digits can only be a thousands separator.
 _WHOLE_NUMBER = re.compile(r"\+?(\d+|[1-9]\d{0,2}([ ,.'\u2019\u00a0\u202f])\d{3}(?:\2\d{3})*)")
 _ZERO_DECIMALS = re.compile(r"[.,]0{1,2}$")
+_MAY_BE_DIGITS = ("site", "name", "region", "vcpus", "ram_mb", "disk_gb", "x_ms", "y_ms")
+# A size that no host has, and then what may be the rest of it.
+_SPLIT_SIZE = {"ram_mb": r"\d{1,3},\d{3}", "disk_gb": r"\d{1,2},\d{3}"}
 # A formula that failed leaves "#N/A", "#REF!", "#NAME?" or the like.
 _COMMENT = re.compile(r"#(?!N/A$|[A-Z/0]+[!?]$)")
 
@@ -69,24 +73,59 @@ def _rows(path: Path) -> Iterator[tuple[int, Row]]:
         text = path.read_text(encoding="utf-8-sig")
         delimiter, header_line, header = _find_header(path, text)
         reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+        next_line = 1
         for cells in reader:
+            line, next_line = next_line, reader.line_num + 1
+            if any(_swallows_rows(cell, delimiter, header) for cell in cells):
+                raise Invalid(
+                    f"{path}, line {line}: a quotation mark opens a cell that takes in later rows. "
+                    "Close it or remove it."
+                )
             cells = [cell.strip() for cell in cells]
-            is_repeat = [_label(cell) for cell in cells] == header
-            if reader.line_num <= header_line or not any(cells) or is_repeat:
+            if not any(cells) or [_label(cell) for cell in cells] == header:
                 continue
             # In a column of the operator's own, such as a rack's number, "#" is only text.
             if _COMMENT.match(cells[0]) and (header[0] in COLUMNS or not any(cells[1:])):
                 continue
-            if any(cells[len(header) :]):
-                raise Invalid(f"{path}, line {reader.line_num}: more cells than the header has.")
-            yield (
-                reader.line_num,
-                dict.fromkeys(COLUMNS, "") | dict(zip(header, cells, strict=False)),
-            )
+            row = dict.fromkeys(COLUMNS, "") | dict(zip(header, cells, strict=False))
+            if line <= header_line:
+                if _label(row["kind"]) in KINDS:
+                    raise Invalid(f"{path}, line {line}: a machine stands above the header.")
+            elif any(cells[len(header) :]):
+                raise Invalid(f"{path}, line {line}: more cells than the header has.")
+            elif delimiter == "," and _has_split_number(header, cells):
+                raise Invalid(
+                    f"{path}, line {line}: a comma seems to split a number in two. Write numbers "
+                    "without one, and give the row no more cells than the header."
+                )
+            else:
+                yield line, row
     except UnicodeDecodeError:
         raise Invalid(f"{path} is not UTF-8 text. Save it as 'CSV UTF-8'.") from None
     except csv.Error as error:
         raise Invalid(f"{path} is not a CSV file: {error}.") from None
+
+
+def _swallows_rows(cell: str, delimiter: str, header: list[str]) -> bool:
+    """A note may have several lines, so it is judged by whether one of them reads as a row."""
+    lines = [line.split(delimiter) for line in cell.split("\n")] if "\n" in cell else []
+    return any(
+        len(parts) >= len(header)
+        or (len(parts) >= len(REQUIRED_COLUMNS) and any(_label(part) in KINDS for part in parts))
+        for parts in lines
+    )
+
+
+def _has_split_number(header: list[str], cells: list[str]) -> bool:
+    """An unquoted 589,824 pushes the row's last number into a column that is not read for it."""
+    named = list(zip(header, cells, strict=False))
+    if not any(cell.isdigit() and column not in _MAY_BE_DIGITS for column, cell in named):
+        return False
+    return len(cells) > len(header) or any(
+        re.fullmatch(_SPLIT_SIZE[column], f"{cell},{following}")
+        for (column, cell), (_, following) in pairwise(named)
+        if column in _SPLIT_SIZE
+    )
 
 
 def _find_header(path: Path, text: str) -> tuple[str, int, list[str]]:
