@@ -15,6 +15,7 @@ is written again before anything is built on it.
 """
 
 import asyncio
+import errno
 import logging
 import re
 import struct
@@ -25,17 +26,21 @@ import msgspec
 
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, Disk
-from skerry.runtime.errors import Conflict
+from skerry.runtime.errors import Conflict, Invalid, cause_of
 from skerry.store.frames import SALT_BYTES, Damaged, FrameReader, FrameWriter
 from skerry.store.log import Log
 from skerry.store.messages import Base, Count, HardState, Write
-from skerry.store.snapshot import Snapshot, read_snapshot
+from skerry.store.snapshot import Snapshot, read_head, read_snapshot
 
 MAGIC = b"SKERRLOG"
 # Syncing bytes that overwrite zeros needs no change to the file's metadata, so it is cheaper.
 # The zeros ahead grow with the file, which keeps a quiet group's files small.
 MIN_ZEROS_AHEAD_BYTES = 4 << 10
 MAX_ZEROS_AHEAD_BYTES = 128 << 10
+# Far more than a file's header and its first record, which names the group.
+LABEL_BYTES = 16 << 10
+# What a bad sector gives, and what ext4, XFS and btrfs give for their own damage.
+BAD_DISK = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 _NAME = re.compile(r"(log|snapshot)-(\d{1,18})")
 _MARK = struct.Struct(">QQQ")
@@ -85,16 +90,9 @@ class ReplicaFiles:
         """What the disk holds. The epoch is 0 unless the mark vouches for it."""
         stored = await self._stored()
         self._newest_generation = max(stored.values(), default=0)
-        loaded = Loaded(HardState(damaged=True), Log(Base()), None)
-        for generation in sorted((g for n, g in stored.items() if n == f"log-{g}"), reverse=True):
-            try:
-                found = await self._load_generation(generation, f"snapshot-{generation}" in stored)
-            except Damaged as error:
-                logger.error("generation %d of the data is damaged: %s", generation, error)
-                break
-            if found:
-                loaded = found
-                break
+        for name in stored:
+            await self._refuse_if_strange(name)
+        loaded = await self._load_newest(stored)
         state, mark = loaded.state, self._boot_memory.read()
         epoch, count, begun = _MARK.unpack(mark) if mark and len(mark) == _MARK.size else (0, 0, 0)
         state.damaged |= self._count < count
@@ -175,15 +173,53 @@ class ReplicaFiles:
         matches = map(_NAME.fullmatch, sorted(await self._disk.names()))
         return {match[0]: int(match[2]) for match in matches if match}
 
-    async def _load_generation(self, generation: int, has_snapshot: bool) -> Loaded | None:
-        data = await self._disk.read(f"log-{generation}")
-        frames = FrameReader(MAGIC, data)
-        group = frames.next(_LABEL)
+    async def _read(self, name: str, length: int | None = None) -> bytes:
+        try:
+            return await self._disk.read(name, 0, length)
+        except OSError as error:
+            if error.errno not in BAD_DISK:
+                raise
+            raise Damaged(f"{name} cannot be read: {cause_of(error)}") from None
+
+    async def _refuse_if_strange(self, name: str) -> None:
+        """Every file here is deleted in time, so none may be another group's or version's."""
+        try:
+            data = await self._read(name, LABEL_BYTES)
+            is_log = name.startswith("log-")
+            group = FrameReader(MAGIC, data).next(_LABEL) if is_log else read_head(data).group
+        except Damaged:
+            return
+        except Invalid as error:
+            raise Invalid(f"Cannot use {name} in the data directory. {error}") from None
         if group not in (None, self._group):
             raise Conflict(
-                f"This data directory belongs to {group}, not to {self._group}. Nothing was"
-                " changed. Check the node's configuration."
+                f"{name} in this data directory belongs to {group}, not to {self._group}. Nothing"
+                " was changed. Check the node's configuration, or move that file away."
             )
+
+    async def _load_newest(self, stored: dict[str, int]) -> Loaded:
+        """An empty log stands in for files that could not be read, until they can be again."""
+        loaded, stand_in = Loaded(HardState(damaged=True), Log(Base()), None), None
+        for generation in sorted((g for n, g in stored.items() if n == f"log-{g}"), reverse=True):
+            try:
+                found = await self._load_generation(generation, f"snapshot-{generation}" in stored)
+            except Damaged as error:
+                logger.error("generation %d of the data is damaged: %s", generation, error)
+                break
+            if found is None:
+                continue
+            if stand_in:
+                found.state.damaged = True  # It lacks what was promised meanwhile.
+                await self._disk.remove(stand_in)
+            loaded, stand_in = found, f"log-{generation}"
+            if loaded.log.last:
+                break
+        return loaded
+
+    async def _load_generation(self, generation: int, has_snapshot: bool) -> Loaded | None:
+        data = await self._read(f"log-{generation}")
+        frames = FrameReader(MAGIC, data)
+        group = frames.next(_LABEL)
         log, state, count = None, HardState(), 0
         last_start = last_end = frames.offset
         while record := frames.next(_RECORD):
@@ -213,9 +249,9 @@ class ReplicaFiles:
             return None
         if not exists:
             raise Damaged("The log's snapshot is missing.")
-        data = await self._disk.read(f"snapshot-{generation}")
+        data = await self._read(f"snapshot-{generation}")
         snapshot = read_snapshot(data)
-        if (snapshot.head.group, snapshot.head.base) != (self._group, base):
+        if snapshot.head.base != base:
             raise Damaged("The snapshot does not belong to the log.")
         self.snapshot_bytes = len(data)
         return snapshot

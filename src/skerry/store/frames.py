@@ -52,13 +52,13 @@ class FrameReader:
         if data[_HEADER.size : self.offset] != _CRC.pack(crc32(header)):
             raise Damaged("The file's header fails its checksum.")
         found, version, self._salt = _HEADER.unpack(header)
-        if found != magic:
-            raise Damaged(f"The file is not of the kind {magic.decode()}.")
         if version != FORMAT_VERSION:
             raise Invalid(
                 f"The file has format {version}, and this Skerry reads format {FORMAT_VERSION}."
                 " Nothing was changed. Use the version of Skerry that wrote it."
             )
+        if found != magic:
+            raise Damaged(f"The file is not of the kind {magic.decode()}.")
 
     def continue_with(self, data: bytes) -> None:
         """Go on to the file's next piece, which starts with a frame."""

@@ -61,10 +61,7 @@ class SnapshotReader:
 
     def __init__(self, first_piece: bytes) -> None:
         self._frames = FrameReader(MAGIC, first_piece)
-        head = self._frames.next(_HEAD)
-        if head is None:
-            raise Damaged("The snapshot's first record fails its checksum.")
-        self.snapshot = Snapshot(head, {})
+        self.snapshot = Snapshot(_next_head(self._frames), {})
         self._read_chunks(first_piece)
 
     @property
@@ -80,6 +77,17 @@ class SnapshotReader:
             self.snapshot.values.update(chunk)
         if self._frames.offset != len(piece):
             raise Damaged("Part of the snapshot fails its checksum.")
+
+
+def _next_head(frames: FrameReader) -> SnapshotHead:
+    head = frames.next(_HEAD)
+    if head is None:
+        raise Damaged("The snapshot's first record fails its checksum.")
+    return head
+
+
+def read_head(start: bytes) -> SnapshotHead:
+    return _next_head(FrameReader(MAGIC, start))
 
 
 def read_snapshot(data: bytes) -> Snapshot:
