@@ -45,6 +45,8 @@ LAST_WORD_SHARE = 0.05
 # together, and have for this many, the requests of each such interval share one.
 PACE_S = 0.004
 UNPACED_BURST = 16
+# How often writes that a hand-over holds back look whether it has failed.
+HELD_RIDERS_S = 0.05
 # Applying a heavy transaction and telling others of it take several times as long as running it.
 HEAVY_REST_FACTOR = 10.0
 
@@ -120,7 +122,7 @@ class Transactions:
         self._by_id: dict[bytes, Request] = {}
         self._is_running = self._is_gathering = False
         self._riders: list[Request] = []
-        self._riders_alarm = Alarm(self._run_riders)
+        self._riders_alarm = Alarm(self._ring_for_riders)
         self._unpaced = Budget(runtime.clock, 1 / PACE_S, UNPACED_BURST)
 
     def submit(
@@ -166,6 +168,13 @@ class Transactions:
         if (now := self._now()) + within_s < self._riders_alarm.due:
             self._riders_alarm.set(now + within_s, now)
         return future
+
+    def _ring_for_riders(self) -> None:
+        """Not during a hand-over, as a successor whose log lacks an entry is not elected."""
+        if self.leadership.successor:
+            self._riders_alarm.set((now := self._now()) + HELD_RIDERS_S, now)
+        else:
+            self._run_riders()
 
     def _run_riders(self, *more: Request) -> None:
         riders = self._riders
