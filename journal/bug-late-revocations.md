@@ -16,7 +16,10 @@ A source is now overdue after 2.5 s. The reader then asks the other regions how 
 quarter of a second apart, and reads from the first to answer. Polls of one second were tried too. They double the
 share of changes that fall between two polls and wait a round trip longer, which `tests/waits` caught.
 
-**Cost.** A backlog's urgent entries are sent twice. Images, key pairs, server groups and
-new credentials still wait behind a backlog, and so does everything while the reader or its source runs 0.5.0.
+**Cost.** A backlog's urgent entries are sent twice. Nothing goes ahead while the reader or its source runs 0.5.0.
 
-**Test.** `tests/directory/test_late_changes.py`.
+**Still open.** Images, key pairs, server groups and new credentials wait behind a backlog, for longer than 5 s. Tenants write
+those, so sending them ahead would let a tenant fill that lane too. A turn for each project would need a log for each; it was
+not tried.
+
+**Test.** `tests/directory/test_late_changes.py`, where the open part is expected to fail.

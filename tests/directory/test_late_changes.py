@@ -64,6 +64,21 @@ def test_no_ending_waits_behind_a_tenants_images(wide, monkeypatch):
         assert (copy.query(Image).count(), copy.query(EarlyEntry).count()) == (151, 0)
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a deleted key pair waits behind another tenant's images")
+def test_no_key_pair_waits_behind_a_tenants_images(wide, monkeypatch):
+    bulky, owner = tenants_of(wide, "region-01", 2)
+    path = f"{COMPUTE}/os-keypairs"
+    owner.post(path, {"keypair": {"name": "old"}}).expect(201)
+    wide.world.run_for(3)
+    monkeypatch.setattr(End, "_transmit", End._transmit)
+    Wan(wide.world, 0.01)
+    register_images(bulky, 150)
+    owner.delete(f"{path}/old").expect(204)
+    wide.world.run_for(BOUND_S)
+    assert owner.at("site-008").get(path).json["keypairs"] == []
+
+
 def test_a_source_that_is_behind_does_not_undo_what_came_early(wide, monkeypatch):
     (leaver,) = tenants_of(wide, "region-01", 1)
     wide.world.run_for(3)
