@@ -17,7 +17,6 @@ from skerry.compute.orders import Launched
 from skerry.compute.search import Search
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.servers import LaunchKey, LaunchRoute
-from skerry.net.rpc import any_node
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import NoCapacity, Overloaded, Refused, SkerryError, Unavailable
 
@@ -77,7 +76,7 @@ class Siting:
         self._sites, self._regions = canvass.of_sites(homes), canvass.of_regions(homes)
         canvass.serve_room(homes)
         homes.serve_write(ADVANCE, _advance, homes.rpc.own_group)
-        homes.serve_write(WITHDRAW, _withdraw, any_node)
+        homes.serve_write(WITHDRAW, _withdraw, lambda peer: peer.role == "site")
 
     async def launch(self, launch: Launch, project_id: str) -> Launched:
         if (key := launch.order.idempotency_key) is not None:
