@@ -95,7 +95,7 @@ RIGHTS = {
     "compute.history": NODES | USER,
     "compute.proven_pins": REGIONS,
     "compute.confirm_pin": SITES,
-    "compute.withdraw_attempt": SITES,
+    "compute.withdraw_attempt": PEER | SITES,
     "compute.pin_group": NODES | USER,
     "compute.move_pin": NODES | USER,
     "compute.leave_site": NODES | USER,
