@@ -59,7 +59,7 @@ class Host:
 
 class RealHost(Host):
     def __init__(self, directory, runner, machine, socket, image):
-        self.machine, self.domains = machine, domains_at(socket)
+        self.machine = machine
         self.settings = LibvirtSettings(socket=socket, shutdown_s=20, unplugged=True)
         self.blueprint = Blueprint(
             name="Web 1", site="s", network="10.0.0.0/18", gateway="10.0.0.1", image=image
@@ -76,7 +76,7 @@ class RealHost(Host):
 
     @property
     def libvirt(self):
-        return self.domains.connection
+        return domains_at(self.settings.socket).connection
 
     def running(self):
         import libvirt

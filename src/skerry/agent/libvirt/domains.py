@@ -1,12 +1,14 @@
 """Guests as libvirt's domains. All calls block.
 
 A domain is a host's only if its metadata names that host. No call here acts on any other, and
-none is set to start by itself.
+none is set to start by itself. A guest never runs while its memory is saved, as that memory
+would not match its disk afterwards.
 """
 
 import contextlib
 import os
 import time
+from functools import cached_property
 from pathlib import Path
 from xml.etree import ElementTree
 from xml.sax.saxutils import quoteattr
@@ -43,28 +45,27 @@ libvirt.registerErrorHandler(lambda *_: None, None)
 class Domains:
     def __init__(self, settings: LibvirtSettings) -> None:
         self._settings = settings
-        self._connection: libvirt.virConnect | None = None
         self.kind = "qemu"
 
-    @property
+    @cached_property
     def connection(self) -> libvirt.virConnect:
-        """Only a call shows that the daemon has restarted since the last one."""
+        # A socket's path may have only 107 bytes.
+        directory = os.open(self._settings.socket.parent, os.O_PATH)
         try:
-            if self._connection is not None:
-                self._connection.getLibVersion()
+            socket = f"/proc/self/fd/{directory}/{self._settings.socket.name}"
+            return libvirt.open(f"qemu+unix:///session?socket={socket}")
+        finally:
+            os.close(directory)
+
+    def ping(self) -> None:
+        self.connection.getLibVersion()
+
+    def is_connected(self) -> bool:
+        try:
+            self.ping()
         except libvirt.libvirtError:
-            self._connection = None
-        connection = self._connection
-        if connection is None:
-            # A socket's path may have only 107 bytes.
-            directory = os.open(self._settings.socket.parent, os.O_PATH)
-            try:
-                socket = f"/proc/self/fd/{directory}/{self._settings.socket.name}"
-                connection = libvirt.open(f"qemu+unix:///session?socket={socket}")
-            finally:
-                os.close(directory)
-            self._connection = connection
-        return connection
+            return False
+        return True
 
     def can_run(self, kind: str, scratch: Path) -> bool:
         """Whether a tiny guest of that kind, "kvm" or "qemu", runs to its end."""
@@ -98,43 +99,51 @@ class Domains:
             return "suspended"
         if state == libvirt.VIR_DOMAIN_PAUSED and reason != libvirt.VIR_DOMAIN_PAUSED_SHUTTING_DOWN:
             return "paused"
+        _drop_saved_memory(domain)
         return "running"
 
-    def press_power_button(self, host: str, server_id: str) -> bool:
-        """False if it was not running."""
+    def has_qemu(self, host: str, server_id: str) -> bool:
         domain = self._own(host, server_id)
-        if domain is None or domain.state()[0] != libvirt.VIR_DOMAIN_RUNNING:
-            return False
-        with contextlib.suppress(libvirt.libvirtError):
-            domain.shutdown()
-        return True
+        return domain is not None and bool(domain.isActive())
+
+    def is_running(self, host: str, server_id: str) -> bool:
+        domain = self._own(host, server_id)
+        return domain is not None and domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING
+
+    def press_power_button(self, host: str, server_id: str) -> None:
+        if domain := self._own(host, server_id):
+            with contextlib.suppress(libvirt.libvirtError):
+                domain.shutdown()
 
     def cut_power(self, host: str, server_id: str) -> None:
         if domain := self._own(host, server_id):
             _destroy(domain)
-            if domain.hasManagedSaveImage():
-                domain.managedSaveRemove()
+            _drop_saved_memory(domain)
 
     def set_power(self, host: str, guest: Guest, files: GuestFiles) -> None:
         """A guest that is off takes its shape from `guest`."""
         domain = self._own(host, guest.server_id)
         if domain is None and self._find(guest.server_id):
             raise GuestFailure("A domain that is not this host's has the server's id.")
-        if domain is None or not (domain.isActive() or domain.hasManagedSaveImage()):
+        # A stop defines nothing anew, so that it needs no room on the daemon's disk.
+        is_off = domain is not None and not (domain.isActive() or domain.hasManagedSaveImage())
+        if domain is None or (is_off and guest.power != "stopped"):
             domain = self.connection.defineXML(self._guest_xml(host, guest, files))
         if guest.power == "stopped":
             self.cut_power(host, guest.server_id)
         elif self.power(host, guest.server_id) != guest.power:
             if not domain.isActive():
-                domain.create()
-            elif domain.state()[0] == libvirt.VIR_DOMAIN_PMSUSPENDED:
+                domain.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
+            _drop_saved_memory(domain)
+            if domain.state()[0] == libvirt.VIR_DOMAIN_PMSUSPENDED:
                 domain.pMWakeup()
-            if guest.power == "suspended":
-                domain.managedSave()
-            elif guest.power == "paused":
+            if guest.power != "running":
+                # Or a daemon that died while it saved the guest would let it run on.
                 domain.suspend()
             elif domain.state()[0] == libvirt.VIR_DOMAIN_PAUSED:
                 domain.resume()
+            if guest.power == "suspended":
+                domain.managedSave()
 
     def remove(self, host: str, server_id: str) -> None:
         """libvirt may still be starting it for an agent that was killed, so this looks again."""
@@ -194,6 +203,11 @@ def _destroy(domain: libvirt.virDomain) -> None:
         # Which is how libvirt says that it was off already.
         if error.get_error_code() != libvirt.VIR_ERR_OPERATION_INVALID:
             raise
+
+
+def _drop_saved_memory(domain: libvirt.virDomain) -> None:
+    if domain.hasManagedSaveImage():
+        domain.managedSaveRemove()
 
 
 def _disk_xml(path: Path, disk_format: str, device: str, more: str = "") -> str:

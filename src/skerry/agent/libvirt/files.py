@@ -6,11 +6,12 @@ change is safe to repeat after a crash. All calls block.
 
 import contextlib
 import json
+import math
 import os
 import shutil
 import subprocess
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -37,6 +38,12 @@ NOT_RAW = {
 }
 
 
+class Footprint(NamedTuple):
+    disk_gb: int
+    # The most that a resize's snapshot keeps beside that.
+    snapshot_bytes: int
+
+
 class GuestFiles:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -51,7 +58,19 @@ class GuestFiles:
         return msgspec.json.decode(self._record.read_bytes(), type=Guest)
 
     def write_record(self, guest: Guest) -> None:
-        self._install(self._drafted(self._record, msgspec.json.encode(guest)))
+        """The last record's file is the next one's draft, so that a full disk has room for it."""
+        data, draft = msgspec.json.encode(guest), _draft_of(self._record)
+        spare = self.directory / "guest.json.old"
+        with open(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+            file.write(data)
+            file.truncate()
+        spare.unlink(missing_ok=True)
+        if self._record.exists():
+            os.link(self._record, spare)
+        else:
+            spare.write_bytes(data)
+        self._install(draft)
+        spare.replace(draft)
         sync_directory(self.directory.parent)
 
     def remove(self) -> None:
@@ -71,7 +90,7 @@ class GuestFiles:
         size = size_gb << 30 or found["virtual-size"]
         backing = "-b", base.name, "-F", image_format
         _qemu_img("create", "-f", "qcow2", *backing, _draft_of(self.disk), str(size))
-        self._drafted(self.config_drive, drive)
+        _draft_of(self.config_drive).write_bytes(drive)
 
     def draft_arrival(self, incoming: "GuestFiles", image: Path, size_gb: int) -> None:
         """Take the disks that another host sent as the drafts. The sender keeps its own."""
@@ -89,6 +108,12 @@ class GuestFiles:
 
     def image_sha256(self) -> str:
         return str(_info(self.disk)["backing-filename"]).removeprefix(BASE)
+
+    def footprint(self, of_draft: bool = False) -> Footprint:
+        disk = _draft_of(self.disk) if of_draft else self.disk
+        found = _info(disk)
+        snapshot_bytes = disk.stat().st_size if found.get("snapshots") else 0
+        return Footprint(math.ceil(found["virtual-size"] / (1 << 30)), snapshot_bytes)
 
     def install_disks(self) -> None:
         """Replace the old disks with the drafts. The guest must be off."""
@@ -138,17 +163,16 @@ class GuestFiles:
     def _hold(self, image: Path) -> Path:
         self.directory.mkdir(parents=True, exist_ok=True)
         base = self.directory / f"{BASE}{image.name}"
-        with contextlib.suppress(FileExistsError):
-            os.link(image, base)
+        if not (base.exists() and base.samefile(image)):
+            # It replaces any copy that the cache has found to be damaged.
+            _draft_of(base).unlink(missing_ok=True)
+            os.link(image, _draft_of(base))
+            _draft_of(base).replace(base)
         return base
 
     def _snapshots(self) -> list[str]:
         names = (snapshot["name"] for snapshot in _info(self.disk).get("snapshots", ()))
         return [name for name in names if name.startswith(BEFORE_RESIZE)]
-
-    def _drafted(self, path: Path, data: bytes) -> Path:
-        _draft_of(path).write_bytes(data)
-        return _draft_of(path)
 
     def _install(self, draft: Path) -> None:
         with draft.open("rb") as file:

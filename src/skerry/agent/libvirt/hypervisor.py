@@ -7,23 +7,24 @@ has no record is removed at the next start. A guest has one job at a time, which
 
 import asyncio
 import logging
+import re
 import shutil
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
-import libvirt
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure, fits
 from skerry.agent.libvirt.config_drive import config_drive
+from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.images import ImageCache
 from skerry.agent.libvirt.neighbours import Neighbours
+from skerry.agent.libvirt.power import Key, PowerSwitch
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.staging import Staging
 from skerry.compute.lifecycle import ARRIVING, STEPS
@@ -35,20 +36,20 @@ from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Unavailable, cause_of
 
-T = TypeVar("T")
-Key = tuple[str, str]
 # Puts a guest's new disks beside any that it has. It blocks.
 Draft = Callable[[], None]
 
 LOOK_EVERY_S = 1.0
-# A daemon that takes longer than this over a trivial call counts as dead.
-ANSWER_WITHIN_S = 10.0
 # Extra specs that would tune a guest or limit it.
 UNSUPPORTED_SPECS = ("hw:", "hw_", "quota:")
 _REBUILD, _RESIZE, _REVERT = (STEPS[verb].task for verb in ("rebuild", "resize", "revert"))
-_SHUTS_DOWN = (STEPS["stop"].task, STEPS["reboot"].task, _RESIZE, _REVERT)
+_STOP = STEPS["stop"].task
+_SHUTS_DOWN = (_STOP, STEPS["reboot"].task, _RESIZE, _REVERT)
 _HARD_REBOOT = STEPS["hard_reboot"].task
 _RESTARTS = (*_SHUTS_DOWN, _HARD_REBOOT, _REBUILD)
+# The directories of an absolute path, but not of a URL.
+_DIRECTORIES = re.compile(r"""(?<![\w/.\]-])(?:/[^\s/'"]+)+/""")
+_NO_ROOM = "The guest does not fit on its host."
 
 log = logging.getLogger(__name__)
 
@@ -58,15 +59,18 @@ class LibvirtHypervisor:
         self, runtime: Runtime, hosts: list[HostSpec], directory: Path, settings: LibvirtSettings
     ) -> None:
         self._specs = hosts
-        self._trouble: str | None = None
         self._runtime, self._directory, self._settings = runtime, directory, settings
-        self._domains = Domains(settings)
-        # A connection and a thread of their own, so that slow jobs cannot pass for a dead daemon.
-        self._spare_line, self._pinger = Domains(settings), ThreadPoolExecutor(1)
+        self._daemon = Daemon(settings, self._note_news)
+        self._power = PowerSwitch(runtime, self._daemon, settings.shutdown_s)
         self._cache = ImageCache(
             runtime, directory / "images", settings.cache_mb << 20, settings.source_host
         )
+        self._cache.spare_bytes = self._spare_bytes
         self._physical = {host.name: host.shape for host in hosts}
+        offered = (sum(host.shape.disk_gb for host in hosts) << 30) + (settings.cache_mb << 20)
+        # For disks, snapshots and images together.
+        self._total_bytes = min(offered, shutil.disk_usage(directory).total)
+        self._snapshot_bytes: dict[Key, int] = {}
         self._ratios = Ratios()
         self._guests: dict[Key, Guest] = {}
         # The room that each guest's job may come to need, and the job. Its result is its error.
@@ -81,25 +85,32 @@ class LibvirtHypervisor:
 
     @property
     def hosts(self) -> list[HostSpec]:
-        has_kvm, has_network = self._domains.kind == "kvm", self._settings.has_network
-        machine = Hypervisor(has_kvm, has_network, self._trouble, self._address)
+        has_kvm, has_network = self._daemon.kind == "kvm", self._settings.has_network
+        machine = Hypervisor(has_kvm, has_network, self._daemon.trouble, self._address)
         return [replace(spec, real_guests=True, hypervisor=machine) for spec in self._specs]
 
     async def open(self) -> None:
         shutil.rmtree(self._directory / "incoming", ignore_errors=True)
         try:
-            if await self._call(self._domains.can_run, "kvm", self._directory):
-                self._domains.kind = "kvm"
+            if not await self._daemon.answers():
+                raise GuestFailure("its daemon does not answer.")
+            if await self._daemon.call(Domains.can_run, "kvm", self._directory):
+                self._daemon.kind = "kvm"
             else:
                 log.warning("KVM does not work here, so guests are emulated, which is slow")
             for host in self._physical:
                 for path in sorted((self._directory / "guests" / host).glob("*")):
-                    if guest := GuestFiles(path).read_record():
-                        self._guests[host, path.name] = guest
-                    else:
-                        await self._remove((host, path.name))
+                    await self._take_over((host, path.name))
         except GuestFailure as failure:
             raise Unavailable(f"Cannot use libvirt at {self._settings.socket}: {failure}") from None
+
+    async def _take_over(self, key: Key) -> None:
+        guest = self._files(key).read_record()
+        if guest is None:
+            return await self._remove(key)
+        measured = await self._measured(key, guest)
+        # A resize that a kill interrupted comes again, and must find the size that it began with.
+        self._guests[key] = guest if self._snapshot_bytes.get(key) else measured
 
     async def join(self, rpc: Rpc) -> None:
         """Begin to exchange images and disks with the site's other hosts."""
@@ -127,14 +138,14 @@ class LibvirtHypervisor:
     async def console(self, host: str, server_id: str) -> bytes:
         if (host, server_id) not in self._guests:
             return b""
-        return await self._call(self._files((host, server_id)).read_console)
+        return await in_thread(self._files((host, server_id)).read_console)
 
     async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:
         cuts_power = then is not None and (then.power == "absent" or then.task == _HARD_REBOOT)
         await asyncio.sleep(0)  # For a job whose caller has just been cancelled to hear of that.
         if cuts_power and (host, server_id) in self._abandoned:
             with suppress(GuestFailure):
-                await self._call(self._domains.cut_power, host, server_id)
+                await self._daemon.call(Domains.cut_power, host, server_id)
         while job := self._jobs.get((host, server_id)):
             await asyncio.wait([job[1]])
 
@@ -145,10 +156,21 @@ class LibvirtHypervisor:
         setup: Setup | None = None,
         blueprint: Blueprint | None = None,
     ) -> None:
-        key = host, wanted.server_id
+        try:
+            await self._apply((host, wanted.server_id), wanted, setup, blueprint)
+        except GuestFailure as failure:
+            # The cause becomes the server's fault, which its tenant reads.
+            told = _DIRECTORIES.sub("", str(failure).replace(str(self._directory), ""))
+            if told != str(failure):
+                log.warning("%s on %s: %s", wanted.server_id, host, failure)
+            raise GuestFailure(told) from None
+
+    async def _apply(
+        self, key: Key, wanted: Guest, setup: Setup | None, blueprint: Blueprint | None
+    ) -> None:
         if wanted.power == "absent" or wanted.task == SETTING_ASIDE:
             self._unwanted.add(key)
-            await self._await_daemon(may_give_up=False)
+            await self._daemon.wait()
             await self.settle(*key)
             work = self._remove(key) if wanted.power == "absent" else self._set_aside(key, wanted)
             await self._run(key, Shape(), work)
@@ -170,43 +192,36 @@ class LibvirtHypervisor:
             if draft is not None:
                 await self._await_daemon(may_give_up=found is None)
             await self.settle(*key)
-            self._check_room(key, wanted)
+            self._check_room(key, wanted.shape)
             await self._run(key, wanted.shape, self._carry_out(key, found, wanted, draft))
 
     async def watch(self) -> None:
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            for key in list(self._guests) if await self._daemon_answers() else ():
+            for key in list(self._guests) if await self._daemon.answers() else ():
                 if key in self._guests and key not in self._jobs:
                     try:
-                        async with asyncio.timeout(ANSWER_WITHIN_S):
+                        # A slow look goes on by itself, and holds up no other.
+                        async with asyncio.timeout(LOOK_EVERY_S):
                             await self._run(key, Shape(), self._look(key))
-                    except (GuestFailure, TimeoutError) as failure:
-                        log.warning("cannot look at %s: %r", key[1], failure)
-                        break
+                    except GuestFailure as failure:
+                        log.warning("cannot look at %s: %s", key[1], failure)
+                    except TimeoutError:
+                        if not await self._daemon.answers():
+                            break
             if self._has_news:
                 self._has_news = False
                 return
 
-    async def _daemon_answers(self) -> bool:
-        loop, trouble = asyncio.get_running_loop(), None
-        try:
-            async with asyncio.timeout(ANSWER_WITHIN_S):
-                await loop.run_in_executor(self._pinger, lambda: self._spare_line.connection)
-        except (libvirt.libvirtError, OSError) as error:
-            trouble = "Its libvirt daemon does not answer"
-            if self._trouble is None:
-                log.warning("libvirt does not answer: %r", error)
-        self._has_news |= trouble != self._trouble
-        self._trouble = trouble
-        return trouble is None
+    def _note_news(self) -> None:
+        self._has_news = True
 
     async def _await_daemon(self, may_give_up: bool) -> None:
         """A new guest can go to another host. Any other step waits, as for a host that is down."""
-        while not await self._daemon_answers():
-            if may_give_up:
-                raise GuestFailure("The host's libvirt daemon does not answer.")
-            await asyncio.sleep(LOOK_EVERY_S)
+        if not may_give_up:
+            await self._daemon.wait()
+        elif not await self._daemon.answers():
+            raise GuestFailure("The host's libvirt daemon does not answer.")
 
     async def _run(self, key: Key, room: Shape, work: Coroutine[Any, Any, None]) -> None:
         """Run a job to its end, even if the caller is cancelled."""
@@ -247,7 +262,7 @@ class LibvirtHypervisor:
             image = await held.enter_async_context(self._cache.holding(source))
         finally:
             self._awaiting_image.pop(key[1], None)
-        drive = await self._call(config_drive, wanted, plan, setup, self._settings.has_network)
+        drive = await in_thread(config_drive, wanted, plan, setup, self._settings.has_network)
         return partial(files.draft_disks, image, source.disk_format, wanted.shape.disk_gb, drive)
 
     async def _fetch_disks(self, held: AsyncExitStack, key: Key, wanted: Guest) -> Draft:
@@ -255,7 +270,7 @@ class LibvirtHypervisor:
             raise GuestFailure("This host cannot fetch a disk from another host.")
         incoming = GuestFiles(self._directory / "incoming" / f"{key[1]}-{wanted.generation}")
         held.callback(shutil.rmtree, incoming.directory, ignore_errors=True)
-        await self._call(partial(incoming.directory.mkdir, parents=True, exist_ok=True))
+        await in_thread(partial(incoming.directory.mkdir, parents=True, exist_ok=True))
         image = await self._neighbours.fetch_guest(key, incoming, held)
         return partial(self._files(key).draft_arrival, incoming, image, wanted.shape.disk_gb)
 
@@ -265,7 +280,12 @@ class LibvirtHypervisor:
         self._unwanted.discard(key)
         try:
             if draft is not None:
-                await self._call(draft)
+                await in_thread(draft)
+                # A flavor with no disk gets its image's size.
+                disk_gb = (await in_thread(self._files(key).footprint, True)).disk_gb
+                room = replace(wanted.shape, disk_gb=disk_gb)
+                self._check_room(key, room)
+                self._jobs[key] = room, self._jobs[key][1]
             await self._change(key, found, wanted, has_new_disks=draft is not None)
         except GuestFailure:
             await (self._restore(key, wanted) if found else self._clear_away(key))
@@ -279,43 +299,48 @@ class LibvirtHypervisor:
             old_gb, new_gb = found.shape.disk_gb, wanted.shape.disk_gb
             if wanted.task == _RESIZE and new_gb < old_gb:
                 raise GuestFailure("A real guest's disk cannot shrink.")
+            grows = wanted.task == _RESIZE and new_gb > old_gb
+            if grows:
+                await self._hold_room_for_snapshot(key)
             if wanted.task in _SHUTS_DOWN:
-                await self._shut_down(key)
-            await self._call(self._domains.cut_power, *key)
-            if wanted.task == _RESIZE and new_gb > old_gb:
-                await self._call(files.grow_disk, new_gb, wanted.generation)
+                await self._power.shut_down(key, lambda: key not in self._abandoned)
+            await self._power.cut(key)
+            if grows:
+                await self._hold_room_for_snapshot(key)  # The guest may have written more.
+                await in_thread(files.grow_disk, new_gb, wanted.generation)
             elif not has_new_disks:
-                await self._call(files.undo_growth if wanted.task == _REVERT else files.keep_growth)
+                await in_thread(files.undo_growth if wanted.task == _REVERT else files.keep_growth)
         if has_new_disks:
-            await self._call(files.install_disks)
+            if found:
+                # This makes sure of room for the next record, before the old disk goes.
+                await in_thread(files.write_record, found)
+            else:
+                # A domain, or its saved memory, may have outlived the disk that it belongs to.
+                await self._power.cut(key)
+            await in_thread(files.install_disks)
             if found or wanted.task == ARRIVING:
                 # A rebuild's old disk is gone, and what an arrival writes must outlive a kill.
-                await self._record(key, replace(wanted, power="stopped"))
-                await self._call(files.tidy)
-        await self._call(self._domains.set_power, key[0], wanted, files)
+                self._guests[key] = replace(wanted, power="stopped")
+                await self._record(key, self._guests[key])
+                await in_thread(files.tidy)
+        await self._power.set(key, wanted, files)
         await self._record(key, wanted)
-
-    async def _shut_down(self, key: Key) -> None:
-        """The button is pressed again and again, as a guest that is still booting ignores it."""
-        clock = self._runtime.clock
-        deadline = clock.monotonic() + self._settings.shutdown_s
-        while clock.monotonic() < deadline and key not in self._abandoned:
-            if not await self._call(self._domains.press_power_button, *key):
-                return
-            await asyncio.sleep(LOOK_EVERY_S)
 
     async def _restore(self, key: Key, failed: Guest) -> None:
         """Return to the record after a failure, or else record how the guest was left."""
         guest, files = self._guests[key], self._files(key)
         with suppress(GuestFailure):
-            await self._call(files.tidy)
+            await in_thread(files.tidy)
         with suppress(GuestFailure):
-            if await self._call(files.has_grown, failed.generation):
-                await self._call(self._domains.cut_power, *key)
-                await self._call(files.undo_growth)
-            await self._call(self._domains.set_power, key[0], guest, files)
+            if await in_thread(files.has_grown, failed.generation):
+                await self._power.cut(key)
+                await in_thread(files.undo_growth)
+            if failed.task != _STOP:
+                await self._power.set(key, guest, files)
         with suppress(GuestFailure):
             await self._look(key)
+        with suppress(GuestFailure):
+            await self._record(key, self._guests[key])
 
     async def _clear_away(self, key: Key) -> None:
         """A failed launch frees its room, so it must not be reported while a domain may run."""
@@ -327,53 +352,82 @@ class LibvirtHypervisor:
                 await asyncio.sleep(LOOK_EVERY_S)
 
     async def _remove(self, key: Key) -> None:
-        await self._call(self._domains.remove, *key)
-        await self._call(self._files(key).remove)
+        await self._power.cut(key)
+        await self._daemon.call(Domains.remove, *key)
+        await in_thread(self._files(key).remove)
         self._guests.pop(key, None)
+        self._snapshot_bytes.pop(key, None)
         self._unwanted.discard(key)
 
     async def _set_aside(self, key: Key, stopped: Guest) -> None:
-        await self._call(self._domains.cut_power, *key)
+        await self._power.cut(key)
         await self._record(key, stopped)
         self._unwanted.discard(key)
 
     async def _look(self, key: Key) -> None:
         guest = self._guests[key]
-        power: Power | None = await self._call(self._domains.power, *key)
+        power: Power | None = await self._daemon.call(Domains.power, *key)
         if power is None and key in self._unwanted:
             return
         if power is None and guest.power == "running":
             try:
-                return await self._call(self._domains.set_power, key[0], guest, self._files(key))
+                return await self._power.set(key, guest, self._files(key))
             except GuestFailure as failure:
                 log.warning("cannot start %s again: %s", key[1], failure)
         if (seen := replace(guest, power=power or "stopped")) != guest:
             log.info("%s on %s is now %s", key[1], key[0], seen.power)
             # First in memory, since a full disk is one reason why a guest pauses.
             self._guests[key], self._has_news = seen, True
-            await self._record(key, seen)
+            await in_thread(self._files(key).write_record, seen)
 
     async def _record(self, key: Key, guest: Guest) -> None:
-        await self._call(self._files(key).write_record, guest)
-        self._guests[key] = guest
+        measured = await self._measured(key, guest)
+        await in_thread(self._files(key).write_record, measured)
+        self._guests[key] = measured
+        self._has_news |= measured != guest
 
-    def _check_room(self, key: Key, wanted: Guest) -> None:
-        held = {k: guest.shape for k, guest in self._guests.items() if k[0] == key[0]}
-        for other, (room, _) in self._jobs.items():
-            if other[0] == key[0]:
-                held[other] = held.get(other, Shape()).at_least(room)
-        capacity = self._ratios.stretch(self._physical[key[0]])
-        if not fits(wanted.shape, held.get(key, Shape()), capacity - sum(held.values(), Shape())):
-            raise GuestFailure("The guest does not fit on its host.")
+    async def _measured(self, key: Key, guest: Guest) -> Guest:
+        """With the size that its disk really has, if that is more, so that its site claims it."""
+        try:
+            disk_gb, snapshot_bytes = await in_thread(self._files(key).footprint)
+        except GuestFailure as failure:
+            log.warning("cannot measure the disk of %s: %s", key[1], failure)
+            return guest
+        self._snapshot_bytes[key] = snapshot_bytes
+        return replace(guest, shape=guest.shape.at_least(Shape(disk_gb=disk_gb)))
+
+    def _held(self) -> dict[Key, Shape]:
+        held = {key: guest.shape for key, guest in self._guests.items()}
+        for key, (room, _) in self._jobs.items():
+            held[key] = held.get(key, Shape()).at_least(room)
+        return held
+
+    def _check_room(self, key: Key, wanted: Shape) -> None:
+        held = {other: shape for other, shape in self._held().items() if other[0] == key[0]}
+        own, capacity = held.get(key, Shape()), self._ratios.stretch(self._physical[key[0]])
+        if not fits(wanted, own, capacity - sum(held.values(), Shape())):
+            raise GuestFailure(_NO_ROOM)
+        more_gb = wanted.disk_gb - own.disk_gb
+        if more_gb > 0 and not self._cache.make_room(self._bytes_for(more_gb)):
+            raise GuestFailure(f"{_NO_ROOM} Its file system lacks the room.")
+
+    async def _hold_room_for_snapshot(self, key: Key) -> None:
+        """It keeps all that the disk holds now, while the guest may overwrite all of that."""
+        size = (await in_thread(self._files(key).disk.stat)).st_size
+        if not self._cache.make_room(size - self._snapshot_bytes.get(key, 0)):
+            raise GuestFailure(f"{_NO_ROOM} It lacks room to keep the old disk for a revert.")
+        self._snapshot_bytes[key] = size
+
+    def _spare_bytes(self) -> int:
+        """What would be left for images, if every guest filled its disk."""
+        disks = self._bytes_for(sum(shape.disk_gb for shape in self._held().values()))
+        return self._total_bytes - disks - sum(self._snapshot_bytes.values())
+
+    def _bytes_for(self, disk_gb: int) -> int:
+        return int((disk_gb << 30) / max(1, self._ratios.disk))
 
     def _files(self, key: Key) -> GuestFiles:
         return GuestFiles(self._directory.joinpath("guests", *key))
-
-    async def _call(self, work: Callable[..., T], *arguments: Any) -> T:
-        try:
-            return await self._runtime.offload(work, *arguments)
-        except (libvirt.libvirtError, OSError, ValueError) as error:
-            raise GuestFailure(str(error)) from None
 
 
 def _check_supported(wanted: Guest, blueprint: Blueprint) -> None:

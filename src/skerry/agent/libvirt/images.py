@@ -1,12 +1,14 @@
 """A machine's cache of images, each in a file named for its SHA-256.
 
-A file gets that name only once it is verified and synced. Together with the downloads, whole or
-broken off, the files never exceed the bound. A guest holds its image by a hard link, as does
-staging, so the link count says which are in use, and those are never evicted.
+A file gets that name only once it is verified and synced, and it is verified again for each use.
+Together with the downloads, whole or broken off, the files never exceed the bound. A guest holds
+its image by a hard link, as does staging, so the link count says which are in use, and those are
+never evicted.
 """
 
 import asyncio
 import errno
+import logging
 import os
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
@@ -16,12 +18,14 @@ from functools import partial
 from pathlib import Path
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.libvirt.downloads import FAILURES, Chunk, Source, download, from_web
+from skerry.agent.libvirt.downloads import FAILURES, Chunk, Source, checksum, download, from_web
 from skerry.compute.protocol import ImageSource, Neighbour
 from skerry.runtime import Runtime
 
 NEIGHBOURS_TRIED = 4
 PARTIAL = ".part"
+
+log = logging.getLogger(__name__)
 
 
 class NoRoom(GuestFailure):
@@ -36,6 +40,8 @@ class Demand:
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     received: int = 0
     size: int = 0
+    # How often the file has been found whole. Those who waited share that too.
+    checks: int = 0
     # The room that has been made for its download.
     room: int = 0
     # How often each location has failed, and how it last did. Those who waited share a failure.
@@ -51,6 +57,8 @@ class ImageCache:
         self._source_host = source_host
         self.demands: dict[str, Demand] = {}
         self.from_neighbour: Callable[[Neighbour, str], Source] | None = None
+        # What the machine's guests leave of its disk. It lowers the bound.
+        self.spare_bytes: Callable[[], int] = lambda: limit_bytes
         self.has_changed = asyncio.Event()
         directory.mkdir(parents=True, exist_ok=True)
 
@@ -66,19 +74,35 @@ class ImageCache:
         path, location = self.path_of(image.sha256), image.location
         demand = self.demands.setdefault(image.sha256, Demand())
         demand.callers, failures = demand.callers + 1, demand.failures[location]
+        checks = demand.checks
         try:
             async with demand.turn:
+                if demand.checks == checks and path.exists():
+                    await self._drop_if_damaged(path)
+                    demand.checks += 1
                 if path.exists():
                     os.utime(path)
                 elif demand.failures[location] > failures:
                     raise demand.last_failure[location]
                 else:
                     await self._fetch(image, demand)
+                    demand.checks += 1
             yield path
         finally:
             demand.callers -= 1
             if not demand.callers:
                 del self.demands[image.sha256]
+
+    async def _drop_if_damaged(self, path: Path) -> None:
+        try:
+            is_whole = await checksum(path) == path.name
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise GuestFailure(f"Cannot check the image: {error.strerror}.") from None
+            is_whole = False
+        if not is_whole:
+            log.warning("the cached image %s is damaged, so it is fetched again", path.name)
+            path.unlink()
 
     async def _fetch(self, image: ImageSource, demand: Demand) -> None:
         draft = self.path_of(image.sha256 + PARTIAL)
@@ -86,7 +110,12 @@ class ImageCache:
         def admit(chunk: Chunk) -> None:
             demand.received, demand.size = chunk.offset + len(chunk.data), chunk.size
             if (needed := max(demand.received, chunk.size)) > demand.room:
-                self._make_room(image.sha256, needed)
+                if not self.make_room(needed, image.sha256):
+                    raise OSError(
+                        errno.ENOSPC,
+                        f"it does not fit in the host's cache of {self._bound() >> 20} MB, "
+                        "beside the images that guests use or that are staged",
+                    )
                 demand.room = needed
 
         failure = GuestFailure("Cannot fetch the image: no other host has it.")
@@ -120,9 +149,15 @@ class ImageCache:
             sources.append(partial(from_web, image.location, self._source_host))
         return sources
 
-    def _make_room(self, sha256: str, size: int) -> None:
-        """Evict what has gone unused longest, until that image fits beside the other downloads."""
-        room, idle = self._limit_bytes, []
+    def _bound(self) -> int:
+        return min(self._limit_bytes, self.spare_bytes())
+
+    def make_room(self, size: int, sha256: str | None = None) -> bool:
+        """Evict what has gone unused longest, until that image fits beside the other downloads.
+
+        With no image, it is a guest that needs the room. If it cannot fit, nothing is evicted.
+        """
+        room, idle = self._bound() if sha256 else self.spare_bytes(), []
         for path in self._directory.iterdir():
             name, stat = path.name.removesuffix(PARTIAL), path.stat()
             if name == sha256:
@@ -132,12 +167,9 @@ class ImageCache:
             if demand is None and stat.st_nlink == 1:
                 idle.append((stat.st_mtime_ns, path, stat.st_size))
         if room + sum(freed for *_, freed in idle) < size:
-            raise OSError(
-                errno.ENOSPC,
-                f"it does not fit in the host's cache of {self._limit_bytes >> 20} MB, "
-                "beside the images that guests use or that are staged",
-            )
+            return False
         for _, path, freed in sorted(idle):
             if room < size:
                 path.unlink()
                 room += freed
+        return True

@@ -74,9 +74,12 @@ class Staging:
                 self._failures.pop(sha256, None)
             if sha256 in self._tasks and (order is None or _gist(order) != _gist(former)):
                 self._tasks.pop(sha256).cancel()
+        for link in self._links.iterdir():
+            # The cache drops or replaces a file that it finds damaged.
+            cached = self._cache.path_of(link.name)
+            if link.name not in wanted or not (cached.exists() and cached.samefile(link)):
+                link.unlink()
         self._orders, kept = wanted, set(os.listdir(self._links))
-        for sha256 in kept - wanted.keys():
-            (self._links / sha256).unlink()
         for sha256, order in wanted.items():
             if order.may_fetch and sha256 not in kept and sha256 not in self._tasks:
                 self._tasks[sha256] = self._runtime.spawn(self._keep(sha256), "stage an image")
