@@ -72,8 +72,17 @@ def minimum_of(image: Image) -> Shape:
 
 
 def image_fits(flavor: ServerFlavor, minimum: Shape) -> bool:
-    # As in Nova, a flavor with no disk takes the size of its image.
+    # As in Nova, a flavor with no disk meets any minimum.
     return flavor.ram_mb >= minimum.ram_mb and not 0 < flavor.disk_gb < minimum.disk_gb
+
+
+def check_has_disk(flavor: ServerFlavor) -> None:
+    """For an image with data, whose size no site knows before a host has fetched it."""
+    if flavor.disk_gb == 0:
+        raise Invalid(
+            f"Flavor {flavor.name} has no root disk, which an image with a location needs. "
+            "Nothing was done. Choose a flavor with a disk."
+        )
 
 
 def check_image_fits(flavor: ServerFlavor, minimum: Shape) -> None:

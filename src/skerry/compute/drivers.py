@@ -29,11 +29,13 @@ def for_real_guest(has_address: bool) -> RunsOn:
     return "networked" if has_address else "real"
 
 
-def for_boot(reader: Reader, server: Server) -> RunsOn:
-    """An image that is deleted, or has yet to arrive, is taken for real wherever it may be."""
-    image = reader.get(Image, server.image_id)
-    is_real = image.location if image else any(host.real_guests for host in reader.query(Host))
-    return for_real_guest(server.address is not None) if is_real else ""
+def for_boot(reader: Reader, server: Server, has_data: bool | None = None) -> RunsOn:
+    """Unless the caller knows whether the image has data, one that is deleted or has yet to arrive
+    is taken for real wherever it may be."""
+    if has_data is None:
+        image, hosts = reader.get(Image, server.image_id), reader.query(Host)
+        has_data = bool(image.location) if image else any(host.real_guests for host in hosts)
+    return for_real_guest(server.address is not None) if has_data else ""
 
 
 def for_move(server: Server, source: Host) -> RunsOn:

@@ -150,6 +150,7 @@ class Compute:
         elif isinstance(action, Rebuild):
             image = await self._image(caller, action.image_id)
             act = replace(act, min_ram_mb=image.min_ram_mb, min_disk_gb=image.min_disk_gb)
+            act = replace(act, image_has_data=bool(image.location))
             if isinstance(action.key_name, str):
                 act = replace(act, public_key=await self._public_key(caller, action.key_name))
         server = await self._act_at(home, act)
@@ -250,6 +251,8 @@ class Compute:
         image = await self._image(caller, order.image_id)
         minimum = demands.minimum_of(image)
         demands.check_image_fits(flavor, minimum)
+        if image.location:
+            demands.check_has_disk(flavor)
         key = None if order.key_name is None else await self._public_key(caller, order.key_name)
         rule = None
         if order.group_id is not None:

@@ -132,6 +132,7 @@ class _Forecaster:
             for listed, flavor in self._flavors
             if (listed.is_public or project.id in listed.access)
             and any(image_fits(flavor, minimum) for minimum in minimums)
+            and (flavor.disk_gb or self._images is None)
         )
         smallest = None
         for flavor in islice(usable, MAX_FLAVORS):
