@@ -5,11 +5,10 @@ Found by a model, testing placement.
 **Cause.** Members that had yet to fail bound each retry to the failing host. A launch with no site went to the group's old
 pin, whether or not any member was there.
 
-**Fix.** A member whose boot fails while all the others on its host are still booting waits with no claim
+**Fix.** A member whose boot or evacuation fails while all the others on its host are still booting waits with no claim
 (`compute/waiting_boots.py`). The last to fail is free to choose another host, and the others follow it. A launch with no
 site goes to a far pin only to join members, and otherwise moves the group to where it entered.
 
-**Cost.** Moving the empty group takes four more round trips. Joining members takes none. Members of an evacuation still
-try one host once several have been sent to it.
+**Cost.** Moving the empty group takes four more round trips. Joining members takes none.
 
-**Test.** The last three tests of `tests/compute/test_refused_launches.py`.
+**Test.** The last four tests of `tests/compute/test_refused_launches.py`.

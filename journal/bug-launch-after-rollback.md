@@ -14,4 +14,4 @@ returns. Quota is not recounted, as nothing shows that payments were forgotten.
 
 **Cost.** After a whole site's power cut, launches and steps wait for the agents, and for up to 20 s if a host is dead.
 
-**Test.** The last three tests of `tests/compute/test_restored_guests.py`.
+**Test.** The last four tests of `tests/compute/test_restored_guests.py`. The very last shows what is not fixed.

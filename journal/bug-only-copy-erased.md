@@ -15,6 +15,8 @@ move confirmed itself onto a dead host, and a host that came back erased a guest
 
 **Failed tries.** Refusing while the other host is down was not enough, as a dead host reads up for 15 to 20 s. It stays
 as a quick 409. Refusing to evacuate a server whose image is deleted would have taken away the rebuild that rescues it.
+A revert from a fenced host at first only told that host to stop the guest, and `test_storm.py` saw both copies run once the
+fence was lifted. That copy is now left behind like an evacuated one.
 
 **Cost.** A confirmation between hosts takes one more exchange with an agent, after its 204. A revert waits for the guest
 to shut down, where it cut the power, and if the old host has just died the guest stays off until that host returns or is

@@ -59,6 +59,26 @@ def test_a_revert_whose_guest_does_not_start_keeps_both_copies(site, server_id):
     site.assert_books_balance()
 
 
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_revert_from_a_fenced_host_keeps_that_copy_stopped_until_the_other_runs(
+    site, server_id, is_lost
+):
+    migrate(site, server_id)
+    site.switch_off(HOST_2)
+    site.change(HOST_2, fenced=True)
+    site.switch_off(HOST_1)
+    site.admin.act(server_id, "evacuate", {}).expect(200)
+    site.change(HOST_2, fenced=False)
+    site.switch_on(HOST_2)
+    site.world.run_for(5)
+    assert site.powers_of(server_id) == {HOST_2: "stopped"}
+
+    site.switch_on(HOST_1, is_wiped=is_lost)
+    site.world.run_for(20)
+    assert site.powers_of(server_id) == {HOST_2 if is_lost else HOST_1: "running"}
+    site.assert_books_balance()
+
+
 def test_a_revert_shows_one_task_and_never_runs_both_copies(site, server_id):
     migrate(site, server_id)
     site.misbehave(change_ms=1000, remove_ms=1000)

@@ -4,7 +4,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.models.servers import WaitingBoot
-from tests.compute.sites import HOST_1, HOST_2, cores_used
+from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
 
 
 def new_group(client):
@@ -89,6 +89,17 @@ def test_new_members_of_an_affinity_group_try_three_hosts_together(make_site, fa
     assert (status, host in failing) == ("ERROR" if "*" in failing else "ACTIVE", False)
     assert cores_used(site.tenant) == 4 and not site.store.query(WaitingBoot).all()
     site.assert_books_balance()
+
+
+def test_evacuated_members_of_an_affinity_group_try_the_next_host_together(make_site):
+    site = make_site(hosts=3)
+    launch_four(site)
+    site.world.run_for(5)
+    site.change(HOST_1, fenced=True)
+    site.misbehave(boot_ms=1000, boot_fails_on=(HOST_2,))
+    moving = site.run(site.hosts.evacuate(None, site.host(HOST_1))).moving
+    site.world.run_for(5)
+    assert [site.powers_of(server_id) for server_id in moving] == [{HOST_3: "running"}] * 4
 
 
 def test_a_member_that_waits_does_not_leave_a_host_on_which_another_has_booted(make_site):

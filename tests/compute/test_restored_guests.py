@@ -257,3 +257,16 @@ def test_a_reboot_of_the_leader_alone_waits_for_no_host(site):
         leader.start()
         site.fleet.wait_until_serving()
         site.admin.launch().expect(202)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="After a rollback with no restore, a silent host's address is given again."
+)
+def test_disks_that_all_went_back_unannounced_wait_for_a_host_that_stays_silent(site):
+    images = power_cycle(site, lambda node: node.drive.image())
+    for _ in range(5):
+        site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
+    site.switch_off(HOST_1)
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.world.run_for(25)
+    site.admin.launch(networks="auto").expect(409, 503)
