@@ -79,6 +79,19 @@ def test_a_revert_from_a_fenced_host_keeps_that_copy_stopped_until_the_other_run
     site.assert_books_balance()
 
 
+def test_a_revert_that_starts_neither_copy_goes_on_awaiting_confirmation(site):
+    server_id = site.admin.boot(2, f"{site.name}:{HOST_3}")
+    migrate(site, server_id)
+    site.misbehave(change_ms=1000)
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.world.run_for(0.5)
+    site.misbehave(change_fails_on=("*",))
+    site.world.run_for(5)
+    assert site.findings() == []
+    assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
+    assert site.powers_of(server_id) == {HOST_2: "stopped", HOST_3: "stopped"}
+
+
 def test_a_revert_shows_one_task_and_never_runs_both_copies(site, server_id):
     migrate(site, server_id)
     site.misbehave(change_ms=1000, remove_ms=1000)
