@@ -146,3 +146,29 @@ def test_polls_stay_short_through_a_long_cut_of_a_site_with_a_region_node(fleet,
     for _ in range(10):
         assert poller.poll(after_s=30).expect(200).headers["skerry-unavailable-sites"] == "1"
         assert poller.latest == {}
+
+
+@pytest.mark.parametrize(
+    ("regions", "cut", "together"),
+    [(1, "site-004", 1), (2, "site-001", 1), (3, "site-001", 3), (3, "site-007", 3)],
+)
+def test_polls_stay_short_through_a_rolling_restart_while_a_site_is_cut(
+    make_fleet, regions, cut, together
+):
+    """The operator's command restarts one node of each region at a time."""
+    fleet = make_fleet(sites=5 * regions, regions=regions, replicas=1)
+    tenant = fleet.tenant.at("site-005")
+    for home in ("site-005", cut):
+        tenant.boot(site=home)
+    fleet.world.run_for(20)
+    poller = Poller(fleet, tenant)
+    fleet.cut(cut)
+    poller.poll(after_s=10).expect(200)
+    in_turn = [fleet.nodes(region)[place] for place in range(3) for region in fleet.regions]
+    for start in range(0, len(in_turn), together):
+        for node in in_turn[start : start + together]:
+            if node.identity.site != cut:
+                restart(node)
+        poller.poll(after_s=3).expect(200)
+    poller.poll(after_s=10).expect(200)
+    assert poller.seen == {}

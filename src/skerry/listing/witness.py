@@ -184,16 +184,23 @@ class Witness:
 
     async def _catch_up(self) -> None:
         """From enough others to meet every majority of which its last process was one."""
-        bench, pause_s = self._bench, WAIT_S
-        others = [name for name in bench.names if name != self._rpc.name]
-        while bench == self._bench and others:
+        bench, began = self._bench, dict[str, float]()
+
+        async def ask(name: str) -> None:
+            if (began_at := await self._recall(name, bench)) is not None and bench == self._bench:
+                began[name] = began_at
+                if len(began) >= bench.majority:
+                    reached = sorted(began.values())[bench.majority - 1]
+                    self._began_at = min(self._began_at, reached)
+
+        pause_s, others = WAIT_S, [name for name in bench.names if name != self._rpc.name]
+        # It asks several times, as others may be catching up too.
+        while (
+            others and bench == self._bench and (pause_s < BOUND_S or len(began) < bench.majority)
+        ):
             # The first pause outlasts every statement that its last process heard.
             await asyncio.sleep(pause_s)
-            began = await asyncio.gather(*(self._recall(name, bench) for name in others))
-            heard = sorted(at for at in began if at is not None)
-            if len(heard) >= bench.majority and bench == self._bench:
-                self._began_at = min(self._began_at, heard[bench.majority - 1])
-                return
+            await asyncio.gather(*map(ask, others))
             pause_s = min(2 * pause_s, 2 * BOUND_S)
 
     async def _recall(self, name: str, bench: Bench) -> float | None:
