@@ -166,9 +166,7 @@ class Compute:
 
     async def _act_at(self, home: str, act: Act) -> Server | None:
         server = await self._homes.write(home, actions.ACT, act, self._siting.time_for_attempt())
-        if server is not None and server.status == "DELETED":
-            self._listing.note_gone(server.id, server.project_id, server.revision)
-        elif server is not None and home != self._homes.site:
+        if server is not None and home != self._homes.site:
             self._listing.note_write(server)
         return server
 
