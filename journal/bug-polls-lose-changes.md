@@ -20,7 +20,8 @@ whole. So the next poll finds that moment whatever the two clocks say. The file 
 | Witnesses on disk | A disk can go back. They catch up from each other, so a rolling restart costs a poller nothing. |
 | Site nodes as witnesses | Sites are retired, unbuilt and less trusted. |
 
-**Cost.** A poll takes two round trips, not one. It gets 503 without most witnesses, as when the first of two regions is lost, and at an endpoint whose clock is far off. When
+**Cost.** A poll takes two round trips, not one: at 30 simulated sites its median and p99 were 158 and 280 ms, against 27 and 74 for a page
+(`python -m experiments.listing.page_wire --sites 30 --polls`, one run). It gets 503 without most witnesses, as when the first of two regions is lost, and at an endpoint whose clock is far off. When
 the witnesses have forgotten, one poll lists everything or gets 400; that includes the upgrade from 0.5.0. The chaos check now excuses a poll's 503 while most witnesses are out.
 
 **Limit.** A first time is checked less than later ones: a listing's `Date` is the

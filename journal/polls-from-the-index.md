@@ -1,5 +1,7 @@
 # Polls from the index
 
+**Partly superseded.** [Witnesses](bug-polls-lose-changes.md) have replaced the telling of peers, and a poll now takes two round trips.
+
 **Decision.** Deletions travel in the listing streams, and a poll is a page of the rows that *reached the index* since its time, or were stamped since. A node that
 answered polls without some site tells its peers, and they list that site's changes again.
 
@@ -43,7 +45,7 @@ it, or gives 503. That is one write as an outage begins, and a few as the peers 
 | **The node's disk, for each peer until it confirms** | Chosen. One dead peer does not make a restart repeat old outages to the others. |
 
 A peer confirms by echoing the clock of the last reply that it took. It used to send that reply's age, which a request that is held up makes look too recent.
-[Three cases remain](../docs/listings.md#polling-for-changes), of which the likeliest is a node that loses its disk before it has told its peer.
+Three cases remained, of which the likeliest is a node that loses its disk before it has told its peer.
 
 A row that a poll gave as `UNKNOWN` has to come again, though nothing changed. So the end of an outage counts as a change of every server at that site.
 
