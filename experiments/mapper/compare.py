@@ -11,7 +11,7 @@ from random import Random
 
 import msgspec
 
-from skerry.compute.progress import guest_of
+from skerry.compute.stages import guest_of
 from skerry.mapper import Transaction, encode_record, replace
 from skerry.mapper.keys import pack
 from skerry.models.hosts import Claim, Host

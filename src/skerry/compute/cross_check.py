@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from skerry.compute.claims import claims_of
 from skerry.compute.orders import Finding
-from skerry.compute.progress import is_awaited
+from skerry.compute.stages import is_awaited
 from skerry.mapper import Reader
 from skerry.models.directory import Image
 from skerry.models.hosts import Address, Claim, Host

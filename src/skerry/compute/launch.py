@@ -11,8 +11,8 @@ from skerry.compute.lifecycle import STEPS
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.placement import Need, Scheduler
-from skerry.compute.progress import guest_of, hold_for
 from skerry.compute.settings import reconciled_settings
+from skerry.compute.stages import guest_of, hold_for
 from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Transaction
