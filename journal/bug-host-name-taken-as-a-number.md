@@ -13,4 +13,4 @@ Showing a hypervisor tries the number and then the name. Refusing such names at 
 
 **Cost.** The commands no longer take a host's number. The manual never said that they did.
 
-**Test.** `tests/api/compute/test_hosts_named_by_digits.py`.
+**Tests.** `tests/api/compute/test_hosts_named_by_digits.py` and `tests/operations/test_named_targets.py`.

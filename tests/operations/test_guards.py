@@ -61,3 +61,13 @@ def test_two_running_replicas_are_not_replaced_at_once(office):
     (refusal,) = filter(None, [run.result() for run in runs])
     assert "may need its data" in refusal
     assert len(awaited(office)) == 1
+
+
+def test_an_index_node_that_has_not_enrolled_keeps_no_index(make_office):
+    office = make_office(sites=5, region_replicas=5)
+    register, members = office.desk.register, office.desk.register.group(REGION).members
+    (keeper, *others) = [member.name for member in members if member.keeps_index]
+    for name in others:
+        register.put_machine(register.machine(name))
+    with pytest.raises(Conflict, match="keeps the index"):
+        office.run(replicas.remove, keeper)

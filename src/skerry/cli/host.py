@@ -160,7 +160,7 @@ def _on_host(
 ) -> T:
     async def run(crew: Crew) -> T:
         admin = HostAdmin(crew.operator.homes)
-        return await work(crew, admin, await removal.host_named(admin, name))
+        return await work(crew, admin, await removal.host_named(crew, name))
 
     return with_crew(fleet_dir, run, patience_s)
 

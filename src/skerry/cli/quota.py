@@ -10,8 +10,7 @@ from msgspec.structs import astuple
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import finish, with_crew
-from skerry.directory.placement import home_of
-from skerry.directory.procedures import CLAIMANT, Address
+from skerry.directory.editor import Editor
 from skerry.models.directory import Project
 from skerry.models.size import Size, spelt_out
 from skerry.monitoring.headroom import Forecast, Headroom, headroom_at
@@ -121,11 +120,15 @@ def unreserve(fleet_dir: Path, as_json: bool, project: str, site: str) -> None:
     finish(as_json, f"{project} no longer has a reserve at {site}.", site=site)
 
 
+async def project_id_of(crew: Crew, project: str) -> str:
+    found = await Editor(crew.operator.homes).fetch_named(Project, project)
+    return found.id if found else project
+
+
 def _with_reserves(fleet_dir: Path, project: str, use: Callable[[Reserves], Awaitable[T]]) -> T:
     async def work(crew: Crew) -> T:
-        homes, name = crew.operator.homes, Address(Project.schema.name, (project,))
-        project_id = await homes.read(home_of(homes.topology, project).name, CLAIMANT, name)
-        return await use(Reserves(homes, atlas_of(homes), None, project_id or project))
+        homes, project_id = crew.operator.homes, await project_id_of(crew, project)
+        return await use(Reserves(homes, atlas_of(homes), None, project_id))
 
     return with_crew(fleet_dir, work)
 

@@ -33,7 +33,7 @@ from skerry.models.servers import site_number_of
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.quota import SiteQuota
-from skerry.runtime.errors import NotFound, OutcomeUnknown, Refused, Unavailable
+from skerry.runtime.errors import Conflict, NotFound, OutcomeUnknown, Refused, Unavailable
 
 REGISTER: Procedure[Signed[list[HostSpec]], list[Host]] = admin_procedure(
     "hosts.register", list[HostSpec], list[Host]
@@ -104,6 +104,12 @@ def serve_host_admin(
 def number_in(text: str) -> int | None:
     """If it is written as the API writes a host's number."""
     return int(text) if re.fullmatch(r"[1-9][0-9]{0,10}", text) else None
+
+
+def several_hosts(wanted: str, matches: list[Host]) -> Conflict:
+    """As when a site is restored to a time before one of its hosts went to another."""
+    choices = ", ".join(f"{host.id} at {host.site}" for host in matches)
+    return Conflict(f"Several hosts are called {wanted}. Nothing was done. Give one of {choices}.")
 
 
 class HostAdmin:
@@ -204,8 +210,11 @@ class HostAdmin:
             with suppress(NotFound):
                 return await self._calls.read(caller, site, FIND, wanted)
         found, _ = await self.search(caller, is_wanted)
-        if host := next(filter(is_wanted, found), None):
-            return await self._calls.read(caller, host.site, FIND, host.id)
+        matches = list(filter(is_wanted, found))
+        if len(matches) > 1:
+            raise several_hosts(wanted, matches)
+        if matches:
+            return await self._calls.read(caller, matches[0].site, FIND, matches[0].id)
         raise NotFound(f"Compute host {wanted[:255]} could not be found.")
 
     def _site_named_by(self, wanted: str) -> str | None:

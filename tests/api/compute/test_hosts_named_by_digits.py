@@ -2,9 +2,6 @@
 
 import pytest
 
-from skerry.compute.host_admin import HostAdmin
-from skerry.node.repair import removal
-from skerry.runtime.errors import NotFound
 from tests.api.compute.test_host_look_ups import (
     HYPERVISORS,
     SERVICES,
@@ -19,15 +16,6 @@ from tests.api.compute.test_host_look_ups import (
 def twins(fleet, request):
     numbered = register(fleet, "site-001", "rack7")
     return numbered, register(fleet, request.param, str(numbered.number))
-
-
-def test_a_command_goes_by_the_name_alone(fleet, twins):
-    _, tagged = twins
-    admin, run = HostAdmin(fleet.operator.program), fleet.operator.run
-    assert run(removal.host_named(admin, tagged.name)).id == tagged.id
-    run(admin.remove(None, tagged))
-    with pytest.raises(NotFound):
-        run(removal.host_named(admin, tagged.name))
 
 
 def test_a_request_that_names_a_host_goes_by_the_name(fleet, twins):

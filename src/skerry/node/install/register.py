@@ -9,7 +9,6 @@ import secrets
 import sqlite3
 import time
 from collections.abc import Iterator
-from functools import cached_property
 from pathlib import Path
 
 import msgspec
@@ -101,8 +100,9 @@ class Register:
         if isinstance(error, sqlite3.OperationalError):
             raise Conflict(f"Cannot use {self.path / 'register.db'}: {error}.") from error
 
-    @cached_property
+    @property
     def authority(self) -> Authority:
+        """Read each time, as `fleet serve` may run through a rotation."""
         certificate, key = self.path / "authority.crt", self.path / "authority.key"
         keyring.settle(certificate, key)  # A rotation may have been killed between the two.
         return Authority(key_from_pem(require_private(key).read_bytes()), certificate.read_bytes())
@@ -131,6 +131,9 @@ class Register:
         with self.db:
             self.db.execute("BEGIN IMMEDIATE")
             yield
+
+    # For the files beside the register, which an enrolment reads within its transaction.
+    between_enrolments = transaction
 
     def add(self, inventory: Inventory) -> list[Machine]:
         """Add what is new in an inventory, and return its new machines."""

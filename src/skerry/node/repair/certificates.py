@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
-from skerry.net.certificates import NO_END, Authority, identity_in, key_from_pem, key_to_pem
+from skerry.net.certificates import NO_END, Authority, identity_in, key_to_pem
 from skerry.net.topology import Group, Identity
 from skerry.node.care import keyring
 from skerry.node.care.orders import (
@@ -84,7 +84,12 @@ async def rotate_authority(crew: Crew, *, abandon: bool) -> Failures:
     new = _next_authority(register)
     crew.reload_own_certificates()
     (new_name,) = keyring.authority_names(new)
-    machines, left = crew.machines(crew.groups()), Failures()
+    machines, left = list[Machine](), Failures()
+
+    def newcomers() -> list[Machine]:
+        with register.between_enrolments():
+            known = {machine.name for machine in machines}.union(left)
+            return [m for m in crew.machines(crew.groups()) if m.name not in known]
 
     def go_on_without(failures: Failures, step: str) -> None:
         if failures and not abandon:
@@ -96,20 +101,29 @@ async def rotate_authority(crew: Crew, *, abandon: bool) -> Failures:
         left.update(failures)
         machines[:] = [machine for machine in machines if machine.name not in left]
 
+    machines += newcomers()
     both = Trust(register.tls.authorities.read_bytes())
     go_on_without((await crew.order_all(machines, both))[1], "take the new authority")
     crew.tell(f"{len(machines)} machines trust {new_name}")
 
-    _promote(register, new)
+    with register.between_enrolments():
+        _promote(register, new)
     renew_operator(register)
     crew.reload_own_certificates()
+    machines += newcomers()
     reports, failures = await crew.order_all(machines, Inspect())
     go_on_without(failures, "answer")
     due = [machine for machine in machines if reports[machine.name].issuer != new_name]
     go_on_without(await renew(crew, due), "take a new certificate")
 
     go_on_without((await crew.order_all(machines, Trust(new)))[1], "drop the old authority")
-    write_private(register.tls.authorities, new)
+    with register.between_enrolments():
+        if late := listed(machine.name for machine in newcomers()):
+            raise Unavailable(
+                f"{late} enrolled meanwhile, and still trusts the old authority. The fleet works "
+                "as it is. Run the command again once it has started."
+            )
+        write_private(register.tls.authorities, new)
     (register.path / ROTATION_FILE).unlink()
     return left
 
@@ -130,7 +144,6 @@ def _promote(register: Register, new: bytes) -> None:
     certificate, key = register.path / "authority.crt", register.path / "authority.key"
     keyring.settle(certificate, key)
     keyring.use_certificate(certificate, key, new)
-    register.authority = Authority(key_from_pem(key.read_bytes()), new)
 
 
 def _issue(

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from skerry.compute.host_admin import HostAdmin
+from skerry.compute.host_admin import HostAdmin, several_hosts
 from skerry.models.hosts import Host
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with
@@ -50,26 +50,33 @@ def _keep_majority(
             )
 
 
-async def host_named(admin: HostAdmin, name: str) -> Host:
+async def host_named(crew: Crew, name: str) -> Host:
+    """A name that begins with a site's is looked for there first, but its host may have moved."""
+    admin = HostAdmin(crew.operator.homes)
     try:
-        return (await admin.named(None, name)).host
+        host = (await admin.named(None, name)).host
     except NotFound:
         raise NotFound(f"The fleet has no host {name}. See `skerry host list`.") from None
+    for agent in crew.machines(crew.groups()):
+        if agent.site != host.site and any(spec.name == name for spec in agent.hosts):
+            twins = [twin for twin in await admin.at_site(None, agent.site) if twin.name == name]
+            if twins:
+                raise several_hosts(name, [host, *twins])
+    return host
 
 
 async def remove_host(crew: Crew, name: str) -> None:
     """An agent that runs no other host is revoked, or it would register this one again."""
-    admin = HostAdmin(crew.operator.homes)
     try:
-        host = await host_named(admin, name)
+        host = await host_named(crew, name)
     except NotFound:
         # An earlier run may have stopped before it revoked the agent.
-        if not _sole_agents(crew, name):
+        if not (agents := _sole_agents(crew, name)):
             raise
     else:
-        name = host.name
-        await admin.remove(None, host)
-    for agent in _sole_agents(crew, name):
+        await HostAdmin(crew.operator.homes).remove(None, host)
+        agents = [agent for agent in _sole_agents(crew, host.name) if agent.site == host.site]
+    for agent in agents:
         await revoke(crew, [agent])
         crew.register.remove_machine(agent.name)
 

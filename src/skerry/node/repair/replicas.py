@@ -155,9 +155,10 @@ async def _take_out(crew: Crew, name: str) -> None:
     removal = MemberChange("remove", name, MIN_VOTERS)
     # The leader checks this again as it commits, unless it runs 0.5.0.
     refuse_too_few_voters((await _leader(crew, group.name)).voters, removal)
-    if [member.name for member in group.members if member.keeps_index] == [name]:
+    keepers = {member.name for member in group.members if member.keeps_index}
+    if name in keepers and not any(m.name in keepers - {name} for m in crew.machines([group])):
         raise Conflict(
-            f"Only {name} keeps the index of {group.name}. Add a node with --index first."
+            f"Only {name} keeps the index of {group.name}. Add and enrol a node with --index first."
         )
     await _change(crew, removal)
     with crew.register.transaction():
