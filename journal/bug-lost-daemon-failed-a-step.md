@@ -9,7 +9,8 @@ a disk of 2 GB under a flavor of 1 GB, which no claim counted and no drain could
 
 **Fix.** `agent/libvirt/daemon.py` tells a lost connection from a refusal. It waits for the daemon and repeats the call,
 and that time does not count against `shutdown_s`. Each record now takes its disk's size from the disk, so one that stays
-grown for any reason is claimed by its site.
+grown for any reason is claimed by its site. A revert that returns the old disk and then cannot start extends it
+again, to the size of the flavor that the server keeps.
 
 **Cost.** One `qemu-img info` for each record written, and for each guest when the agent starts.
 

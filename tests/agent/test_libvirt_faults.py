@@ -90,6 +90,16 @@ def test_a_resize_that_a_kill_interrupted_can_still_be_reverted(real_host):
     assert host.driver.guests("h") == [reverted]
 
 
+def test_a_revert_that_cannot_start_leaves_the_disk_the_size_of_its_record(real_host):
+    host = real_host
+    guest = host.do(host.apply(host.new(power="stopped")), "resize", shape=Shape(1, 128, 2))
+    host.driver.allow_overcommit(Ratios(cpu=1000))
+    with pytest.raises(GuestFailure, match="CPUs"):
+        host.do(guest, "revert", power="running", shape=Shape(2000, 128, 1))
+    assert host.driver.guests("h") == [guest]
+    assert files_of(host, guest).footprint().disk_gb == 2
+
+
 def test_frozen_guests_are_stopped_in_time_and_hold_up_no_other(real_host):
     host = real_host
     configure(host, shutdown_s=8)
@@ -240,3 +250,16 @@ def test_a_fault_names_no_directory_of_the_hosts(real_host):
     with pytest.raises(GuestFailure, match=r"config\.iso") as failure:
         host.do(guest, "start")
     assert "/" not in str(failure.value)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="a guest that panics stays ACTIVE if it lacks the pvpanic-mmio module",
+)
+def test_a_guest_that_panics_without_its_driver_is_noticed(real_host):
+    host = real_host
+    guest = host.apply(host.new(), "#!/bin/sh\nrmmod pvpanic_mmio\necho c > /proc/sysrq-trigger")
+    host.console_with(guest, "Kernel panic")
+    host.run(within(5, host.driver.watch()))
+    assert host.running() == []

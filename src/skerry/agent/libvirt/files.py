@@ -136,7 +136,11 @@ class GuestFiles:
             if size_gb << 30 < _info(self.disk)["virtual-size"]:
                 raise GuestFailure("A real guest's disk cannot shrink.")
             _qemu_img("snapshot", "-c", f"{BEFORE_RESIZE}{generation}", self.disk)
-        _qemu_img("resize", "-f", "qcow2", self.disk, f"{size_gb}G")
+        self.extend_disk(size_gb)
+
+    def extend_disk(self, size_gb: int) -> None:
+        if size_gb << 30 > _info(self.disk)["virtual-size"]:
+            _qemu_img("resize", "-f", "qcow2", self.disk, f"{size_gb}G")
 
     def has_grown(self, generation: int) -> bool:
         return f"{BEFORE_RESIZE}{generation}" in self._snapshots()

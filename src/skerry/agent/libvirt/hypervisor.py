@@ -335,6 +335,8 @@ class LibvirtHypervisor:
             if await in_thread(files.has_grown, failed.generation):
                 await self._power.cut(key)
                 await in_thread(files.undo_growth)
+            elif failed.task == _REVERT:
+                await in_thread(files.extend_disk, guest.shape.disk_gb)
             if failed.task != _STOP:
                 await self._power.set(key, guest, files)
         with suppress(GuestFailure):

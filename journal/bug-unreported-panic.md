@@ -1,0 +1,14 @@
+# A guest that panics without saying so stays ACTIVE
+
+**This is open, as a limit.** `real-guests.md` noted it, and the manual still promised `SHUTOFF` for any panic.
+
+**Cause.** QEMU learns of a panic only when the guest writes to the `pvpanic` device, which every guest is given. Linux
+does that with its `pvpanic-mmio` module. Without it, the host sees only a processor that runs or waits.
+
+**Not taken.** Reading "Kernel panic" on the console would cut the power of any guest that printed those words. A
+watchdog needs a driver and a daemon in the guest too.
+
+**What changed.** The manual states the condition.
+
+**Test.** `test_a_guest_that_panics_without_its_driver_is_noticed` in `tests/agent/test_libvirt_faults.py` is expected to
+fail.
