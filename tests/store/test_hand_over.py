@@ -17,3 +17,21 @@ def test_writes_that_wait_for_company_do_not_cost_the_successor_its_election(see
         group.ask(HAND_OVER, lazy.name, leader)
         assert sorted(int(write.result()) for write in writes) == list(range(1, 31))
         assert (group.leader(), group.status(lazy).term) == (lazy, term + 1)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A hand-over takes a second election if a parked write is woken during it"
+)
+def test_a_parked_write_does_not_cost_the_successor_its_election(world):
+    group = SimulatedGroup(world, kind="region")
+    leader, successor, _ = group.roles()
+    replica, term = group.replica(leader), group.status(leader).term
+    waiting = group.begin(leader, "wait")
+    group.do("put", b"open=yes")
+    leadership = replica.raft.leadership
+    leader.begin(replica.hand_over(successor.name))
+    world.run_until(lambda: leadership._told_successor)
+    leader.call(leader.program.parked[0].retry)
+    assert waiting.result() == b"1"
+    world.run_for(10)
+    assert (group.leader(), group.status(successor).term) == (successor, term + 1)
