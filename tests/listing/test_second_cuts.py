@@ -26,6 +26,23 @@ def test_a_node_does_not_deny_a_server_that_it_listed_between_two_cuts(fleet, cu
     assert reply.status == 503 or found(reply) == {"db": "UNKNOWN"}
 
 
+@pytest.mark.parametrize("cut_for_s", [10, 10.4, 10.8])
+def test_a_node_does_not_deny_a_server_that_its_worker_listed(make_fleet, cut_for_s):
+    fleet = make_fleet(sites=4, workers=1)
+    open_till(fleet)
+    cut(fleet)
+    fleet.tenant.at("site-001").boot(site="site-001", name="db")
+    fleet.world.run_for(cut_for_s)
+    fleet.heal()
+    (worker,) = fleet.workers(node := fleet[NODES[0]])
+    while "db" not in found(fleet.tenant.through(worker).list()):
+        fleet.world.run_for(0.05)
+    fleet.cut(CUT)
+    fleet.world.run_for(10)
+    reply = fleet.tenant.through(node).list("name=db")
+    assert reply.status == 503 or found(reply) == {"db": "UNKNOWN"}
+
+
 @pytest.mark.parametrize("spelling", ["db.prod", "^db.prod$", "^db%5C.prod$"])
 def test_only_the_very_name_settles_a_search(fleet, spelling):
     for name in ("db-prod", "web.prod"):

@@ -38,7 +38,7 @@ def test_an_index_of_either_release_makes_up_for_what_the_other_left_out(make_ol
     (plain,) = set(sites) - {node["site"] for node in nodes}
     poller = Poller(tenant)
 
-    def miss_a_deletion_at(node):
+    def miss_a_deletion_at(node, peer):
         """Only the index at that node's site has it all along."""
         site = node["site"]
         doomed, idle = tenant.boot(site), tenant.boot(site)
@@ -50,7 +50,10 @@ def test_an_index_of_either_release_makes_up_for_what_the_other_left_out(make_ol
         desk.lab.heal()
         eventually(lambda: not tenant.listing(site)["freshness"]["unavailable_sites"])
         time.sleep(6)  # The last release hears of omissions at its next subscription.
+        desk.lab.pause(peer["name"])
         poller.poll(site, naming=0)
+        desk.lab.resume(peer["name"])
+        desk.until_well("region-01")
         assert (poller.seen[doomed], poller.seen[idle]) == ("DELETED", "ACTIVE")
 
     desk.install_present()
@@ -61,6 +64,6 @@ def test_an_index_of_either_release_makes_up_for_what_the_other_left_out(make_ol
         desk.lab.start(node["name"])
         desk.until_well("region-01")
         poller.poll(new["site"], naming=0)
-    miss_a_deletion_at(old)
-    miss_a_deletion_at(new)
+    miss_a_deletion_at(old, new)
+    miss_a_deletion_at(new, old)
     assert len(set(desk.versions().values())) == 2

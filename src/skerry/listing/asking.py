@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import islice, product
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from zstandard import frame_content_size
 
 from skerry.listing.lateness import LAGGING_S
 from skerry.listing.merge import Copy
-from skerry.listing.protocol import LOOK_UP, Answer, Codec, PageRequest
+from skerry.listing.protocol import LOOK_UP, PAGE, POLL, Answer, Codec, PageRequest
 from skerry.listing.query import BOUND_MS, Rendered
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
@@ -233,6 +233,12 @@ class Indexes:
                 timing = patience.timeout_s, patience.hedge_after_s
                 return await self._rpc.call_group(region, method, request, *timing, members)
         return None
+
+    def has_listed_since(self, moment: float) -> bool:
+        """At a node: whether an index at another site has answered it, or one of its workers."""
+        far = (n for _, members in self._read_lines() for n in members if not self._stands_here(n))
+        calls = product(far, (PAGE.name, POLL.name, LOOK_UP.name))
+        return any(self._rpc.answered_at.get(call, -math.inf) > moment for call in calls)
 
     def _regions(self) -> Iterator[tuple[str, list[str]]]:
         """The near ones, and then the next that this node has a link to and may find alive."""

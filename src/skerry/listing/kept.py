@@ -91,9 +91,10 @@ class KeptRows:
 
     async def _serve_kept(self, _node: Identity, project_id: str) -> Kept | None:
         kept = self._projects.get(key_of(project_id.encode()))
-        if kept and self._indexes.in_touch_at > self._lapsed_at:
+        indexes, lapsed_at = self._indexes, self._lapsed_at
+        if kept and (indexes.in_touch_at > lapsed_at or indexes.has_listed_since(lapsed_at)):
             return replace(kept, digest=None)
-        return kept and replace(kept, lapsed_at=self._lapsed_at)
+        return kept and replace(kept, lapsed_at=lapsed_at)
 
     async def _follow(self) -> None:
         clock, paid_at = self._runtime.clock, -math.inf
