@@ -11,4 +11,4 @@ site goes to a far pin only to join members, and otherwise moves the group to wh
 
 **Cost.** Moving the empty group takes four more round trips. Joining members takes none.
 
-**Test.** The last four tests of `tests/compute/test_refused_launches.py`.
+**Test.** The tests of empty groups and of members in `tests/compute/test_refused_launches.py`.

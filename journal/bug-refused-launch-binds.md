@@ -16,4 +16,4 @@ as nobody else can know that nothing landed. A keyed launch in an affinity group
 **Cost.** Such a refusal takes one more round trip, or up to 1.5 s. A group's first launch at another site than it entered
 takes two more, and moving an empty group one more.
 
-**Test.** The first three tests of `tests/compute/test_refused_launches.py`.
+**Test.** The first three tests of `tests/compute/test_refused_launches.py`. Its last shows what is not fixed.

@@ -113,3 +113,22 @@ def test_a_member_that_waits_does_not_leave_a_host_on_which_another_has_booted(m
     site.tenant.wait_for(slow, "ACTIVE")
     site.tenant.wait_for(failed, "ERROR")
     site.assert_books_balance()
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A refused keyed launch in an affinity group still needs the far site."
+)
+def test_a_key_that_was_refused_at_its_groups_site_does_not_wait_for_that_site(make_site):
+    fleet = make_site(sites=4).fleet
+    tenant = fleet.new_tenant("tight", instances=1)
+    group = new_group(tenant)
+    far = tenant.boot(1, "site-004", group=group)
+    tenant.launch(key="web", group=group).expect(403)
+    empty(tenant, far)
+    tenant.boot(1, "site-001", group=group)
+    fleet.admin.set_limits(tenant.project_id, instances=10).expect(200)
+    tenant.boot(group=group)
+
+    fleet.cut("site-004")
+    tenant.launch(key="other", group=group).expect(202)
+    tenant.launch(key="web", group=group).expect(202)
