@@ -154,23 +154,36 @@ failed. An entry describes the product as it was then, and says at its top if a 
 One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues) lists those that are open.
 
 - [A batch made 4 servers where 72 fitted](bug-batch-in-a-cut.md)
+- [A copy of the operator's directory from before a host's enrolment passed as current](bug-old-copy-misses-an-agent.md)
 - [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
+- [A drain or an evacuation exited with 0 while servers were down or unmoved](bug-drain-counts-unmoved-servers.md)
 - [A failed evacuation split an affinity group over two sites](bug-affinity-split-by-evacuation.md)
 - [A failed rebuild showed a key, user data or image that the guest did not have](bug-failed-rebuild-shows-new-setup.md)
 - [A fence freed the quota of a resize that had happened](bug-fence-frees-quota.md)
 - [A follower failed the reads that met its disk filling up](bug-reads-at-a-filling-disk.md)
+- [A frozen QEMU hung its stop, and five hung their host](bug-frozen-guests-hung-their-host.md)
+- [A guest that panics without saying so stays ACTIVE](bug-unreported-panic.md)
+- [A hand-over under load often lost its election](bug-hand-over-loses-its-election.md)
 - [A host named SITE/x could act for every host of its site](bug-slashed-host-name.md)
+- [A host's name was taken as another host's number](bug-host-name-taken-as-a-number.md)
 - [A keyed repeat got 409 once its affinity group had moved](bug-keyed-repeat-after-group-moved.md)
 - [A large page hid every other site](bug-large-page-hides-sites.md)
 - [A login that raced a change got a lasting token for a disabled project](bug-token-for-disabled-project.md)
+- [A lost connection to libvirt failed a step](bug-lost-daemon-failed-a-step.md)
 - [A lost disk was replaced by a blank one, and the server read ACTIVE](bug-blank-disk.md)
 - [A member removed an admin's lock](bug-member-removed-admins-lock.md)
 - [A mistaken vouch started no recount](bug-mistaken-vouch.md)
+- [A move at a cut site waited for a deleted image](bug-move-waited-for-a-deleted-image.md)
+- [A named site's servers can be missing from a listing](bug-named-sites-rows-missing.md)
 - [A node trusted its copy of the directory however stale it was](bug-stale-directory.md)
 - [A planted bug did not always strike](bug-planted-deadline-bug-missed.md)
 - [A poll lost a change for good](bug-polls-lose-changes.md)
+- [A rebuild accepted a host that a launch would refuse](bug-rebuild-chose-by-other-rules.md)
+- [A refused launch left its key's route or its group's pin behind](bug-refused-launch-binds.md)
 - [A removed host came back with guests that had been deleted](bug-removed-host-returns.md)
+- [A replica deleted another group's snapshot, and stopped at a read error](bug-strange-and-unreadable-files.md)
+- [A restart left waiting requests unanswered](bug-restart-left-requests-unanswered.md)
 - [A restarted node of a cut site refused a poll of its own zone](bug-cut-site-refuses-own-poll.md)
 - [A restore discarded a group that had come back](bug-restore-discards-a-group-that-came-back.md)
 - [A restore reused the numbers of instructions](bug-restore-reuses-numbers.md)
@@ -181,27 +194,43 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](bug-only-copy-erased.md)
 - [A revoked token could be exchanged for one that was good everywhere](bug-exchange-outlives-revocation.md)
 - [A rotation of token keys gave a revoked node its key back](bug-rotation-unrevokes-tokens.md)
+- [A row of the table of waits passed by luck](bug-recount-row-counted-handshakes.md)
 - [A search said that a name was free](bug-name-wrongly-free.md)
 - [A second evacuation started a stopped server](bug-evacuation-starts-stopped-server.md)
 - [A server that moved since the backup ran twice, or gave its address away](bug-moved-server-runs-twice.md)
 - [A site that was restored while cut took tokens that had been revoked](bug-restored-site-takes-revoked-token.md)
+- [A site whose addresses were corrected before it was built never started](bug-corrected-site-never-starts.md)
 - [A site whose leader alone lost the WAN never heard of revocations](bug-leader-without-uplink.md)
+- [A site's founders were told different voters](bug-founders-told-different-voters.md)
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
 - [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
 - [After a restore, any action could grow a guest unchecked](bug-restored-guest-grows.md)
 - [An accepted loss skipped a restore's steps](bug-accepted-loss-skips-restore-steps.md)
+- [An affinity batch tried one host, and an empty group ignored where a launch entered](bug-affinity-launches.md)
 - [An application credential worked again once its user was enabled or given the role again](bug-credential-comes-back.md)
 - [An election in the only region gave an admin a token for one site](bug-local-admin-token-after-election.md)
 - [An endpoint did not show its own writes](bug-endpoint-forgets-writes.md)
 - [An interrupted restore could not be finished](bug-interrupted-restore.md)
+- [An inventory lost rows, or gave a host other sizes, with exit code 0](bug-inventory-misreads.md)
 - [An old operator's directory could found a group twice](bug-group-founded-twice.md)
 - [CI took an hour on 32 cores](bug-ci-length.md)
 - [Connections that never began TLS locked everybody out of a node](bug-silent-connections.md)
+- [Disks that all went back let launches in before guests were compared](bug-launch-after-rollback.md)
+- [Faults showed tenants their host's paths](bug-faults-showed-host-paths.md)
+- [Four commands acted on a state that had passed](bug-commands-go-by-an-earlier-state.md)
+- [Guards were checked by the command, and not where its change was made](bug-guards-checked-too-early.md)
 - [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
+- [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
 - [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
+- [Open: a keyed launch that names no site makes a twin through another site](bug-keyed-twin-through-another-site.md)
+- [Open: some work has no bound](bug-work-without-a-bound.md)
+- [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
+- [Open: three answers that mislead stock clients](bug-answers-that-mislead-clients.md)
 - [Pages of images and flavors had no bound in bytes](bug-pages-without-a-bound.md)
 - [Parallel edits of one record got 409](bug-parallel-edits.md)
+- [Real guests took disk that no claim counted](bug-disk-that-no-claim-counted.md)
 - [Revocations arrived late, behind a tenant's images or a silent region](bug-late-revocations.md)
+- [Saved memory and cached images were trusted without a check](bug-stale-memory-and-damaged-images.md)
 - [The console said untrue things](bug-console-untruths.md)
 - [The simulator outgrew its machine, and then hung](bug-simulator-outgrew-its-machine.md)
 - [Three small breaks of the API's rules](bug-small-api-rules.md)
