@@ -7,6 +7,7 @@ import pytest
 
 from skerry.lab.client import SERVERS
 from tests.lab.waiting import eventually
+from tests.operations import last_release
 
 pytestmark = pytest.mark.slow
 
@@ -31,39 +32,38 @@ class Poller:
 
 
 def test_an_index_of_either_release_makes_up_for_what_the_other_left_out(make_old_desk):
-    desk = make_old_desk(sites=4, regions=1, hosts=2)
-    tenant, nodes = desk.fleet.new_tenant("poller"), desk.lab.cluster["regions"][0]["nodes"]
-    other, new, old = nodes
-    sites = [site["name"] for site in desk.lab.cluster["sites"]]
-    (plain,) = set(sites) - {node["site"] for node in nodes}
+    desk = make_old_desk(sites=4, regions=2, hosts=2)
+    tenant, cluster = desk.fleet.new_tenant("poller"), desk.lab.cluster
+    indexes = [node for region in cluster["regions"] for node in region["nodes"][-2:]]
+    new, old = indexes[0], indexes[2]
     poller = Poller(tenant)
 
-    def miss_a_deletion_at(node, peer):
-        """Only the index at that node's site has it all along."""
-        site = node["site"]
+    def miss_a_deletion_at(node, region):
+        """That region's indexes name the node's site, and then only that node can answer."""
+        site, peers = node["site"], [each["name"] for each in indexes if each is not node]
+        near = next(
+            s["name"] for s in cluster["sites"] if s["region"] == region and s["name"] != site
+        )
         doomed, idle = tenant.boot(site), tenant.boot(site)
         desk.lab.cut(site)
         tenant.delete(site, doomed)
-        poller.poll(plain, naming=1)
+        poller.poll(near, naming=1)
         time.sleep(7)
-        poller.poll(plain, naming=1)
+        poller.poll(near, naming=1)
         desk.lab.heal()
         eventually(lambda: not tenant.listing(site)["freshness"]["unavailable_sites"])
-        time.sleep(6)  # The last release hears of omissions at its next subscription.
-        desk.lab.pause(peer["name"])
+        time.sleep(8)  # The last release hears of omissions at its next subscription.
+        desk.lab.pause(*peers)
         poller.poll(site, naming=0)
-        desk.lab.resume(peer["name"])
-        desk.until_well("region-01")
+        desk.lab.resume(*peers)
         assert (poller.seen[doomed], poller.seen[idle]) == ("DELETED", "ACTIVE")
+        desk.fleet.wait_until_healthy()
 
     desk.install_present()
-    desk.run("restart", plain)
-    poller.poll(plain, naming=0)
-    for node in (new, other):
-        desk.lab.kill(node["name"])
-        desk.lab.start(node["name"])
-        desk.until_well("region-01")
-        poller.poll(new["site"], naming=0)
-    miss_a_deletion_at(old, new)
-    miss_a_deletion_at(new, old)
-    assert len(set(desk.versions().values())) == 2
+    desk.run("restart", "site-001", "region-01")
+    versions = desk.versions()
+    assert versions[new["name"]] != versions[old["name"]] == last_release.VERSION
+    time.sleep(10)  # Until then, polls at either release would list everything anyway.
+    poller.poll("site-001", naming=0)
+    miss_a_deletion_at(old, "region-01")
+    miss_a_deletion_at(new, "region-02")
