@@ -7,7 +7,7 @@
 **Cause.** `Group.is_enrolled` was derived from the members' keys and from revocations, and repairs change both.
 
 **Fix.** The register sets `has_enrolled` when half of a group's members have keys, and nothing clears it. A group of an earlier release is judged the old way until its next change, which stores that verdict.
-So an unbuilt site that was corrected under 0.5.0 still counts until it is built or retired.
+So, **still open,** an unbuilt site that was corrected under 0.5.0 counts until it is built or retired: its record is that of a site whose every node was replaced.
 
 **Cost.** None.
 

@@ -24,7 +24,7 @@ whole. So the next poll finds that moment whatever the two clocks say. The file 
 (`python -m experiments.listing.page_wire --sites 30 --polls`, one run). It gets 503 without most witnesses, as when the first of two regions is lost, and at an endpoint whose clock is far off. When
 the witnesses have forgotten, one poll lists everything or gets 400; that includes the upgrade from 0.5.0. The chaos check now excuses a poll's 503 while most witnesses are out.
 
-**Limit.** A first time is checked less than later ones: a listing's `Date` is the
+**Still open** (`tests/listing/test_open_bugs.py`). A first time is checked less than later ones: a listing's `Date` is the
 earlier of its endpoint's and its index's, and no other reply's is checked.
 
 **Tests.** `tests/listing/test_lost_changes.py`. Its restored region is the first seed's case, and its index that was just cut off the second's. The simulator's poller now takes its time

@@ -44,3 +44,13 @@ def test_a_site_still_counts_when_most_of_its_nodes_are_new(register, is_of_an_e
         site, added = register.group("oslo"), Member(f"oslo/new-{number}", "oslo", "a:1", "a:1")
         register.put_group(replace(site, members=(*site.members, added)))
         assert is_waited_for(register)
+
+
+@pytest.mark.xfail(strict=True, reason="an unbuilt site that 0.5.0 corrected is still waited for")
+def test_an_unbuilt_site_that_an_earlier_release_corrected_does_not_count(register):
+    site = replace(register.group("oslo").revoking("oslo/node-1"), has_enrolled=None)
+    register.db.execute(
+        "UPDATE groups SET body = ? WHERE name = 'oslo'", (msgspec.json.encode(site),)
+    )
+    register.put_group(site)
+    assert not is_waited_for(register)
