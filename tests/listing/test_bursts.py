@@ -43,6 +43,12 @@ def age_ms(tenant, at):
     return row["skerry:age_ms"]
 
 
+def true_age_ms(index_node):
+    """Of the oldest rows that it has."""
+    as_of = min(copy.oldest().as_of for copy in index_node.program.listing.index.copies.values())
+    return (index_node.runtime.clock.monotonic() - as_of) * 1000
+
+
 def count(tenant, at):
     ids = []
     while True:
@@ -85,6 +91,8 @@ def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet
             assert count(fleet.tenant, at) >= number - 2
         began = fleet.world.now
         strict = fleet.admin.at(READERS[-1]).list("all_tenants=1&complete=true&name=first")
+        if min(map(true_age_ms, fleet.nodes("region-02")[:2])) > BOUND_MS + 100:
+            strict_answers.append(strict.status)
         reply = fleet.heavy.at(READERS[-1]).list("freshness=true&limit=1").expect(200, 503)
         for newest in reply.json.get("servers", ()):
             missed = [at for at in acknowledged.values() if at > acknowledged[newest["name"]]]
