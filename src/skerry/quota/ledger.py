@@ -161,7 +161,14 @@ class Books:
     def _free(self) -> Size:
         if self._has_forgotten or not (self.ledger.era.keeps is Keeps.ALL or self._spared):
             return NOTHING
-        return self._unminted.beyond(self._owed)
+        return self._unminted.beyond(self._owed + self._perhaps_owed)
+
+    @property
+    def _perhaps_owed(self) -> Size:
+        """The reserves of sites that have yet to say what they hold, which may be nothing."""
+        sites = filter(self._atlas.is_site, self.ledger.reserves)
+        unheard = (site for site in sites if self._account(site).held_lately is None)
+        return sum((self.ledger.reserves[site] for site in unheard), NOTHING)
 
     @property
     def _owed(self) -> Size:
