@@ -132,6 +132,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [The figures of 0.3.0](figures-of-0.3.0.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
 - [The figures of 0.5.0, beside 0.4.0's](figures-of-0.5.0.md)
+- [What the fixes of 0.6.0 cost](figures-of-0.6.0.md)
 
 ## Operating it
 

@@ -1,0 +1,40 @@
+# What the fixes of 0.6.0 cost
+
+Each table sets a commit beside 0.5.0 (`c716ba0`). The two ran in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
+Every run is given, in its order. No answer was wrong. Times are in ms.
+
+```sh
+skerry lab up --sites 30 --loss 1 --seed 601
+skerry bench --seed 601 --warmup 5 --seconds 25
+```
+
+## [A node checks that its directory is current](bug-stale-directory.md)
+
+| | `7791589` | 0.5.0 |
+|---|---|---|
+| Launch at its own site, p50 | 4.3, 4.3, 4.4 | 4.3, 4.3, 4.6 |
+| Its p99 | 46.1, 45.2, 47.9 | 50.4, 44.3, 50.4 |
+| Status, p50 | 1.4, 1.4, 1.5 | 1.5, 1.5, 1.6 |
+| Its p99 | 4.8, 4.4, 4.7 | 5.4, 4.7, 4.9 |
+| A listing of 100, p50 | 31.8, 31.5, 31.8 | 31.8, 31.8, 32.1 |
+| Its p99 | 81.5, 78.3, 82.3 | 79.8, 79.0, 76.7 |
+| A poll's first page, p50 | 35.5, 35.2, 34.8 | 35.5, 35.2, 35.5 |
+| Cores | 4.50, 4.43, 4.59 | 4.67, 4.57, 4.88 |
+
+No cost shows under load.
+
+## With the fixes to guests, repairs and listings too
+
+| | `7e1f0a8` | 0.5.0 |
+|---|---|---|
+| Launch at its own site, p50 | 4.5, 4.5, 4.3 | 4.7, 3.5, 4.2 |
+| Its p99 | 52.5, 47.5, 50.4 | 47.5, 46.1, 43.4 |
+| Status, p50 | 1.6, 1.5, 1.5 | 1.6, 1.2, 1.4 |
+| Its p99 | 6.5, 5.8, 6.0 | 7.6, 4.1, 4.4 |
+| A listing of 100, p50 | 33.4, 32.8, 32.8 | 32.5, 30.9, 31.5 |
+| Its p99 | 81.5, 82.3, 84.8 | 83.1, 83.1, 79.0 |
+| **A poll's first page, p50** | 152.9, 149.9, 156.0 | 36.2, 33.8, 34.5 |
+| Its p99 | 287, 276, 282 | 80, 73, 72 |
+| Cores | 5.13, 5.04, 4.88 | 4.75, 3.82, 4.36 |
+
+A poll pays for [its round trip to the witnesses](bug-polls-lose-changes.md). These three families were not measured apart.
