@@ -6,8 +6,11 @@ from typing import Any
 import pytest
 import three_sites
 import yaml
+from openstack.exceptions import HttpException
 
 WAIT_S = 30
+# docs/guarantees.md: listings are fresh this long after a heal.
+HEALED_WITHIN_S = 10
 
 
 @pytest.fixture(scope="session")
@@ -48,6 +51,26 @@ def wait_until_listed(lab, wait_until) -> Callable[[str, str, str], None]:
     def wait(site: str, name: str, status: str) -> None:
         compute = lab.connect("demo", site).compute
         wait_until(lambda: [s.status for s in compute.servers(name=f"^{name}$")] == [status])
+
+    return wait
+
+
+@pytest.fixture
+def wait_until_healed(lab) -> Callable[[str, str, str], None]:
+    """For a site whose cut has just ended. Until it notices, it may refuse, but never deny."""
+
+    def wait(site: str, name: str, status: str) -> None:
+        deadline, compute = time.monotonic() + HEALED_WITHIN_S, lab.connect("demo", site).compute
+        while True:
+            try:
+                (server,) = compute.servers(name=f"^{name}$")
+            except HttpException as error:
+                assert error.status_code == 503 and "may exist there" in str(error)
+            else:
+                if server.status == status:
+                    return
+            assert time.monotonic() < deadline, f"not fresh {HEALED_WITHIN_S} s after the heal"
+            time.sleep(0.2)
 
     return wait
 

@@ -44,7 +44,9 @@ def test_a_second_run_changes_nothing_and_a_cut_makes_no_twin(lab, play, wait_un
     assert list(lab.connect("demo", "site-001").compute.servers(name="^shop$")) == []
 
 
-def test_a_play_with_no_zone_at_a_cut_site_makes_no_twin(lab, play, wait_until_listed):
+def test_a_play_with_no_zone_at_a_cut_site_makes_no_twin(
+    lab, play, wait_until_listed, wait_until_healed
+):
     assert play("site-002") == {"changed": 3, "failed": 0}
     wait_until_listed("site-001", "shop", "SHUTOFF")
     there = lab.connect("demo", "site-001").compute
@@ -54,7 +56,7 @@ def test_a_play_with_no_zone_at_a_cut_site_makes_no_twin(lab, play, wait_until_l
         with pytest.raises(HttpException, match="may exist there"):
             list(there.servers(name="^shop$"))
         assert list(there.servers(availability_zone="site-001", name="^shop$")) == []
-    wait_until_listed("site-001", "shop", "SHUTOFF")
+    wait_until_healed("site-001", "shop", "SHUTOFF")
     assert play("site-002", "absent") == {"changed": 2, "failed": 0}
 
 
