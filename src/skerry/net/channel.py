@@ -196,6 +196,7 @@ class Channel:
 
     def start(self, is_far: bool = False) -> None:
         self.link.start(self._receive, self.close)
+        self._tell_if_due(self._heard_at)
         if is_far:
             self._probed_at = self._heard_at
             self.link.send(GREETING)
@@ -304,6 +305,10 @@ class Channel:
             self._probed_at = now
             self.link.send(PING)
 
+    def _tell_if_due(self, now: float) -> None:
+        if now >= self._link_clock.tell_at:
+            self.link.send(encode((CLOCK, 0, "", self._link_clock.tell(now))))
+
     def _end_calls(self, reason: str) -> None:
         self._on_change(self)
         calls, self.calls = self.calls, {}
@@ -343,8 +348,7 @@ class Channel:
         kind, term, link_clock = envelope.kind, envelope.term, self._link_clock
         deadline = math.inf if term is None else link_clock.deadline_of(term, now)
         # Only in reply to a frame, so that an idle link stays silent.
-        if now >= link_clock.tell_at:
-            self.link.send(encode((CLOCK, 0, "", link_clock.tell(now))))
+        self._tell_if_due(now)
         if kind in (MESSAGE, CALL):
             self._on_request(self, envelope, deadline)
         elif kind == CLOCK:
@@ -356,6 +360,8 @@ class Channel:
             self.link.send(PONG)
         elif kind == ALIVE and self._probed_at is not None:
             self.round_trip_s, self._probed_at = now - self._probed_at, None
+            link_clock.note_trip(self.round_trip_s, now)
+            self._tell_if_due(now)
         elif kind == PACK and not is_packed:
             self._receive_pack(envelope.body)
         elif kind in (REPLY, ERROR) and (call := self.calls.get(envelope.call_id)):

@@ -4,6 +4,9 @@ Each end counts the link's time from before its own part of the handshake. So on
 each knows without asking that the other's count has reached zero. From then on it adds its own
 elapsed time, less any drift, to the last count that it heard. Delays and pauses only make that
 bound lower, and wall clocks play no part.
+
+A bound that is far too low takes time from every call. So an end tells its count at once if its
+handshake was slow, and again whenever a frame may have been held up.
 """
 
 from typing import Annotated
@@ -33,20 +36,26 @@ class LinkClock:
         self._began_at = began_at
         self._peer_count, self._heard_at = 0.0, now
         self.tell_at = now + TELL_EVERY_S
+        self.note_trip(now - began_at, now)
 
     def tell(self, now: float) -> float:
         self.tell_at = now + TELL_EVERY_S
         return now - self._began_at
 
     def hear(self, peer_count: float, now: float) -> None:
-        self._peer_count, self._heard_at = peer_count, now
+        self._peer_count, self._heard_at = max(peer_count, self._bound(now)), now
+
+    def note_trip(self, trip_s: float, now: float) -> None:
+        if not 0 <= trip_s <= LONGEST_TRIP_S:
+            self.tell_at = now
 
     def term_for(self, deadline: float, now: float) -> Term:
-        sent_after = self._peer_count + (now - self._heard_at) * (1 - MAX_DRIFT)
-        return Term(sent_after, (deadline - now) * (1 - HOP_MARGIN))
+        return Term(self._bound(now), (deadline - now) * (1 - HOP_MARGIN))
 
     def deadline_of(self, term: Term, now: float) -> float:
         sent_after = self._began_at + term.sent_after
-        if not 0 <= now - sent_after <= LONGEST_TRIP_S:
-            self.tell_at = now
+        self.note_trip(now - sent_after, now)
         return min(sent_after, now) + term.within_s
+
+    def _bound(self, now: float) -> float:
+        return self._peer_count + (now - self._heard_at) * (1 - MAX_DRIFT)
