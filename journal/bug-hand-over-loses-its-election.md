@@ -11,8 +11,7 @@ successor had been told to stand, so its log was no longer the best.
 **Fix.** They are held while a hand-over is under way, and go to the new leader like any other write. All 200 seeds pass. Running
 them first also worked, but broke the rule that a waiting write is refused when its leader steps down.
 
-**What remains.** A parked transaction that is woken just after the successor was told has the same effect. That is open, with
-a test that is expected to fail, and costs only time. Holding it back too was not tried: `retry` runs a transaction at once, and
-its callers would first have to be checked for relying on that.
+A parked transaction that was woken just after the successor was told had the same effect, and is now held too. Its waker
+forgets it, as if it had run. If the hand-over fails it runs, and can park again as a newcomer.
 
 **Test.** `tests/store/test_hand_over.py`.

@@ -19,9 +19,6 @@ def test_writes_that_wait_for_company_do_not_cost_the_successor_its_election(see
         assert (group.leader(), group.status(lazy).term) == (lazy, term + 1)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A hand-over takes a second election if a parked write is woken during it"
-)
 def test_a_parked_write_does_not_cost_the_successor_its_election(world):
     group = SimulatedGroup(world, kind="region")
     leader, successor, _ = group.roles()
@@ -30,8 +27,21 @@ def test_a_parked_write_does_not_cost_the_successor_its_election(world):
     group.do("put", b"open=yes")
     leadership = replica.raft.leadership
     leader.begin(replica.hand_over(successor.name))
-    world.run_until(lambda: leadership._told_successor)
+    world.run_until(lambda: leadership.is_sealed)
     leader.call(leader.program.parked[0].retry)
     assert waiting.result() == b"1"
     world.run_for(10)
     assert (group.leader(), group.status(successor).term) == (successor, term + 1)
+
+
+def test_a_parked_write_that_was_held_runs_once_the_hand_over_has_failed(world):
+    group = SimulatedGroup(world, kind="region")
+    leader, successor, _ = group.roles()
+    replica = group.replica(leader)
+    waiting = group.begin(leader, "wait")
+    group.do("put", b"open=yes")
+    leader.begin(replica.hand_over(successor.name))
+    world.run_until(lambda: replica.raft.leadership.is_sealed)
+    successor.kill()
+    leader.call(leader.program.parked[0].retry)
+    assert (waiting.result(), group.leader()) == (b"1", leader)

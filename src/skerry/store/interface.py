@@ -80,7 +80,10 @@ class Parked(Protocol):
         """From when it was first postponed to its deadline."""
 
     def retry(self) -> None:
-        """Run the transaction again, before returning. It may postpone itself again."""
+        """Run the transaction again, before returning. It may postpone itself again.
+
+        In the last moment of a hand-over it is held, and runs here only if that fails.
+        """
 
     def refuse(self, error: Refused) -> None:
         """End it with this refusal, which commits like any other outcome."""

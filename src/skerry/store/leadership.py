@@ -105,6 +105,11 @@ class Leadership:
         self.needs_flush = True
         self._hand_over_until = now + 2 * self._timing.election_s[1]
 
+    @property
+    def is_sealed(self) -> bool:
+        """Its successor has been told to stand, and is not elected if it lacks an entry."""
+        return self._told_successor and self.successor is not None
+
     def successors(self) -> list[Follower]:
         """The voters that could take over now, the most up to date first."""
         return sorted((f for f in self._voters if f.is_live), key=lambda f: -f.match)

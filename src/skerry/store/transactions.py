@@ -80,7 +80,11 @@ class Request(msgspec.Struct, eq=False):
         return now >= self.deadline
 
     def retry(self) -> None:
-        if not self.done:
+        if self.done:
+            return
+        if self.owner.leadership.is_sealed:
+            self.owner.loop.call_later(HELD_RIDERS_S, self.retry)
+        else:
             self.owner.run(self)
 
     def refuse(self, error: Refused) -> None:
