@@ -1,4 +1,5 @@
 import json
+import re
 import shlex
 import subprocess
 from functools import partial
@@ -118,3 +119,24 @@ def test_a_cut_site_manages_its_own_servers_and_others_see_them_as_unknown(
         assert openstack(f"{CREATE} till-2 -f json", there)["status"] == "ACTIVE"
     wait_until_listed("site-001", "till-2", "ACTIVE")
     openstack("server delete --wait till-2")
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "role remove --project demo --user demo member",
+        "role add --project demo --user demo admin",
+        "image set --deactivate cirros",
+    ],
+)
+def test_a_refusal_that_the_client_would_pass_over_fails_the_command(openstack, line):
+    assert "403" in openstack(line, fails=True)
+
+
+def test_a_role_that_a_cut_site_cannot_remove_fails_the_command(lab, openstack):
+    admin = partial(openstack, cloud="admin@site-003")
+    who = "--project demo --user demo"
+    admin(f"role add {who} reader")
+    with lab.cut("site-003"):
+        assert re.search("skerry:50[34]", admin(f"role remove {who} reader", fails=True))
+    assert "400" in admin("role add --domain default --user demo member", fails=True)

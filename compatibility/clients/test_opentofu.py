@@ -53,6 +53,23 @@ def test_a_server_is_created_resized_and_destroyed_with_no_drift(lab, tofu, two_
     assert compute.find_server(server_id) is None
 
 
+def test_application_credentials_outlast_the_next_apply(tofu, tmp_path):
+    plan = tmp_path / "shop.tf"
+    text = plan.read_text().partition("resource ")[0]
+    for name, fields in {
+        "plain": "",
+        "member": 'roles = ["member"]',
+        "both": 'roles = ["reader", "member"]',
+        "dated": 'expires_at = "2100-01-01T12:30:00Z"\ndescription = "till"\nunrestricted = true',
+    }.items():
+        kind = "openstack_identity_application_credential_v3"
+        text += f'resource "{kind}" "{name}" {{\nname = "{name}"\n{fields}\n}}\n'
+    plan.write_text(text)
+    tofu("apply", "-auto-approve")
+    tofu("plan", "-detailed-exitcode", exits=NO_CHANGES)
+    tofu("destroy", "-auto-approve")
+
+
 def test_a_plan_can_leave_out_a_server_at_a_cut_site(lab, tofu, two_flavors, wait_until_listed):
     run = partial(tofu, flavor=two_flavors[0].name)
     shop, key = "openstack_compute_instance_v2.shop", "openstack_compute_keypair_v2.key"

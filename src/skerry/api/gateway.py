@@ -11,6 +11,7 @@ from skerry.api.errors import error_response, fault_response
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
 from skerry.api.recorder import Recorder
 from skerry.api.routing import Access, Route, Routes
+from skerry.api.unread_refusals import made_plain
 from skerry.directory import Tokens
 from skerry.directory.tokens import InDoubt
 from skerry.mapper import Homes
@@ -214,6 +215,8 @@ class Gateway:
             self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
         except Exception as error:
             self._runtime.report_bug(error, f"recording {request.id}")
+        if response.status >= 400 and request.method != "GET":
+            response = made_plain(request, response)
         if response.status == 401:
             response.headers["WWW-Authenticate"] = f'Keystone uri="{request.base_url}/identity"'
         response.headers |= request.reply_headers

@@ -115,6 +115,8 @@ class ApplicationCredential(DirectoryRecord, kw_only=True, frozen=True):
     unrestricted: bool = False
     project_sequence: int = 0
     """That of the token which made it, so a later loss of a role shows. 0 before version 0.6.0."""
+    named_roles: Annotated[tuple[Role, ...], Meta(max_length=len(ROLES))] = ()
+    """As its maker listed them, if at all. They are only shown, and `role` is what counts."""
 
 
 @model("revocation", home="any", key=("user_id", "audit_id"))

@@ -103,6 +103,29 @@ def test_an_application_credential_has_only_its_role_and_dies_with_its_tokens(cl
     use_credential(user, made).expect(401)
 
 
+@pytest.mark.parametrize("named", [[], ["member"], ["reader"], ["member", "reader"]])
+def test_an_application_credential_shows_the_roles_that_it_was_made_with(cloud, named):
+    user = cloud.new_tenant(f"names-{'-'.join(named)}")
+    made = make_credential(user, name="robot", roles=[{"name": role} for role in named])
+    (listed,) = user.get(f"{V3}/users/{user.user_id}/application_credentials").json[
+        "application_credentials"
+    ]
+    for view in (made.json["application_credential"], listed):
+        assert [role["name"] for role in view["roles"]] == (named or ["member", "reader"])
+
+
+def test_a_refusal_that_openstacksdk_would_not_read_sends_it_nowhere(cloud):
+    sdk, user = {"User-Agent": "openstacksdk/4.27.0 keystoneauth1/5"}, cloud.new_tenant("unread")
+    roles = f"{V3}/projects/{user.project_id}/users/{user.user_id}/roles"
+    user.delete(f"{roles}/member").expect(403)
+    refusal = user.delete(f"{roles}/member", sdk).expect(303)
+    assert refusal.headers["location"] == "skerry:403+This+request+needs+the+admin+role."
+    cloud.admin.delete(f"{roles}/member".replace(user.user_id, "mistyped"), sdk).expect(303)
+    cloud.anonymous.delete(f"{roles}/member", sdk).expect(401)
+    cloud.admin.delete(f"{roles}/member", sdk).expect(204)
+    cloud.admin.delete(f"{roles}/member", sdk).expect(404)
+
+
 def test_an_admins_application_credential_works_at_every_site_until_it_expires(cloud):
     made = make_credential(cloud.admin, name="ops", expires_at="2100-01-01T00:00:00")
     robot = holder(cloud.admin, use_credential(cloud.anonymous, made))

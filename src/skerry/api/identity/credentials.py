@@ -61,10 +61,12 @@ class CredentialRoutes:
         fields = request.json(_Body).application_credential
         if fields.access_rules:
             raise Invalid("Skerry does not support access rules. Choose a weaker role instead.")
+        named_roles = _named_roles(request.caller, fields.roles or [])
         credential, secret = await self._credentials.create(
             request.caller,
             name=fields.name,
-            role=_chosen_role(request.caller, fields.roles or []),
+            role=strongest(named_roles or request.caller.roles),
+            named_roles=named_roles,
             secret=fields.secret,
             description=fields.description,
             expires_at_us=self._expiry_us(fields.expires_at),
@@ -96,15 +98,16 @@ class CredentialRoutes:
         return round(seconds * 1_000_000)
 
 
-def _chosen_role(caller: Caller, roles: list[_Role]) -> Role:
+def _named_roles(caller: Caller, roles: list[_Role]) -> tuple[Role, ...]:
     wanted = {role.id or role.name for role in roles}
     if not wanted <= set(caller.roles):
         raise Invalid(f"Choose among the roles of your token: {', '.join(caller.roles)}.")
-    return strongest(tuple(role for role in caller.roles if role in wanted or not wanted))
+    return tuple(role for role in caller.roles if role in wanted)
 
 
 def _view(request: Request, credential: ApplicationCredential) -> Json:
     ends_us = credential.expires_at_us
+    roles = credential.named_roles or implied_roles(credential.role)
     path = f"users/{credential.user_id}/application_credentials/{credential.id}"
     return {
         "id": credential.id,
@@ -114,7 +117,7 @@ def _view(request: Request, credential: ApplicationCredential) -> Json:
         "project_id": credential.project_id,
         "expires_at": None if ends_us is None else views.timestamp(ends_us / 1e6)[:-1],
         "unrestricted": credential.unrestricted,
-        "roles": [{"id": role, "name": role} for role in implied_roles(credential.role)],
+        "roles": [{"id": role, "name": role} for role in roles],
         "access_rules": [],
         "links": views.links(request, path),
     }
