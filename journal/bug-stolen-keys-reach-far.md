@@ -3,12 +3,10 @@
 **Found by** a model, reading what the manual says that each key allows.
 
 **How it shows.** One site's token key deletes a tenant's server at another site, and rights that a site makes up are spent
-elsewhere. Every site holds the admin's password hash. One region node's key makes an admin. A stolen copy of the operator's
-directory opens backups that were made after every key was rotated.
+elsewhere. Every site holds the admin's password hash. One region node's key makes an admin.
 
-**Cause.** A site that is cut off must log users in and trade rights by itself, so others trust its word. The backups' key is derived
-from the first HTTPS authority, which is kept for ever.
+**Cause.** A site that is cut off must log users in and trade rights by itself, so others trust its word.
 
 **Not yet tried.**
 
-**Tests.** `tests/directory/test_stolen_keys.py` and `tests/operations/test_stolen_directory.py`, expected to fail.
+**Tests.** `tests/directory/test_stolen_keys.py`, expected to fail.

@@ -1,10 +1,19 @@
+import shutil
 from pathlib import Path
 
 import pytest
 
+from skerry.net.certificates import Authority
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
-from skerry.node.repair.backup_files import HEADER, decrypt, encrypt, refuse_if_behind, save
+from skerry.node.repair.backup_files import (
+    HEADER,
+    decrypt,
+    encrypt,
+    refuse_if_behind,
+    replace_key,
+    save,
+)
 from skerry.runtime.errors import Conflict, Invalid
 from skerry.store import frames
 from skerry.store.messages import Base
@@ -28,6 +37,20 @@ def test_only_its_fleets_directory_opens_a_backup(register, tmp_path):
     other = Register.create(tmp_path / "other", read_inventory(INVENTORY))
     with other, pytest.raises(Invalid, match="another operator's directory"):
         decrypt(other, file)
+
+
+def test_a_new_key_leaves_earlier_backups_open_and_earlier_copies_out(
+    register, tmp_path, monkeypatch
+):
+    files = [encrypt(register, SNAPSHOT)]
+    for copy in (tmp_path / "first", tmp_path / "second"):
+        shutil.copytree(register.path, copy)
+        monkeypatch.setattr(Register, "authority", Authority.create())
+        replace_key(register)
+        files.append(encrypt(register, SNAPSHOT))
+        with Register(copy) as earlier, pytest.raises(Invalid, match="rotate authority"):
+            decrypt(earlier, files[-1])
+    assert [decrypt(register, file) for file in files] == [SNAPSHOT] * 3
 
 
 @pytest.mark.parametrize("length", [len(HEADER), len(HEADER) + 5, -1])

@@ -8,7 +8,6 @@ from skerry.store.frames import Damaged
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="No command replaces the key that opens the backups")
 def test_a_stolen_directory_opens_no_backup_from_after_the_keys_were_replaced(make_desk, tmp_path):
     desk = make_desk(sites=1, hosts=1)
     shutil.copytree(desk.folder.fleet, tmp_path / "stolen")

@@ -98,13 +98,16 @@ def certificates_(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> Non
     help="Go on without machines that do not answer. Each will need `skerry rejoin`.",
 )
 def authority(fleet_dir: Path, as_json: bool, abandon: bool) -> None:
-    """Replace the fleet's certificate authority, and every certificate.
+    """Replace the fleet's certificate authority, every certificate, and the backups' key.
 
     If it stops part-way, the fleet works, and running it again goes on from there.
     """
     run_alone(fleet_dir)
     left = with_crew(fleet_dir, lambda c: certificates.rotate_authority(c, abandon=abandon))
-    text = "The fleet trusts only the new authority. Back up the operator's directory."
+    text = (
+        "The fleet trusts only the new authority. Back up the operator's directory, as no earlier "
+        "copy opens the backups that are made from now on."
+    )
     finish(as_json, f"{text} If `skerry fleet serve` is running, restart it.", left)
 
 

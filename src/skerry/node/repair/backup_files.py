@@ -1,16 +1,20 @@
 """A backup at rest. It holds password hashes and tenants' user data, so it is encrypted.
 
-A file is the header, a random nonce, and the snapshot under ChaCha20-Poly1305 (RFC 8439).
+A file is the header, a random nonce, and the snapshot under ChaCha20-Poly1305 (RFC 8439). The key
+changes with the fleet's authority, and every earlier one is kept for the files that it made.
 """
 
 import os
 import secrets
 from collections.abc import Iterable
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from skerry.node.install.register import Register
 from skerry.node.install.web_certificates import WebAuthority
@@ -22,14 +26,15 @@ from skerry.store.frames import Damaged
 from skerry.store.snapshot import SnapshotHead, read_snapshot
 
 HEADER = b"skerry encrypted backup 1\n"
-NONCE_BYTES = 12
+NONCE_BYTES, KEY_BYTES = 12, 32
+LATER_KEYS_FILE = "later-backups.key"
 # For a survivor that holds less than a backup which is no longer where it was written.
 BEHIND_PREFIX = "behind-"
 
 
 def encrypt(register: Register, snapshot: bytes) -> bytes:
     nonce = secrets.token_bytes(NONCE_BYTES)
-    return HEADER + nonce + _cipher(register).encrypt(nonce, snapshot, HEADER)
+    return HEADER + nonce + ChaCha20Poly1305(_keys(register)[-1]).encrypt(nonce, snapshot, HEADER)
 
 
 def decrypt(register: Register, file: bytes) -> bytes:
@@ -37,13 +42,22 @@ def decrypt(register: Register, file: bytes) -> bytes:
     if not file.startswith(HEADER):
         return file
     body = file.removeprefix(HEADER)
-    try:
-        return _cipher(register).decrypt(body[:NONCE_BYTES], body[NONCE_BYTES:], HEADER)
-    except (InvalidTag, ValueError):
-        raise Damaged(
-            f"That is not a whole backup of the fleet in {register.path}: it is damaged, or was "
-            "made with another operator's directory. Nothing was changed."
-        ) from None
+    for key in reversed(_keys(register)):
+        with suppress(InvalidTag, ValueError):
+            return ChaCha20Poly1305(key).decrypt(body[:NONCE_BYTES], body[NONCE_BYTES:], HEADER)
+    raise Damaged(
+        f"That is not a whole backup of the fleet in {register.path}: it is damaged, or was made "
+        "with another operator's directory, or after a `skerry rotate authority` that this copy "
+        "lacks. Nothing was changed."
+    )
+
+
+def replace_key(register: Register) -> None:
+    """By one from the present authority's, so that a rotation which is run again makes the same."""
+    secret, (_, *later) = register.authority.key.private_bytes_raw(), _keys(register)
+    key = HKDF(SHA256(), KEY_BYTES, salt=None, info=HEADER).derive(secret)
+    if key not in later:
+        write_private(register.path / LATER_KEYS_FILE, b"".join((*later, key)))
 
 
 def save(register: Register, snapshot: bytes, directory: Path, *, is_salvaged: bool) -> Path:
@@ -88,7 +102,9 @@ def _position(head: SnapshotHead) -> tuple[int, int]:
     return head.base.term, head.base.index
 
 
-def _cipher(register: Register) -> ChaCha20Poly1305:
-    """This key is never replaced, so the oldest copy of the directory will do."""
-    first = WebAuthority(require_private(register.backup_key_file).read_bytes())
-    return ChaCha20Poly1305(first.derived_key(HEADER))
+def _keys(register: Register) -> list[bytes]:
+    """The oldest first."""
+    first = WebAuthority(require_private(register.backup_key_file).read_bytes()).derived_key(HEADER)
+    file = register.path / LATER_KEYS_FILE
+    later = require_private(file).read_bytes() if file.exists() else b""
+    return [first, *(later[at : at + KEY_BYTES] for at in range(0, len(later), KEY_BYTES))]

@@ -23,6 +23,7 @@ from skerry.node.care.orders import (
 from skerry.node.install.inventory import Machine
 from skerry.node.install.register import Register
 from skerry.node.private_files import write_private
+from skerry.node.repair import backup_files
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.runtime.errors import Conflict, Unavailable
 
@@ -108,6 +109,7 @@ async def rotate_authority(crew: Crew, *, abandon: bool) -> Failures:
 
     with register.between_enrolments():
         _promote(register, new)
+        backup_files.replace_key(register)
     renew_operator(register)
     crew.reload_own_certificates()
     machines += newcomers()
