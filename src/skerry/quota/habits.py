@@ -97,7 +97,9 @@ class Habits:
         self.most_used = used + spare - (low if spare.covers(low) else alarming)
         if not spare.covers(low):
             return policy.low_patience_s if spare.covers(alarming) else policy.alarm_patience_s
-        if self.has_missed or not believed.covers(spare.part(policy.band)):
+        # A census reads only the sites that the centre believes to hold something.
+        is_overlooked = (used or spare) and not (believed or self.is_believed_used)
+        if self.has_missed or is_overlooked or not believed.covers(spare.part(policy.band)):
             return policy.high_patience_s
         # A site with no server must not be left with most of the spare.
         return policy.low_patience_s if self.is_believed_used and not used else math.inf

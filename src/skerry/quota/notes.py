@@ -57,6 +57,7 @@ class Report(_Note):
     spare: Size
     """Its idle rights, less what it keeps for its reserve and its launches. It may be negative."""
     used: Size
+    """With the launches that are about to run, or a site that was just paid would seem empty."""
     demand: float
     draws: list[Size]
     orders: list[int]

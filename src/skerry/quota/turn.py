@@ -210,7 +210,8 @@ class Turn:
             habits.learn(self._site.policy)
             demand = habits.demand_at(self._step.tx.now_ms, self._site.policy)
         name, spare, draws = self._site.name, self._spare(), list(habits.draws)
-        report = Report(name, rights.incarnation, spare, rights.used, demand, draws, habits.orders)
+        used = rights.used + rights.idle - self._unneeded()
+        report = Report(name, rights.incarnation, spare, used, demand, draws, habits.orders)
         report.has_hints = habits.hints is not None
         if self._centre_name != self._ledger:
             habits.draws.clear()

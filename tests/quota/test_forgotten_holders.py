@@ -1,0 +1,57 @@
+"""A site that has spent rights is among those that its centre's next census reads."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from skerry.mapper import Postponed
+from skerry.models.quota import Appointment, Era
+from skerry.quota.holder import Holder
+from skerry.quota.notes import Envelope, Hints, Pay, Report
+from skerry.quota.picture import Picture
+from skerry.quota.policy import Policy
+from skerry.quota.step import Site, Step
+from verification.escrow import stage
+from verification.escrow.stage import ONE, PROJECT
+
+GREETING, PAYMENT = Hints([], wants_report=True), Pay(ONE, 0, 0)
+
+
+class Pair:
+    """Site `a`, whose reports go to the picture of its centre `c`."""
+
+    def __init__(self):
+        atlas, runtime = stage.atlas_of(stage.topology_of("abc")), stage.runtime_of()
+        site, centre = (Site(name, atlas, Policy(), runtime, lambda: True) for name in "ac")
+        self.holder, self.store = Holder(site, lambda *_: None), stage.Store()
+        self.picture = Picture(centre, PROJECT)
+
+    def launch(self):
+        self.holder.spend(self.store, PROJECT, ONE, 1, 1)
+
+    def hear(self, sender, *notes, at=0.0):
+        step = Step(self.store, at)
+        self.holder.receive(step, sender, Envelope(PROJECT, Era(), Appointment(1, "c"), [*notes]))
+        for project_id, idle in step.resumes.items():
+            self.holder.resume(project_id, idle)
+        for note in (note for _, envelope, _ in step.mail for note in envelope.notes):
+            if isinstance(note, Report):
+                self.picture.hear(note, at)
+
+
+def test_a_site_that_reports_between_its_payment_and_its_launch():
+    pair = Pair()
+    with pytest.raises(Postponed) as postponed:
+        pair.launch()
+    postponed.value.hold(SimpleNamespace(patience_s=8.0, done=False, retry=pair.launch))
+    pair.hear("c", GREETING, PAYMENT)
+    assert pair.picture.possible_holders() == ["a"]
+
+
+def test_a_site_that_spends_a_payment_before_it_has_reported_it():
+    pair = Pair()
+    pair.hear("c", GREETING)
+    pair.hear("b", PAYMENT)
+    pair.launch()
+    pair.hear("b", at=10.0)
+    assert pair.picture.possible_holders() == ["a"]
