@@ -8,6 +8,7 @@ import random
 import pytest
 
 from experiments.listing.stand_ins import Wan
+from simulation.fleet import COMPUTE
 from simulation.world.network import End
 from skerry.listing import BOUND_MS, upstream
 
@@ -82,7 +83,19 @@ def test_a_burst_that_no_link_can_carry_ages_only_its_own_tenant_and_truly(fleet
     near = [node.name for node in fleet.nodes("region-01")]
     fleet.world.internet.partition([f"{READERS[-1]}/node-1"], near)
     acknowledged, strict_answers = burst(fleet, is_distinct=True), []
-    was_refused = False
+    was_refused, world = False, fleet.world
+
+    def judge(call):
+        if min(map(true_age_ms, fleet.nodes("region-02")[:2])) > BOUND_MS + 100:
+            strict_answers.append(call.result().status)
+
+    # On a timer of their own, as one slow round below can span the whole lag.
+    def ask_strictly():
+        path = f"{COMPUTE}/servers?all_tenants=1&complete=true&name=first"
+        (call := fleet.admin.at(READERS[-1]).begin("GET", path)).then(lambda _: judge(call))
+
+    for number in range(30):
+        world.after(number / 2, ask_strictly)
     for number in range(15):
         fleet.tenant.at(SITE).launch(name=f"other-{number}").expect(202)
         fleet.world.run_for(1)
