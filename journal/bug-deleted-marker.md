@@ -8,8 +8,12 @@
 
 **Fix.** In those two orders a deleted marker gets 400, unless the listing shows deleted servers. A `next` link was never affected.
 
-**Still open.** A marker that lives and has changed since its page moves too, as in Nova, and an id does not say which version was listed (`tests/listing/test_open_bugs.py`).
+A marker that lives moves too when it is changed, as in Nova. So a process remembers where its latest 4,096 sorted pages ended, and goes on from the earlier of the two places.
+It leaves the marker's own row out, as a client that is given its marker again takes the list for endless.
+
+**Still open.** Another node or worker does not know which version was listed, and an id does not say (`tests/listing/test_open_bugs.py`). Refusing every marker that has changed lately
+would also refuse those that changed before their page, which the manual allows.
 
 **Cost.** Such a client has to follow the link.
 
-**Test.** `test_a_deleted_marker_skips_nothing` in `tests/listing/test_own_writes.py`.
+**Tests.** `tests/listing/test_starting_points.py`, and `test_a_deleted_marker_skips_nothing` in `tests/listing/test_own_writes.py`.

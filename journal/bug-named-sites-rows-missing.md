@@ -1,18 +1,25 @@
-# A named site's servers can be missing from a listing
+# A named site's servers were missing from a listing
 
-**Open. Found by** the project's own runs at the peak, and by a model that ran Ansible's `server_info` at a cut site.
+**Found by** the project's own runs at the peak, and by a model that ran Ansible's `server_info` at a cut site.
 
-**How it shows.** The reply names the site in a header, which stock clients do not read, and lacks some of its servers. That happens at a cut site that keeps no rows of the project, and anywhere for rows that
-no running index holds. `server_info` lists with no filter and picks the name itself, so it finds nothing.
+**How it showed.** The reply names the site in a header, which stock clients do not read, and lacked some of its servers.
+`server_info` lists with no filter and picks the name itself, so it found nothing.
 
-**What was considered.**
+| Cause | Fix |
+|---|---|
+| A node lost the rows that it kept for a cut when it restarted. | It has them from its neighbours or its disk (`listing/leftovers.py`). They count as outdated, so they prove nothing absent. |
+| An index saved a site only every 5 minutes, however little there was to save. | A site rests in proportion to its size. The most that is written, one site every 1.2 s, is the same. |
+
+**Cost.** A site's node writes up to 50 kB/s while its kept rows change. A restarted node's first listing in a cut waits up to 1.2 s for a silent neighbour.
+
+**Still open.** A cut site lists no far server of a project whose rows it does not keep. A server that reached the index within
+its last save's interval is missing if its site is cut and every index node restarts. A search by name is refused in both cases, and
+`complete=true` refuses any listing that names a site.
 
 | option | why not |
 |---|---|
 | Refuse every listing without a name while rows are in doubt | That request is the same as `openstack server list`, and a cut site must go on listing its own servers. |
 | Keep every project's rows at every site that it uses | The WAN cannot carry that at the peak ([the measurement](absence-at-a-cut-site.md)). |
-| An index saves each change before it lists it | Every index would sync all of the fleet's writes, to cover only the restart of all of them within seconds of a cut. |
+| An index saves each change before it lists it | Every index would sync all of the fleet's writes, and a server that was launched after the last push would still be missing. |
 
-None was built. A search by name is refused in these cases, and `complete=true` refuses any listing that names a site.
-
-**Tests.** The first two of `tests/listing/test_open_bugs.py`.
+**Tests.** `tests/listing/test_restarts.py`. The first two of `tests/listing/test_open_bugs.py` are expected to fail.

@@ -7,9 +7,8 @@ tenant's listings got 429.
 
 **Cause.** These pages ended only by their count, and JSON writes a control character as six.
 
-**Fix.** They end with the row that passes 4 MiB of output, and link to the next.
-
-**Still open.** A page of servers counts its stored bytes, so it can be six times its bound.
+**Fix.** They end with the row that passes 4 MiB of output, and link to the next. So does a page of servers, which had counted
+its stored bytes, and could be six times its bound.
 
 **Cost.** More pages.
 

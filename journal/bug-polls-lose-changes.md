@@ -24,8 +24,8 @@ whole. So the next poll finds that moment whatever the two clocks say. The file 
 (`python -m experiments.listing.page_wire --sites 30 --polls`, one run). It gets 503 without most witnesses, as when the first of two regions is lost, and at an endpoint whose clock is far off. When
 the witnesses have forgotten, one poll lists everything or gets 400; that includes the upgrade from 0.5.0. The chaos check now excuses a poll's 503 while most witnesses are out.
 
-**Still open** (`tests/listing/test_open_bugs.py`). A first time is checked less than later ones: a listing's `Date` is the
-earlier of its endpoint's and its index's, and no other reply's is checked.
+A first time is checked less than later ones. A listing's `Date` is the earlier of its endpoint's and one other: its index's, its zone's, or a neighbour's
+(`tests/listing/test_starting_points.py`). The last is asked every 10 s at most, which takes up to 0.5 s if no neighbour answers. No other reply's is checked.
 
 **Tests.** `tests/listing/test_lost_changes.py`. Its restored region is the first seed's case, and its index that was just cut off the second's. The simulator's poller now takes its time
 from the last endpoint's clock, compares names too, and no longer excuses a server that a restore changed.

@@ -1,7 +1,7 @@
 # Keeping a cut site's rows across a restart of the index
 
-**Decision.** An index node saves a site's rows when it passes the bound, and one site a second otherwise. It reads a
-file back only for a site that nobody supplied in 10 s.
+**Decision.** An index node saves a site's rows when it passes the bound, and one site a second otherwise
+([how soon](bug-named-sites-rows-missing.md)). It reads a file back only for a site that nobody supplied in 10 s.
 
 **Result.** A cut site's servers stay listed after an index restarts, with an age that is never too small. The cost of
 the saves was not measured at 300 sites.

@@ -19,8 +19,12 @@ class RenderingLoop(BusyLoop):
         return cls.sent_bytes / 50e6
 
 
-@pytest.mark.xfail(strict=True, reason="Listings that waited for the index all resume in one turn")
-def test_a_burst_of_large_listings_does_not_freeze_their_node(make_fleet, monkeypatch):
+@pytest.mark.parametrize(
+    ("home", "query"),
+    [("site-001", ""), ("site-004", ""), ("site-001", "availability_zone=site-001")],
+    ids=["from the index", "its own", "from their site"],
+)
+def test_a_burst_of_large_listings_does_not_freeze_their_node(make_fleet, monkeypatch, home, query):
     finish = Gateway._finish
 
     def count(gateway, visit, response):
@@ -30,13 +34,24 @@ def test_a_burst_of_large_listings_does_not_freeze_their_node(make_fleet, monkey
     monkeypatch.setattr(Gateway, "_finish", count)
     monkeypatch.setattr("simulation.world.process.Loop", RenderingLoop)
     fleet = make_fleet(sites=4, replicas=1)
-    fleet.tenant.launch(min_count=30, metadata=dict.fromkeys(map(str, range(100)), "x" * 255))
+    metadata = dict.fromkeys(map(str, range(100)), "x" * 255)
+    fleet.tenant.launch(site=home, min_count=30, metadata=metadata).expect(202)
+    other = fleet.new_tenant("other")
+    other.launch(site="site-002", min_count=2, metadata=metadata).expect(202)
     fleet.world.run_for(5)
     monkeypatch.setattr(RenderingLoop, "is_timed", True)
     tenant = fleet.tenant.at(node := fleet.leader("site-004"))
-    calls = [tenant.begin("GET", f"{COMPUTE}/servers/detail") for _ in range(300)]
+    calls = [tenant.begin("GET", f"{COMPUTE}/servers/detail?{query}") for _ in range(300)]
+    fleet.world.run_until(lambda: any(call.done for call in calls))
+    began = fleet.world.now
+    assert len(other.at(node).list().expect(200).json["servers"]) == 2
+    assert fleet.world.now - began < 1
     fleet.world.run_until(lambda: all(call.done for call in calls))
     assert node.loop.longest_turn_s < 1
+    for reply in (call.result().expect(200, 429) for call in calls):
+        if reply.status == 200:
+            assert reply.headers["skerry-unavailable-sites"] == "0"
+            assert reply.body.count(b'"metadata"') == 30
 
 
 def test_a_storm_of_one_users_logins_leaves_room_for_anothers(make_fleet, monkeypatch):

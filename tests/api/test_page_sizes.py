@@ -18,8 +18,8 @@ def fleet(make_fleet):
     return make_fleet(sites=1, replicas=1)
 
 
-def ids_in_small_pages(client, path, name):
-    ids, query = [], ""
+def ids_in_small_pages(client, path, name, query=""):
+    ids = []
     while True:
         reply = client.get(f"{path}?{query}").expect(200)
         size, page = len(reply.body), reply.json
@@ -31,11 +31,13 @@ def ids_in_small_pages(client, path, name):
         query = onward.partition("?")[2]
 
 
-@pytest.mark.xfail(strict=True, reason="A page of servers is bounded by its stored bytes")
-def test_a_page_of_servers(fleet):
+@pytest.mark.parametrize("query", ["", "sort_key=display_name&freshness=true"])
+@pytest.mark.parametrize("role", ["tenant", "admin"])
+def test_a_page_of_servers(fleet, query, role):
     fleet.tenant.launch(min_count=ROWS, metadata=LABELS).expect(202)
-    size = len(fleet.tenant.list().expect(200).body)
-    assert size < LARGEST_PAGE_BYTES
+    query += "&all_tenants=1" * (role == "admin")
+    listed = ids_in_small_pages(getattr(fleet, role), f"{COMPUTE}/servers/detail", "servers", query)
+    assert len(listed) == ROWS
 
 
 @pytest.mark.parametrize("path", ["/image/v2/images", f"{COMPUTE}/images/detail"])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.listing import kept, provisions
+from skerry.listing import archive, kept, provisions
 from skerry.net.topology import Group, Member
 from tests.listing.test_faults import reboot_every_index_node
 from tests.quota.test_reserves import reserve
@@ -104,6 +104,13 @@ def test_a_search_that_finds_nothing_is_refused_where_nothing_is_kept(fleet):
     tenant.get("/compute/v2.1/os-availability-zone").expect(200)
 
 
+@pytest.fixture
+def rare_saves(monkeypatch):
+    """As of a large site."""
+    monkeypatch.setattr(archive, "SAVED_ROWS_PER_S", 1 / archive.REFRESH_S)
+
+
+@pytest.mark.usefixtures("rare_saves")
 @pytest.mark.parametrize("lost_file", ["listing-3", "none"])
 def test_a_search_is_refused_while_every_index_has_forgotten_a_cut_sites_rows(fleet, lost_file):
     open_shop(fleet)
@@ -166,16 +173,17 @@ def test_a_node_that_lost_track_serves_its_own_servers_and_denies_no_other(
 
 @pytest.mark.parametrize("limit", [1, 2, 3])
 def test_no_page_of_a_search_is_a_guess_whatever_its_limit(fleet, limit):
-    fleet.tenant.at("site-001").boot(site="site-001", name="web")
     names = ["db", "db-2", "db-3", "web-2", "web-3"]
     newest = [open_till(fleet, name) for name in names][-1]
     restart_a_node(fleet, None)
+    fleet.tenant.at("site-001").boot(site="site-001", name="web")
     tenant = fleet.tenant.at(NODES[0])
     for marker in ("", f"&marker={newest}"):
         tenant.list(f"name=web&limit={limit}{marker}").expect(503)
         assert list(found(tenant.list(f"name=db&limit={limit}{marker}"))) == names[2::-1][:limit]
 
 
+@pytest.mark.usefixtures("rare_saves")
 def test_rows_that_were_saved_during_a_cut_settle_a_search_after_every_index_reboots(fleet):
     open_till(fleet)
     cut(fleet)

@@ -9,18 +9,12 @@ If they have all restarted, every other index node must have saved the same.
 """
 
 import asyncio
-import logging
 import math
 import re
-from collections.abc import Iterator
 from contextlib import suppress
-from typing import TypeVar
 
-import msgspec
-import zstandard
-
+from skerry.listing import files
 from skerry.listing.merge import UNKNOWN_AGE_S
-from skerry.listing.protocol import COMPRESSION_LEVEL
 from skerry.listing.publisher import index_nodes
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.site_copy import SiteCopy, Update
@@ -34,19 +28,17 @@ from skerry.runtime.errors import SkerryError
 # In one pass. Sites past the bound are saved in haste, and the others in the background.
 MAX_LAGGING_SAVES = 32
 MAX_OTHER_SAVES = 1
+# A site is written whole, so a larger one is written less often, but at least this often.
+SAVED_ROWS_PER_S = 100
 REFRESH_S = 300.0
 # For a copy that was saved while its site was past the bound, and so has all that was known of it.
 LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
-UNREADABLE = (OSError, zstandard.ZstdError, msgspec.DecodeError)
 
 # From a site to the revision of its file, if that was saved as the last known.
 SAVED_LAST = Method[int, int | None]("listing.saved_last", int, int | None)
 
-T = TypeVar("T")
 _NAME = re.compile(r"listing-([0-9]{1,5})")
 _NEVER = None, -math.inf
-
-log = logging.getLogger(__name__)
 
 
 class Archive:
@@ -77,11 +69,7 @@ class Archive:
                     intake.index.apply(update)
 
     async def _read(self, site: int) -> Update | None:
-        try:
-            return await self._runtime.offload(unpack, await self._disk.read(_name(site)), Update)
-        except UNREADABLE as error:
-            log.warning("cannot read the saved listing of site number %d: %s", site, error)
-            return None
+        return await files.load(self._runtime, self._disk, _name(site), Update)
 
     async def _serve_saved_last(self, _peer: Identity, site: int) -> int | None:
         update = await self._read(site)
@@ -114,36 +102,37 @@ class Archive:
         return highest(heard) if len(heard) >= bench.majority else {}
 
     async def keep(self) -> None:
-        """Save each site once it passes the bound or returns, and otherwise from time to time."""
+        """Save each site once it passes the bound or returns, and else in turn if it changed."""
         lateness = self._intake.lateness
         while True:
             await asyncio.sleep(SILENT_S)
-            try:
-                for retired in [site for site in self._saved if site not in lateness.live_sites]:
+            for retired in [site for site in self._saved if site not in lateness.live_sites]:
+                with suppress(OSError):
                     await self._disk.remove(_name(retired))
                     del self._saved[retired]
-                was_lacking = [n for n, (saved, _) in self._saved.items() if not saved or saved[1]]
-                await self._save(
-                    [*{*lateness.lacking(), *was_lacking}], SILENT_S, MAX_LAGGING_SAVES
-                )
-                await self._save(list(lateness.live_sites), REFRESH_S, MAX_OTHER_SAVES)
-            except OSError as error:
-                log.warning("cannot save a site's listing: %s", error)
+            was_lacking = [n for n, (saved, _) in self._saved.items() if not saved or saved[1]]
+            if not (
+                await self._save([*{*lateness.lacking(), *was_lacking}], 0, MAX_LAGGING_SAVES)
+                and await self._save(list(lateness.live_sites), REFRESH_S, MAX_OTHER_SAVES)
+            ):
                 await asyncio.sleep(REFRESH_S)
 
-    async def _save(self, sites: list[int], gap_s: float, most: int) -> None:
+    async def _save(self, sites: list[int], longest_gap_s: float, most: int) -> bool:
         copies, now = self._intake.index.copies, self._runtime.clock.monotonic()
         due = []
         for site in filter(copies.__contains__, sites):
             saved, saved_at = self._saved.get(site, _NEVER)
+            gap_s = min(len(copies[site].rows) / SAVED_ROWS_PER_S, longest_gap_s)
             if now - saved_at > gap_s and self._state(copies[site]) != saved:
                 due.append((saved_at, site))
         for _, site in sorted(due)[:most]:
             if copy := copies.get(site):
                 update, state = copy.whole(), self._state(copy)
                 update.as_of = -math.inf if state[1] else 0.0
-                await self._disk.replace(_name(site), packed(update))
+                if not await files.save(self._disk, _name(site), update):
+                    return False
                 self._saved[site] = state, now
+        return True
 
     def _state(self, copy: SiteCopy) -> tuple[int, bool]:
         """Its version, and whether it is the last that any index has heard of its site."""
@@ -154,15 +143,3 @@ class Archive:
 
 def _name(site: int) -> str:
     return f"listing-{site}"
-
-
-def packed(value: object) -> Iterator[bytes]:
-    """A generator, so that the disk's thread does the work."""
-    compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL, write_checksum=True)
-    yield compressor.compress(msgspec.msgpack.encode(value))
-
-
-def unpack(saved: bytes, kind: type[T]) -> T:
-    # As a stream, because `decompress` would allocate whatever a damaged header claims.
-    stream = zstandard.ZstdDecompressor().decompressobj()
-    return msgspec.msgpack.decode(stream.decompress(saved), type=kind)

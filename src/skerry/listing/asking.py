@@ -15,14 +15,14 @@ from itertools import islice, product
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
-from zstandard import frame_content_size
 
 from skerry.listing.lateness import LAGGING_S
 from skerry.listing.merge import Copy
-from skerry.listing.protocol import LOOK_UP, PAGE, POLL, Answer, Codec, PageRequest
+from skerry.listing.protocol import LOOK_UP, PAGE, POLL, Answer, Codec, PageRequest, expanded_bytes
 from skerry.listing.query import BOUND_MS, Rendered
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
+from skerry.listing.turns import Turns
 from skerry.models.servers import Server
 from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
 from skerry.net.topology import Group, Identity
@@ -94,6 +94,7 @@ class Answered(NamedTuple):
 class Indexes:
     def __init__(self, rpc: Rpc, codec: Codec) -> None:
         self._rpc, self._clock, self._codec = rpc, rpc.runtime.clock, codec
+        self.turns = Turns()
         self._lines: list[tuple[str, list[str]]] | None = None
         self._waiting_on: Counter[str] = Counter()
         # When the latest request was sent that an index answered while in touch with other sites.
@@ -112,6 +113,7 @@ class Indexes:
         last_at, answered = self._clock.monotonic() + time_left(self._clock) - LAST_S, None
         inquiry = _Inquiry(method, request, patience, last_at)
         while best := await self._best(inquiry):
+            await self.turns.take(expanded_bytes(best.answer.servers))
             answered, asked = self._unpack(best, request, held), inquiry.request
             if not (patience.insists and self._has_aged(answered.copy)):
                 return answered
@@ -152,7 +154,7 @@ class Indexes:
             unpack = (
                 self._codec.unpack_rendered if answer.is_rendered else self._codec.unpack_servers
             )
-            servers, size = unpack(answer.servers), frame_content_size(answer.servers)
+            servers, size = unpack(answer.servers), expanded_bytes(answer.servers)
         sites = int.from_bytes(answer.ages.held)
         if isinstance(request, PageRequest) and sites >> request.without_site & 1:
             sites ^= 1 << request.without_site

@@ -4,72 +4,121 @@ A process knows that only from its start, so it asks every node of its site, and
 that knows most. Most of them must agree with its clock. The site's rows have an age of 0, so the
 bound by which polls overlap is left for the difference between two such clocks. All may be set back
 together, so a change is also dated by the latest time that the wall clock has ever shown.
+
+If all have restarted since a poll's time, it lists the whole zone. That is enough unless the site
+has since been restored or forgotten a deletion, so each node saves when it last saw either.
 """
 
 import asyncio
 import math
 from contextlib import suppress
+from typing import NamedTuple
 
+from skerry.listing import deletions, files
 from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.witness import MAX_AHEAD_S
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT
-from skerry.net.rpc import Method
+from skerry.net.rpc import HEDGE_AFTER_S, Method
 from skerry.net.topology import Identity
+from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
 WAIT_S = BOUND_S - 2 * MAX_AHEAD_S
+FILE = "listing-losses"
+# How long a neighbour's wall clock is reckoned forward by this node's monotonic one.
+COMPARED_FOR_S = 10.0
 
-# From a poll's time and how long ago that was, to a revision of then and the node's wall clock.
-FLOOR = Method[tuple[float, float], tuple[int, float]](
-    "listing.floor", tuple[float, float], tuple[int, float]
-)
+
+class _Dated(NamedTuple):
+    """What a node had applied by a poll's time: as its process saw, and as its disk says."""
+
+    floor: int
+    saved_floor: int
+    wall: float
+
+
+# It takes a poll's time, and how long ago that was.
+FLOOR = Method[tuple[float, float], _Dated]("listing.floor", tuple[float, float], _Dated)
+WALL = Method[None, float]("listing.wall", None, float)
 
 
 class Dates:
-    def __init__(self, homes: Homes) -> None:
+    def __init__(self, homes: Homes, disk: Disk | None) -> None:
         self._homes, self._rpc, self._clock = homes, homes.rpc, homes.runtime.clock
         self._applied, self._revision = Arrivals(), FROM_THE_START
         self._by_wall, self._latest_wall = Arrivals(), -math.inf
+        # A revision that is past the site's last loss, and a time by which it had been applied.
+        self._saved = 0, math.inf
+        # A neighbour's wall clock, and when it was asked.
+        self._compared = math.inf, -math.inf
         if not homes.is_worker:
+            homes.rpc.serve(WALL, self._serve_wall, homes.rpc.own_group)
             homes.rpc.serve(FLOOR, self._serve_floor, homes.rpc.own_group)
-            homes.runtime.spawn(self._keep(), "date this site's changes")
+            homes.runtime.spawn(self._keep(disk), "date this site's changes")
 
     async def floors(self, time: float, since: float) -> Floors:
         members = self._homes.topology.group(self._homes.site).members
         names = [member.name for member in members if member.token_keys]
         replies = await asyncio.gather(*(self._ask(name, time, since) for name in names))
-        floors = [floor for floor in replies if floor is not None]
-        if 2 * len(floors) <= len(names):
+        dated = [reply for reply in replies if reply is not None]
+        if 2 * len(dated) <= len(names):
             raise Unavailable(
                 f"Most nodes of {self._homes.site} do not answer, or disagree with the clock of "
                 f"{self._rpc.name}, so some changes could be missed. Ask again with the same times."
             )
-        return Floors(max(floors), max(floors))
+        # A saved time is by a clock that nobody checked, so most must agree with it.
+        saved = sorted((each.saved_floor for each in dated), reverse=True)[len(names) // 2]
+        floor = max(saved, *(each.floor for each in dated))
+        return Floors(floor, floor)
 
-    async def _ask(self, name: str, time: float, since: float) -> int | None:
+    async def neighbours_wall(self) -> tuple[float, float]:
+        """Another node's wall clock, or infinity, and when it read that, by the monotonic one."""
+        rpc, now = self._rpc, self._clock.monotonic()
+        if now - self._compared[1] > COMPARED_FOR_S:
+            others, wall = [n for n in rpc.topology.names_in(rpc.group) if n != rpc.name], math.inf
+            with suppress(SkerryError):
+                if others:
+                    timing = 2 * HEDGE_AFTER_S, HEDGE_AFTER_S / 2
+                    wall = await rpc.call_group(rpc.group, WALL, None, *timing, others)
+            # From its answer, which errs towards an earlier date.
+            self._compared = wall, self._clock.monotonic()
+        return self._compared
+
+    async def _serve_wall(self, _peer: Identity, _request: None) -> float:
+        return self._clock.wall()
+
+    async def _ask(self, name: str, time: float, since: float) -> _Dated | None:
         asked_at = self._clock.monotonic()
         with suppress(SkerryError):
             try:
-                floor, wall = await self._rpc.call(name, FLOOR, (time, asked_at - since), WAIT_S)
+                dated = await self._rpc.call(name, FLOOR, (time, asked_at - since), WAIT_S)
             except Elsewhere:
-                return FROM_THE_START  # A node of 0.5.0.
+                return _Dated(FROM_THE_START, FROM_THE_START, math.nan)  # A node of 0.5.0.
             is_prompt = self._clock.monotonic() - asked_at <= WAIT_S
-            if is_prompt and abs(wall - self._clock.wall()) <= MAX_AHEAD_S:
-                return floor
+            if is_prompt and abs(dated.wall - self._clock.wall()) <= MAX_AHEAD_S:
+                return dated
         return None
 
-    async def _serve_floor(self, _peer: Identity, asked: tuple[float, float]) -> tuple[int, float]:
+    async def _serve_floor(self, _peer: Identity, asked: tuple[float, float]) -> _Dated:
         self._date()
         time, span_s = asked
         since = self._clock.monotonic() - span_s * (1 + math.copysign(MAX_DRIFT, span_s))
         floor = self._by_wall.floor(time, self._applied.floor(since, self._revision))
-        return floor, self._clock.wall()
+        revision, wall = self._saved
+        lost = min(revision, deletions.forgotten_revision(self._homes.local))
+        return _Dated(floor, lost if lost and wall < time else FROM_THE_START, self._clock.wall())
 
-    async def _keep(self) -> None:
+    async def _keep(self, disk: Disk | None) -> None:
+        self._date()
+        if disk and (saved := await files.load(self._homes.runtime, disk, FILE, tuple[int, float])):
+            self._saved = saved
         while True:
             self._date()
+            if disk and deletions.forgotten_revision(self._homes.local) > self._saved[0]:
+                self._saved = self._revision, self._latest_wall
+                await files.save(disk, FILE, self._saved)
             await asyncio.sleep(BOUND_S / 2)
 
     def _date(self) -> None:

@@ -11,12 +11,12 @@ import asyncio
 import math
 from contextlib import suppress
 
-import msgspec
 from msgspec.structs import replace
 
 from skerry.listing.asking import Indexes, Patience
+from skerry.listing.leftovers import Leftovers
 from skerry.listing.merge import LONGEST_CALL_S, Copy
-from skerry.listing.protocol import PROVIDE, Ages, Codec, Provide, Provided
+from skerry.listing.protocol import PROVIDE, Codec, Kept, Provide, Provided
 from skerry.listing.provisions import HOLD_S, MAX_PROJECTS
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.rows import key_of
@@ -26,6 +26,7 @@ from skerry.models.quota import ReserveHolder
 from skerry.net.channel import encode
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
+from skerry.runtime.disk import Disk
 from skerry.runtime.errors import SkerryError
 
 # What one node's requests and their answers may take of the WAN, and how long that adds up unused.
@@ -36,27 +37,12 @@ SAVED_S = 120.0
 LEAST_SHARE = 0.04
 
 
-class Kept(msgspec.Struct, array_like=True):
-    # None once an index has said that they are outdated.
-    digest: int | None
-    packed: bytes
-    # Of the latest answer that these rows agreed with.
-    ages: Ages
-    asked_at: float
-    # When the node's standing request failed, if none has been answered since.
-    lapsed_at: float = math.inf
-
-    @property
-    def is_current(self) -> bool:
-        return self.digest is not None
-
-
 # From a node's API workers, which share its clock, and from the node itself.
 KEPT: Method[str, Kept | None] = Method("listing.kept", str, Kept | None)
 
 
 class KeptRows:
-    def __init__(self, homes: Homes, indexes: Indexes, codec: Codec) -> None:
+    def __init__(self, homes: Homes, indexes: Indexes, codec: Codec, disk: Disk | None) -> None:
         self._rpc = rpc = homes.rpc
         self._runtime, self._indexes, self._codec = rpc.runtime, indexes, codec
         self._site = homes.topology.group(homes.site).number
@@ -65,6 +51,7 @@ class KeptRows:
         self._lapsed_at = math.inf
         self._local, self._reserves_changed = homes.local, asyncio.Event()
         if not homes.is_worker:
+            self._leftovers = Leftovers(rpc, disk, self._projects)
             homes.watch(ReserveHolder, lambda _: self._reserves_changed.set())
             rpc.serve(KEPT, self._serve_kept, lambda peer: peer.name == rpc.name)
             rpc.runtime.spawn(self._follow(), "keep the rows of this site's projects")
@@ -90,7 +77,8 @@ class KeptRows:
         return [Copy(found, True, sites, kept.ages, asked_at, is_outdated=is_outdated)]
 
     async def _serve_kept(self, _node: Identity, project_id: str) -> Kept | None:
-        kept = self._projects.get(key_of(project_id.encode()))
+        key = key_of(project_id.encode())
+        kept = self._projects.get(key) or await self._leftovers.get(key)
         indexes, lapsed_at = self._indexes, self._lapsed_at
         if kept and (indexes.in_touch_at > lapsed_at or indexes.has_listed_since(lapsed_at)):
             return replace(kept, digest=None)
@@ -119,6 +107,8 @@ class KeptRows:
             per_s = BYTES_PER_S * max((current + 1) / (len(held) + 1), LEAST_SHARE)
             paid_at = max(paid_at, clock.monotonic() - SAVED_S) + size / per_s
             self._take(news, asked_at)
+            if not news.provisions and clock.monotonic() - asked_at >= request.rows_in_s:
+                self._leftovers.replace(None)
 
     async def _ask(self, request: Provide) -> Provided | None:
         """It gives up once the site's reserves change, as the request is then out of date."""
@@ -143,12 +133,14 @@ class KeptRows:
         projects = self._projects
         for key in news.dropped:
             projects.pop(key, None)
+        self._leftovers.replace(news.dropped)
         for key in news.outdated:
             projects[key].digest = None
         for provision in news.provisions:
             key = key_of(provision.project_id.encode())
             projects.pop(key, None)
             projects[key] = Kept(provision.digest, provision.servers, news.ages, asked_at)
+            self._leftovers.replace([key])
         for kept in projects.values():
             if kept.is_current:
                 kept.ages, kept.asked_at = news.ages, asked_at

@@ -2,13 +2,19 @@
 
 Stock clients send the id of the last row, and outside the default order only that server's fields
 say where it stands. They are read where the row was, as another copy may hold another version.
+
+That server may have changed since, so a process remembers where its latest pages ended. Of the two
+places it takes the earlier, which can repeat rows and skips none.
 """
 
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from skerry.directory import Caller, Tokens
 from skerry.listing import rows
+from skerry.listing.merge import MixedPage
 from skerry.listing.mirror import Mirror
 from skerry.listing.query import Listed, ListQuery
 from skerry.mapper import Homes
@@ -18,6 +24,7 @@ from skerry.net.topology import Identity
 from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 SITE_TIMEOUT_S = 3.0
+MAX_REMEMBERED = 4096
 _CHANGED_BY_DELETION = frozenset(("updated_at", "vm_state", "status"))
 
 # It takes a token and an id, and also finds a server that was lately deleted.
@@ -35,9 +42,25 @@ class Markers:
         ask_index: Callable[[Caller, str, bool], Awaitable[Listed | None]],
     ) -> None:
         self._homes, self._tokens, self._mirror, self._ask_index = homes, tokens, mirror, ask_index
+        # By a page's user, order and last server, where that stood. Oldest first.
+        self._ends: dict[tuple[str, str, bool, str], bytes] = {}
         homes.rpc.serve(FIND, self._serve_find, any_node)
 
-    async def position(self, caller: Caller, query: ListQuery) -> bytes | None:
+    def note(self, caller: Caller, query: ListQuery, page: MixedPage) -> None:
+        if page.rows and not query.is_by_id:
+            key = caller.user_id, query.sort, query.descending, page.rows[-1].id
+            self._ends.pop(key, None)
+            self._ends[key] = query.position(page.rows[-1])
+            if len(self._ends) > MAX_REMEMBERED:
+                del self._ends[next(iter(self._ends))]
+
+    async def position(self, caller: Caller, query: ListQuery) -> tuple[bytes | None, bool]:
+        """Also whether the marker's server is now past that."""
+        now = await self._current_position(caller, query)
+        then = self._ends.get((caller.user_id, query.sort, query.descending, query.marker or ""))
+        return (then, True) if now and then and query.is_past(now, then) else (now, False)
+
+    async def _current_position(self, caller: Caller, query: ListQuery) -> bytes | None:
         if (marker := query.marker) is None:
             return None
         number = site_number_of(marker)
@@ -88,3 +111,12 @@ class Markers:
         row = site_number_of(server_id) and self._mirror.index.get(rows.id_bytes(server_id), True)
         server = rows.unpack(row) if row else None
         return server if server and caller.has("reader", server.project_id) else None
+
+
+def without_marker(page: MixedPage, query: ListQuery) -> MixedPage:
+    """From a page with a row to spare. Clients take a repeated marker for an endless list."""
+    others = [row for row in page.rows if row.id != query.marker]
+    if len(others) > query.limit:
+        del others[query.limit :]
+        return replace(page, rows=others, cursor=query.cursor_after(others[-1]))
+    return replace(page, rows=others)

@@ -116,7 +116,7 @@ def merge(
     is_blind |= any(unknown >> site.number & 1 for site in named)
     freshness = Freshness(age_ms, BOUND_MS, tuple([site.name for site in named]))
     age_of = partial(_age_of, winners, notes, now)
-    return AgedPage(servers, freshness, cursor, age_of, is_blind)
+    return AgedPage(servers, freshness, cursor, age_of, is_blind, query.cursor_after)
 
 
 def site_in(server_id: str) -> int:

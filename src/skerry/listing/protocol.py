@@ -165,6 +165,8 @@ class Answer(msgspec.Struct, array_like=True):
 class SitePage(msgspec.Struct, array_like=True):
     servers: bytes
     is_all: bool
+    # The answering node's wall clock. One of 0.5.0 does not say.
+    wall: float = math.inf
 
 
 class Provide(msgspec.Struct, array_like=True):
@@ -194,6 +196,23 @@ class Provided(msgspec.Struct, array_like=True):
     outdated: list[int]
     # These projects have left the site, or grown too large.
     dropped: list[int]
+
+
+class Kept(msgspec.Struct, array_like=True):
+    """A project's rows at other sites, as a site's node holds them."""
+
+    # None once an index has said that they are outdated.
+    digest: int | None
+    packed: bytes
+    # Of the latest answer that these rows agreed with.
+    ages: Ages
+    asked_at: float
+    # When the node's standing request failed, if none has been answered since.
+    lapsed_at: float = math.inf
+
+    @property
+    def is_current(self) -> bool:
+        return self.digest is not None
 
 
 SUBSCRIBE: Method[Subscribe, Subscribed] = Method("listing.subscribe", Subscribe, Subscribed)
@@ -261,6 +280,14 @@ class Codec:
             return [_with_rows(u, rows.framed, False) if u.is_bare else u for u in updates]
         except (*MALFORMED, ValueError, OverflowError) as error:
             raise Invalid(f"Cannot read a listing update: {error}") from None
+
+
+def expanded_bytes(packed: bytes) -> int:
+    """As its header claims. `Codec.expand` refuses one that is malformed or too large."""
+    try:
+        return zstandard.frame_content_size(packed) if packed else 0
+    except zstandard.ZstdError:
+        return 0
 
 
 def first_that_fit(

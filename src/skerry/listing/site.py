@@ -16,7 +16,7 @@ from skerry.listing.asking import Indexes
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import LAST_REVISION, Forwarded
-from skerry.listing.markers import Markers
+from skerry.listing.markers import Markers, without_marker
 from skerry.listing.merge import MixedPage, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.plans import Route, plan_of, route_of
@@ -42,6 +42,7 @@ from skerry.models.size import Size
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.runtime import Clock
+from skerry.runtime.disk import Disk
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Elsewhere, Unavailable
 
@@ -56,7 +57,7 @@ async def _in_time(clock: Clock) -> AsyncIterator[None]:
 
 
 class SiteListing:
-    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+    def __init__(self, homes: Homes, tokens: Tokens, disk: Disk | None = None) -> None:
         self._rpc, self._topology, self._tokens = homes.rpc, homes.topology, tokens
         self._clock, self._counts = homes.runtime.clock, homes.runtime.counts
         self._own = homes.topology.group(homes.site)
@@ -66,7 +67,9 @@ class SiteListing:
         self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
         self._indexes = Indexes(homes.rpc, self._codec)
         self.forwarded = Forwarded(self._clock)
-        self._sources = Sources(homes, self._mirror, self._indexes, self.forwarded, self._codec)
+        self._sources = Sources(
+            homes, self._mirror, self._indexes, self.forwarded, self._codec, disk
+        )
         self._markers = Markers(homes, tokens, self._mirror, self._sources.look_up)
         homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
         if not homes.is_worker:
@@ -94,6 +97,7 @@ class SiteListing:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters):
                     raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
+        self._markers.note(caller, query, page)
         return page
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
@@ -186,7 +190,10 @@ class SiteListing:
         is_search = query.name__matches or query.address__matches
         if query.project_id is None or is_search or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
-        sought = Sought(query, filters, await self._markers.position(caller, query), query.limit)
+        after, has_moved = await self._markers.position(caller, query)
+        # The marker's own row may then come again, and must not be what fills the page.
+        asked = replace(query, limit=min(query.limit + 1, MAX_PAGE_ROWS)) if has_moved else query
+        sought = Sought(asked, filters, after, asked.limit)
         wanted, page = Wanted(caller, sought, showing, sites, since), None
         if home and home.number == self._number:
             page = await sources.with_own_rows(wanted)
@@ -199,7 +206,7 @@ class SiteListing:
                 f"Cannot list servers: neither {query.site or self._rpc.site} nor a listing index "
                 "answers. Try again later, or at another site."
             )
-        return page
+        return without_marker(page, query) if has_moved else page
 
     def _check(self, query: ListQuery) -> Filters:
         """Every row that is searched for this site is of it, so none need be read to see that."""
@@ -246,4 +253,4 @@ class SiteListing:
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
         found = await self._mirror.search(sought)
         sent, packed = first_that_fit(found.rows, self._codec.pack_servers)
-        return SitePage(packed, found.is_all and len(sent) == len(found.rows))
+        return SitePage(packed, found.is_all and len(sent) == len(found.rows), self._clock.wall())

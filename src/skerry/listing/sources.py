@@ -34,19 +34,22 @@ from skerry.listing.protocol import (
     Codec,
     LookUp,
     PageRequest,
+    expanded_bytes,
 )
 from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
 from skerry.listing.reuse import Reuse
 from skerry.listing.rounds import DOUBTED_S
 from skerry.listing.search import NO_SITE, Sought
 from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.turns import TOO_MANY
 from skerry.listing.views import position_of_row
 from skerry.listing.witness import MAX_BEHIND_S
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import HEDGE_AFTER_S
 from skerry.net.topology import Group
-from skerry.runtime.errors import Invalid, Unavailable
+from skerry.runtime.disk import Disk
+from skerry.runtime.errors import Invalid, Overloaded, Unavailable
 
 SITE_TIMEOUT_S = 3.0
 # A page is fetched again if waiting this long for its own site has put others past the bound.
@@ -80,15 +83,21 @@ class _Indexed(NamedTuple):
 
 class Sources:
     def __init__(
-        self, homes: Homes, mirror: Mirror, indexes: Indexes, forwarded: Forwarded, codec: Codec
+        self,
+        homes: Homes,
+        mirror: Mirror,
+        indexes: Indexes,
+        forwarded: Forwarded,
+        codec: Codec,
+        disk: Disk | None,
     ) -> None:
         self._homes, self._now = homes, homes.runtime.clock.monotonic
         self._number, self._own = mirror.copy.number, 1 << mirror.copy.number
         self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
-        self._kept = KeptRows(homes, indexes, codec)
+        self._kept = KeptRows(homes, indexes, codec, disk)
         self.reuse = Reuse(homes.runtime, indexes)
-        self._dates = Dates(homes)
+        self._dates = Dates(homes, disk)
         # When this node heard of each site's retirement, after which it no longer names that site.
         self._retired_at: dict[int, float] = {}
         self._read_fleet_map()
@@ -158,13 +167,17 @@ class Sources:
             reply = await call(site.name, SITE_PAGE, request, SITE_TIMEOUT_S, HEDGE_AFTER_S)
         except NO_ANSWER:
             return None
+        clock = reply.wall, self._now()
+        await self._indexes.turns.take(expanded_bytes(reply.servers))
         servers = [
             server
             for server in self._codec.unpack_servers(reply.servers)
             if site_number_of(server.id) == site.number
             and query.project_id in (None, server.project_id)
         ]
-        return self.merge(wanted, [exact_copy(site.number, servers, reply.is_all)], [])
+        return self.merge(
+            wanted, [_dated(exact_copy(site.number, servers, reply.is_all), *clock)], []
+        )
 
     async def with_own_rows(self, wanted: Wanted) -> MixedPage | None:
         """With this site exact. None if it has no quorum, or has forgotten what a poll needs."""
@@ -173,7 +186,9 @@ class Sources:
         may_patch = not self.reuse.is_busy and self._own_changes.is_worth_trying()
         may_patch &= query.project_id is not None and wanted.sites != self._own
         indexed = await self._ask(wanted, NO_SITE if may_patch else self._number)
-        answered_at = self._now()
+        answered_at, clock = self._now(), (math.inf, self._now())
+        if not indexed.answered and wanted.since is None:
+            clock = await self._dates.neighbours_wall()
         if await self._mirror.sync(began_at) is None:
             return None
         if self._has_aged(wanted, indexed, answered_at):
@@ -182,6 +197,7 @@ class Sources:
                 again = await self._ask(wanted, self._number)
                 indexed = again._replace(copies=again.copies + indexed.copies)
         elif may_patch and indexed.answered:
+            await self._take_turn(wanted, indexed)
             if page := self._patched(wanted, indexed):
                 return page
             self._homes.runtime.counts["listing_pages_asked_twice"] += 1
@@ -195,11 +211,11 @@ class Sources:
             if indexed.answered is None:
                 raise
             return None
-        return self.merge(wanted, [own, *indexed.copies], indexed.notes)
+        return self.merge(wanted, [_dated(own, *clock), *indexed.copies], indexed.notes)
 
     async def from_index_alone(self, wanted: Wanted) -> MixedPage | None:
         """For when a site cannot answer for itself. None if no index answers either."""
-        copies, notes, answered = await self._ask(wanted, NO_SITE)
+        copies, notes, answered = indexed = await self._ask(wanted, NO_SITE)
         if answered is None:
             return None
         if wanted.sites & self._own:
@@ -207,7 +223,15 @@ class Sources:
             # that cannot be promised, so a listing names the site. This replica adds what it can.
             copies[0] = replace(copies[0], doubted=self._own * (wanted.since is None))
             notes += await self._applied_after(copies[0], wanted)
+        await self._take_turn(wanted, indexed)
         return self.merge(wanted, copies, notes)
+
+    async def _take_turn(self, wanted: Wanted, indexed: _Indexed, own_bytes: int = 0) -> None:
+        """The last wait before rendering. It must not put a healthy site past the bound."""
+        began_at, answered = self._now(), indexed.answered
+        await self._indexes.turns.take(own_bytes + (answered.size_bytes if answered else 0))
+        if self._has_aged(wanted, indexed, began_at):
+            raise Overloaded(TOO_MANY)
 
     def _standing_notes(self, notes: list[Note], indexed: Copy) -> list[Note]:
         """A note is dropped once every index that does not name its site has its change."""
@@ -338,6 +362,7 @@ class Sources:
             )
             if count < len(found) and other.sites & wanted.sites & ~self._own:
                 found, is_all = found[:count], True
+        await self._take_turn(wanted, indexed, sum(map(len, found)))
         if self.reuse.is_busy and showing.style:
             return exact_copy(self._number, self.reuse.render(found, showing, query), is_all)
         return exact_copy(self._number, rows.split_bodies(rows.join_bodies(found)), is_all)
@@ -362,6 +387,10 @@ class Sources:
             Note(server.id, self._number, server.project_id, server, server.revision, now)
             for server in map(rows.unpack, own)
         ]
+
+
+def _dated(copy: Copy, wall: float, at: float) -> Copy:
+    return replace(copy, wall=wall, asked_at=at)
 
 
 def _hides_a_site(copy: Copy, known: int) -> bool:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
@@ -31,6 +31,8 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
     age_of: Callable[[str], tuple[int, bool]] = lambda _: (0, False)
     # Some site's rows were not current even when contact ended, so any row may be there.
     is_blind: bool = False
+    # From a row to the cursor of a page that is cut short there.
+    cursor_after: Callable[[Any], str] = lambda row: row.id
     # The time of day where the rows are kept, if this node's clock is ahead of that.
     wall: float | None = None
 

@@ -156,8 +156,10 @@ class FleetQuery(Generic[R]):
         if after and not found:
             raise Invalid("Too many rows would have to be read to find a match. Narrow the search.")
         if len(found) > size:
-            after = order.cursor_at(order.position(found[size - 1]))
-        return AgedPage(found[:size], reader.freshness, after, age_of)
+            after = order.cursor_after(found[size - 1])
+        return AgedPage(
+            found[:size], reader.freshness, after, age_of, cursor_after=order.cursor_after
+        )
 
     async def all(self) -> list[R]:
         page = await self.page(MAX_PAGE_ROWS)

@@ -77,6 +77,9 @@ class Selection(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             return f"{text[:8]}-{text[8:12]}-{text[12:16]}-{text[16:20]}-{text[20:]}"
         return f"{self.sort}.{base64.urlsafe_b64encode(position).decode().rstrip('=')}"
 
+    def cursor_after(self, record: Any) -> str:
+        return self.cursor_at(self.position(record))
+
     def position_at(self, cursor: str) -> bytes:
         text = cursor.partition(".")[2]
         try:

@@ -99,7 +99,7 @@ async def start_node(
         clear_away(homes, LaunchKey)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:
-        site = _site_services(homes, tokens, directory, monitoring)
+        site = _site_services(homes, tokens, directory, monitoring, disk)
         node = SiteNode(*shared, site.quota, site.listing, site.compute, _gateway(site))
     await rpc.listen(listen or member.lan)
     return node
@@ -113,12 +113,16 @@ def start_worker_services(homes: Homes) -> tuple[Services, Gateway]:
 
 
 def _site_services(
-    homes: Homes, tokens: Tokens, directory: Directory, monitoring: Monitoring
+    homes: Homes,
+    tokens: Tokens,
+    directory: Directory,
+    monitoring: Monitoring,
+    disk: Disk | None = None,
 ) -> Services:
     quota = SiteQuota(
         homes, tokens, knows_its_use=lambda: not unheard_host(homes.local, homes.site)
     )
-    listing = SiteListing(homes, tokens)
+    listing = SiteListing(homes, tokens, disk)
     compute = Compute(homes, tokens, directory, quota, listing)
     return Services(homes, tokens, directory, quota, listing, compute, monitoring)
 

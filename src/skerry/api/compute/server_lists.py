@@ -123,11 +123,11 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     else:
         statuses, page = None, await reading
     members: dict[str, object] = {}
-    if page.cursor:
-        members["servers_links"] = next_link(request, page.cursor)
+    rows, cursor = server_rows.rows_of(page, style, asked.wants_ages, statuses)
+    if cursor:
+        members["servers_links"] = next_link(request, cursor)
     if asked.wants_ages:
         members["freshness"] = page.freshness
-    rows = server_rows.rows_of(page, style, asked.wants_ages, statuses)
     body = server_rows.body_of(rows, members, request.base_url)
     headers = age_headers(page.freshness)
     if page.wall is not None:

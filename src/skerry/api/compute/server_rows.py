@@ -9,8 +9,10 @@ from skerry.api.compute.calls import NEWEST, OLDEST
 from skerry.api.compute.server_view import ANY_ENDPOINT, ServerView, in_json
 from skerry.listing.query import Rendered
 from skerry.listing.renderings import Render, Styles
+from skerry.listing.search import MAX_PAGE_BYTES
 from skerry.mapper.ages import AgedPage
 from skerry.models.servers import Server
+from skerry.runtime.batches import until_full
 
 # Raise it with any change to a row's JSON, so that nodes of two versions do not mix their rows.
 LAYOUT = 4
@@ -49,21 +51,30 @@ def rows_of(
     style: str,
     wants_ages: bool,
     host_statuses: list[str] | None = None,
-) -> list[bytes]:
+) -> tuple[list[bytes], str | None]:
+    """And the next page's cursor. JSON can make a row six times its stored size, and end a page."""
     # Most come rendered, and cost no Python here.
     rows: list[bytes] = list(map(getattr, page.rows, repeat("text"), repeat(b"")))
+    size, cursor = sum(map(len, rows)), page.cursor
     for at in compress(count(), map(not_, rows)):
         rows[at] = STYLES[style](page.rows[at])  # type: ignore[arg-type]
-    for at, status in enumerate(host_statuses or ()):
+        size += len(rows[at])
+        if size > MAX_PAGE_BYTES and sum(map(len, rows[: at + 1])) > MAX_PAGE_BYTES:
+            break
+    if size > MAX_PAGE_BYTES:
+        rows = list(until_full(rows, len, MAX_PAGE_BYTES))
+        if len(rows) < len(page.rows):
+            cursor = page.cursor_after(page.rows[len(rows) - 1])
+    for at, status in enumerate((host_statuses or ())[: len(rows)]):
         rows[at] = b'%b,"host_status":"%b"}' % (rows[at][:-1], status.encode())
     if wants_ages or page.freshness.unavailable_sites:
-        for at, server in enumerate(page.rows):
+        for at, server in enumerate(page.rows[: len(rows)]):
             age_ms, is_unavailable = page.age_of(server.id)
             if is_unavailable:
                 rows[at] = _as_unknown(rows[at])
             if wants_ages:
                 rows[at] = b'%b,"skerry:age_ms":%d}' % (rows[at][:-1], age_ms)
-    return rows
+    return rows, cursor
 
 
 def body_of(rows: list[bytes], members: dict[str, object], base_url: str) -> bytes:

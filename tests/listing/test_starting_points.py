@@ -1,0 +1,49 @@
+"""What one reply gives a client to go on from, a date or a marker, makes it miss nothing."""
+
+from email.utils import parsedate_to_datetime
+
+import pytest
+
+from tests.listing.test_changes import Poller, come_and_go
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(sites=4)
+
+
+@pytest.mark.parametrize("zone", ["site-002", "site-004"], ids=["another", "its own"])
+def test_polls_can_begin_from_the_date_of_a_zones_listing(fleet, zone):
+    poller = Poller(fleet, fleet.tenant.at("site-001"))
+    # Not the leader, whose stamps would then be late enough.
+    ahead = next(node for node in fleet.nodes("site-004") if node is not fleet.leader("site-004"))
+    ahead.wall_skew_s = 60
+    date = fleet.tenant.at(ahead).list(f"availability_zone={zone}").expect(200).headers.get("date")
+    poller._since = parsedate_to_datetime(date).timestamp() if date else ahead.runtime.clock.wall()
+    gone = come_and_go(fleet.tenant, zone)
+    poller.poll().expect(200)
+    assert gone in poller.seen
+
+
+@pytest.mark.parametrize("limit", [1, 2])
+@pytest.mark.parametrize("key", ["updated_at", "display_name"])
+def test_a_marker_that_has_changed_skips_nothing(fleet, key, limit):
+    tenant = fleet.tenant.at("site-001/node-1")
+    servers = [tenant.boot(site="site-001", name=name) for name in "abcd"]
+
+    def page(marker=""):
+        query = f"sort_key={key}&sort_dir=asc&limit={limit}" + (marker and f"&marker={marker}")
+        return [row["id"] for row in tenant.list(query).expect(200).json["servers"]]
+
+    listed = page()
+    path = f"/compute/v2.1/servers/{listed[-1]}"
+    tenant.request("PUT", path, {"server": {"name": "z"}}).expect(200)
+    assert page(listed[-1]) == servers[limit : 2 * limit]
+
+
+def test_a_changed_marker_that_was_the_last_row_ends_the_listing(fleet):
+    tenant, order = fleet.tenant.at("site-001/node-1"), "sort_key=updated_at&sort_dir=asc"
+    only = tenant.boot(site="site-001")
+    tenant.list(order).expect(200)
+    tenant.act(only, "lock").expect(202)
+    assert tenant.list(f"{order}&marker={only}").expect(200).json == {"servers": []}
