@@ -139,6 +139,8 @@ RIGHTS = {
     "listing.kept": set(),
     "listing.is_crowded": set(),
     "listing.floor": PEER,
+    "listing.wall": PEER,
+    "listing.leftovers": PEER,
     "listing.witness": REGIONS,
     "listing.reached": REGIONS,
     "listing.recall_polls": REGIONS,
