@@ -15,11 +15,12 @@
 | The first look after a cut called a region "unreachable". | A question that was still open counted as a failure. | The region is unknown until it ends. |
 | `if-cut` promised 20 servers on a /28, and a flavor that no image fitted. | It knew only of quota and hosts. | It counts addresses, skips such flavors and images that no host runs, and knows of the wait after a restore. |
 | It said "nothing" behind 64 private flavors. | It took the 64 smallest, and then asked whose they were. | It asks first. |
+| With every region dead, all sites read as cut off. | An endpoint heard of sites only through regions. | It asks the three nearest itself, and the rest if one answers. |
+| A cut site found none of its own servers by part of a name. | The API refuses such a search. | The console then lists all that the site knows, and matches the names itself. |
 
 **Cost.** A search may fetch up to eleven pages. `if-cut` counts the site's addresses, and may read every image. A region whose only
 live node is at the viewer's site reads "unreachable" and not "down", as its own page already did.
 
 **Tests.** `tests/monitoring/test_console_truth.py`, `test_forecast_bounds.py` and `test_overview_blame.py`.
 
-**Still open.** With every region dead, all sites read as cut off: an endpoint hears of sites only through regions, and would have
-to ask one itself. `if-cut` counts the room of fake and real hosts together, at a site that has both. A cut site refuses a search for part of a name.
+**Still open.** `if-cut` counts the room of fake and real hosts together, at a site that has both.

@@ -63,14 +63,14 @@ Holding it back until a debt is paid would release a batch whose cost shows only
 Other changes came between the two.
 
 `tests/api/test_floods.py` floods each route of the table on a loop whose time is a count of Python calls. A site's leader then keeps at least
-a tenth of its core for all but two routes, and with charges turned off it does not.
+a tenth of its core for every route, and with charges turned off it does not.
 
 ## What is left
 
 - Pacing leaves a neighbour waiting for at most about one step of the flood, but a step can take 5 to 30 ms, and its usual p99 is 1 ms. Only shorter steps, or a flood held
   under 1% of the core, would meet the aim.
 - A flood is found after about 0.3 s, and its first requests run together.
-- Work under no ticket is nobody's: threads, and what a change causes in the background. The test names the two admins' routes where that matters.
+- Work under no ticket is nobody's: threads, and what a change causes in the background. Changes to one reserve are therefore spaced out, and few searches of the audit trail run at once.
 - Three projects that flood together each stay under 40% of all use, and get only the round robin.
 
 ## A far node that paced nobody

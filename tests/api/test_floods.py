@@ -22,11 +22,6 @@ CALLS_A_SAMPLE = 199
 CLIENTS = 16
 MOST_SHARE = 0.9
 FLOOD_S, SETTLED_AFTER_S, PROBE_EVERY_S = 1.6, 1.0, 0.1
-# Admins' calls whose work runs under no ticket: on a thread, or in the quota's background task.
-UNCHARGED = (
-    f"GET /fleet/v1/groups/{SITE}/audit",
-    f"PUT /fleet/v1/quotas/{{project}}/reserves/{SITE}",
-)
 # What Skerry does not offer is refused by a few shared handlers, so one of each kind will do.
 REFUSALS = {(c.path.split("/")[1], c.status): c for c in CASES if c.status >= 400}
 FLOODS = [*(case for case in CASES if case.status < 400), *REFUSALS.values()]
@@ -115,13 +110,11 @@ def terms_led(fleet):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("case", FLOODS, ids=str)
-def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(fleet, case, request):
+def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(fleet, case):
     terms = terms_led(fleet)
     share, probes = flood(fleet, case)
     assert terms_led(fleet) == terms
     assert {probe.result().status for probe in probes} == {200}
-    if str(case) in UNCHARGED:
-        request.applymarker(pytest.mark.xfail(reason="A flood of this route is never paced"))
     assert share < MOST_SHARE
 
 

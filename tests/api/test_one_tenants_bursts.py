@@ -1,12 +1,16 @@
 """What one tenant sends all at once neither holds up a node nor gets others refused."""
 
+import tracemalloc
+
 import pytest
 
 from benchmarks.busy_loop import BusyLoop
-from simulation.fleet.client import COMPUTE
+from simulation.fleet.client import COMPUTE, IMAGE_ID
 from simulation.fleet.fleet import PASSWORD
 from skerry.api.gateway import Gateway
 from skerry.runtime import admission
+
+GROUPS = f"{COMPUTE}/os-server-groups"
 
 
 class RenderingLoop(BusyLoop):
@@ -62,3 +66,32 @@ def test_a_storm_of_one_users_logins_leaves_room_for_anothers(make_fleet, monkey
     other = fleet.anonymous.begin_login("other", PASSWORD, "other")
     assert 429 in {login.result().status for login in storm}
     other.result().expect(201)
+
+
+@pytest.mark.slow
+def test_lists_of_a_large_group_do_not_hold_all_its_servers(make_fleet):
+    hosts = {"host_vcpus": 10**4, "host_ram_mb": 10**8, "host_disk_gb": 10**6}
+    fleet = make_fleet(sites=2, replicas=1, **hosts)
+    tenant = fleet.new_tenant("large", instances=-1, cores=-1, ram=-1).at("site-001")
+    group = {"server_group": {"name": "all", "policy": "soft-affinity"}}
+    group_id = tenant.post(GROUPS, group).expect(200).json["server_group"]["id"]
+    server = {
+        "name": "a",
+        "flavorRef": "c1",
+        "imageRef": IMAGE_ID,
+        "networks": "none",
+        "min_count": 500,
+    }
+    for _ in range(12):
+        launch = {"server": server, "os:scheduler_hints": {"group": group_id}}
+        tenant.post(f"{COMPUTE}/servers", launch).expect(202)
+    fleet.world.run_for(20)
+    path = f"{GROUPS}/{group_id}"
+    assert len(tenant.get(path).expect(200).json["server_group"]["members"]) == 6000
+    tracemalloc.start()
+    try:
+        for call in [tenant.begin("GET", path) for _ in range(10)]:
+            call.result().expect(200)
+        assert tracemalloc.get_traced_memory()[1] < 40 << 20
+    finally:
+        tracemalloc.stop()

@@ -66,6 +66,39 @@ def test_pipelined_requests_are_answered_in_order_whatever_their_framing():
     assert places == sorted(places)
 
 
+def test_a_large_body_may_come_in_chunks_of_64_bytes():
+    chunks = (b"40\r\n" + b"x" * 64 + b"\r\n") * (MAX_BODY_BYTES // 64)
+    assert exchange(CHUNKED + chunks + b"0\r\n\r\n").startswith(b"HTTP/1.1 200")
+
+
+def test_a_pipelined_requests_time_runs_from_its_arrival():
+    waits = []
+
+    async def run():
+        loop, held = asyncio.get_running_loop(), []
+
+        def handle(request, respond):
+            waits.append(request.waited_s)
+            held.append(respond)
+
+        listener = await server.serve_http(handle, "127.0.0.1:0", "")
+        reader, writer = await asyncio.open_connection(*listener.sockets[0].getsockname())
+        for _ in range(3):
+            writer.write(GET)
+            await asyncio.sleep(0.1)
+        writer.write_eof()
+        for later_s in (5, 8):
+            with patch.object(loop, "time", lambda s=later_s, now=loop.time: now() + s):
+                held.pop()(Response(200, b""))
+        answer = await reader.read()
+        writer.close()
+        listener.close()
+        return answer
+
+    assert re.findall(rb"HTTP/1.1 (\d+)", asyncio.run(run())) == [b"200", b"200", b"503"]
+    assert len(waits) == 2 and waits[0] == 0 and waits[1] >= 5
+
+
 def test_a_head_request_gets_no_body_and_a_header_value_stays_on_its_line():
     answer = exchange(b"HEAD /a HTTP/1.1\r\nHost: x\r\n\r\n")
     assert answer.startswith(b"HTTP/1.1 200") and answer.endswith(b"\r\n\r\n")
@@ -93,6 +126,9 @@ def test_an_offer_to_upgrade_is_declined_and_the_request_served():
         (b"GET / HTTP/1.1\r\nA: " + b"a" * 100_000, b"431"),
         (b"GET / HTTP/1.1\r\nA: " + b"a" * 100_000 + b"\r\n\r\n", b"431"),
         (b"GET / HTTP/1.1\r\n" + b"".join(b"%d: a\r\n" % n for n in range(202)), b"431"),
+        (b"GET / HTTP/1.1\r\nHost: x\r\n" + b"A: a\r\n" * 202, b"431"),
+        (CHUNKED + b"1\r\nx\r\n" * 3000, b"413"),
+        (CHUNKED + b"0\r\n" + b"A: a\r\n" * 3000, b"413"),
         (b"GET / HTTP/1.1\r\n\r\n", b"400"),
         (b"GET / HTTP/1.1\r\nHost: x\r\nHost: x\r\n\r\n", b"400"),
         (b"GET / HTTP/1.0\r\nHost: x/y\r\n\r\n", b"400"),

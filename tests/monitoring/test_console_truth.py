@@ -57,7 +57,6 @@ def test_a_full_site_is_not_open_to_more(real, console):
     assert "2 guests, 2 hosts in service" in page(console, "#group?name=site-003", "144 / 144")
 
 
-@pytest.mark.xfail(reason="At a cut site, a search for part of a name hides the site's own matches")
 def test_a_cut_site_finds_its_own_server_by_part_of_its_name(real, console):
     wanted = launch(real.new_tenant("web"), "site-004", "web-22")
     real.lab.cut("site-004")
@@ -66,6 +65,9 @@ def test_a_cut_site_finds_its_own_server_by_part_of_its_name(real, console):
     console.go("#servers?text=web-2")
     eventually(lambda: any(console.texts("#failure")) or console.texts("td code"))
     assert console.texts("td code") == [wanted]
+    console.wait_for(".live .banner", "some may be missing")
+    console.go("#servers?text=web-3")
+    console.wait_for("#failure", "may exist there")
 
 
 def log_in_with_answers(console, tenant, path, **members):

@@ -35,10 +35,13 @@ def test_a_region_that_has_lost_one_node_to_a_cut_is_not_unreachable(fleet, site
     assert "unreachable" not in states_over(fleet.admin, "region-02", 8)
 
 
-@pytest.mark.xfail(strict=True, reason="With every region dead, all sites are shown as cut off")
 def test_dead_regions_make_no_site_cut_off(fleet):
     for region in fleet.regions:
         for node in fleet.nodes(region):
             node.kill()
     fleet.world.run_for(20)
     assert [site for site in fleet.sites if unwell(fleet.admin).get(site) == "unreachable"] == []
+    fleet.cut("site-002")
+    assert "unreachable" in states_over(fleet.admin, "site-002", 10)
+    lost = {name for name, state in unwell(fleet.admin).items() if state == "unreachable"}
+    assert lost == {*fleet.regions, "site-002"}

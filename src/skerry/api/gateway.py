@@ -73,7 +73,7 @@ class Gateway:
         copy level. Whatever goes wrong with it, the request takes the usual way and ends there.
         """
         request.id = f"{self._id_stem}{self._random_bits(12):03x}-{self._random_bits(48):012x}"
-        began_at = self._now()
+        began_at = self._now() - request.waited_s
         if request.method == "GET" and not request.body:
             try:
                 route, request.params = self.routes.match("GET", request.path)

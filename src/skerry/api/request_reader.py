@@ -15,6 +15,8 @@ from skerry.api.messages import MAX_BODY_BYTES, Request, Response
 MAX_HEAD_BYTES = 64 << 10
 MAX_HEADERS = 200
 MAX_PIPELINED = 16
+# Each chunk and trailer costs a call, before anybody can be charged for it.
+MAX_SMALL_PARTS, SMALL_PART_BYTES = 2048, 64
 MAX_KNOWN_HEADS, MAX_KNOWN_HEAD_BYTES = 2048, 2048
 
 # What a reply's head says of its connection. HTTP/1.0 closes one unless it is told otherwise.
@@ -39,6 +41,8 @@ class Arrival(msgspec.Struct, gc=False):
     persistence: str
     # It is answered with this, and nothing after it is read.
     refusal: Response | None = None
+    # By the event loop's clock, if it had to wait for its turn.
+    queued_at: float | None = None
 
 
 class RequestReader:
@@ -52,6 +56,7 @@ class RequestReader:
         self._parser = httptools.HttpRequestParser(cast(Any, self))
         self._has_begun = self._has_head = False
         self._url, self._body = b"", bytearray()
+        self._lines = self._parts = 0
 
     def feed(self, data: bytes) -> None:
         """The parser is spared a read that is one whole plain request with known header lines."""
@@ -120,7 +125,7 @@ class RequestReader:
             method, version = self._parser.get_method(), self._parser.get_http_version().encode()
             lines = "".join(f"{name}: {value}\r\n" for name, value in self.headers.items())
             head = b"%b %b HTTP/%b\r\n%b\r\n" % (method, self._url, version, lines.encode("latin1"))
-            self._has_head, self._url, self.headers = False, b"", {}
+            self._has_head, self._url, self.headers, self._lines = False, b"", {}, 0
             return head + data[stop.args[0] :]
         return b""
 
@@ -131,12 +136,15 @@ class RequestReader:
         self._url += part
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        if not self._has_head:
+        if self._has_head:
+            self._count_part()
+        else:
             headers, key = self.headers, name.lower().decode("latin-1")
             text = value.strip(b" \t").decode("latin-1")
             # Repeated lines are one list (RFC 9110, 5.3).
             headers[key] = f"{headers[key]}, {text}" if key in headers else text
-            if len(headers) > MAX_HEADERS:
+            self._lines += 1
+            if self._lines > MAX_HEADERS:
                 raise HttpRefusal(431, f"A request may have at most {MAX_HEADERS} headers.")
 
     def on_headers_complete(self) -> None:
@@ -164,6 +172,16 @@ class RequestReader:
     def on_body(self, part: bytes) -> None:
         _check_body_size(len(self._body) + len(part))
         self._body += part
+        if "transfer-encoding" in self.headers:
+            self._count_part()
+
+    def _count_part(self) -> None:
+        self._parts += 1
+        if self._parts > MAX_SMALL_PARTS + len(self._body) // SMALL_PART_BYTES:
+            raise HttpRefusal(
+                413,
+                f"A body of over {MAX_SMALL_PARTS} chunks needs {SMALL_PART_BYTES} bytes in each.",
+            )
 
     def on_message_complete(self) -> None:
         parser = self._parser
@@ -183,6 +201,7 @@ class RequestReader:
     def _start_afresh(self) -> None:
         self.size, self._url, self.headers = 0, b"", {}
         self._has_begun = self._has_head = self.wants_continue = False
+        self._lines = self._parts = 0
         self._body.clear()
 
     def _target(self) -> str:

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 import time
+import uuid
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,7 +17,14 @@ from skerry.api import compression
 from skerry.api.errors import HttpRefusal, fault_response
 from skerry.api.holdings import Holdings
 from skerry.api.messages import Request, Respond, Response
-from skerry.api.request_reader import CLOSES, STAYS_OPEN, Arrival, KnownHeads, RequestReader
+from skerry.api.request_reader import (
+    CLOSES,
+    MAX_PIPELINED,
+    STAYS_OPEN,
+    Arrival,
+    KnownHeads,
+    RequestReader,
+)
 from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.listener import Listener, Lobby, share_of_files
@@ -47,6 +55,11 @@ DRAIN_STEP_S = 0.25
 _HOLDS_TOO_MUCH = (
     "This node holds too many unread replies or unanswered requests for this project. "
     "Nothing was done. Try again shortly."
+)
+# With less, a pipelined change would likely end with its outcome unknown.
+LEAST_TIME_LEFT_S = 1.0
+_WAITED_TOO_LONG = (
+    "This request waited too long behind others on its connection. Nothing was done. Try again."
 )
 _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus}
 
@@ -171,7 +184,7 @@ class _Connections:
 
 
 class _Connection(asyncio.Protocol):
-    """It answers one request at a time, and reads no more while another waits behind that one."""
+    """It answers one request at a time. It reads only a few more meanwhile, to date them."""
 
     def __init__(self, handle: Handle, base_url: str, connections: _Connections) -> None:
         self._handle, self._connections = handle, connections
@@ -239,6 +252,9 @@ class _Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self._is_writable, self._waiting_since = True, self._connections.loop.time()
+        # A client that is slow to read uses up no deadline.
+        for arrival in self._reader.arrivals:
+            arrival.queued_at = self._waiting_since
         # A transport may call this from within a write.
         self._connections.loop.call_soon(self._send_on)
 
@@ -257,10 +273,18 @@ class _Connection(asyncio.Protocol):
             reader.refuse(HttpRefusal(429, _HOLDS_TOO_MUCH))
             self._hold()
         if is_answering or len(reader.arrivals) > 1:
-            self._is_paused = True
-            self._transport.pause_reading()
+            self._queue()
         if not is_answering:
             self._answer_next()
+
+    def _queue(self) -> None:
+        reader, now = self._reader, self._connections.loop.time()
+        for arrival in reader.arrivals:
+            arrival.queued_at = arrival.queued_at or now
+        size = reader.size + sum(arrival.size for arrival in reader.arrivals)
+        if size > UNCOUNTED_BYTES or len(reader.arrivals) >= MAX_PIPELINED // 2:
+            self._is_paused = True
+            self._transport.pause_reading()
 
     def _hold(self) -> bool:
         """Bring the count of its bytes up to date. False if its project has no room for them."""
@@ -281,7 +305,11 @@ class _Connection(asyncio.Protocol):
         if reader.arrivals:
             self._serving = arrival = reader.arrivals.popleft()
             if arrival.refusal:
-                self._respond(arrival.refusal)
+                return self._respond(arrival.refusal)
+            if arrival.queued_at is not None:
+                arrival.request.waited_s = self._connections.loop.time() - arrival.queued_at
+            if arrival.request.waited_s > TIMEOUT_S - LEAST_TIME_LEFT_S:
+                self._respond(_refusal(503, _WAITED_TOO_LONG, arrival.request))
             else:
                 self._handle(arrival.request, self._respond)
             return
@@ -325,7 +353,7 @@ class _Connection(asyncio.Protocol):
         # A change has been made by now, but a read may still be refused.
         is_large_read = len(reply) > UNCOUNTED_BYTES and request.method == "GET"
         if is_large_read and connections.holdings.total and not self._hold():
-            self._reply = _as_bytes(_no_room_to_answer(request), arrival)
+            self._reply = _as_bytes(_refusal(429, _HOLDS_TOO_MUCH, request), arrival)
         self._send_on()
 
     def _send_on(self) -> None:
@@ -358,9 +386,9 @@ class _Connection(asyncio.Protocol):
             self._answer_next()
 
 
-def _no_room_to_answer(request: Request) -> Response:
-    refusal = fault_response(429, _HOLDS_TOO_MUCH, request.path)
-    refusal.headers["X-OpenStack-Request-Id"] = request.id
+def _refusal(status: int, message: str, request: Request) -> Response:
+    refusal = fault_response(status, message, request.path)
+    refusal.headers["X-OpenStack-Request-Id"] = request.id or f"req-{uuid.uuid4()}"
     return refusal
 
 

@@ -84,6 +84,14 @@ class _Inquiry:
     def is_usable(self) -> bool:
         return self.best is not None and not self.best.answer.is_outdated
 
+    @property
+    def hears_most(self) -> bool:
+        """Otherwise the fault is likely that index's own, and a farther one may know better."""
+        if self.best is None or not self.is_usable:
+            return False
+        held, stale = _held_and_stale(self.best.answer)
+        return 2 * stale <= held
+
 
 class Answered(NamedTuple):
     answer: Answer
@@ -170,14 +178,15 @@ class Indexes:
         try:
             for place, (region, members) in enumerate(self._regions()):
                 tasks.append(asyncio.create_task(self._ask_region(inquiry, region, members)))
-                until = ends_at if place else min(began_at + patience.timeout_s, ends_at)
+                until = min(began_at + (place + 1) * patience.timeout_s, ends_at)
                 await self._wait(inquiry, tasks[-1:], until)
                 if inquiry.is_settled:
                     return inquiry.best
                 self._rpc.runtime.counts["listing_regions_passed_over"] += 1
-                is_enough = place + 1 >= NEAR_REGIONS and inquiry.is_usable
+                is_enough = place + 1 >= NEAR_REGIONS and inquiry.hears_most
                 if is_enough or self._clock.monotonic() >= ends_at:
                     break
+            await self._wait(inquiry, tasks[1:], ends_at)
             silent = [task for task in tasks[:NEAR_REGIONS] if not task.done()]
             if silent and patience.insists and not inquiry.is_usable:
                 await self._wait(inquiry, silent, last_at)
@@ -289,5 +298,10 @@ def _merit(method: Method[Request, Answer], answer: Answer) -> tuple[int, ...]:
     """
     if method is LOOK_UP:
         return tuple(answer.ages.revisions.values())
+    held, stale = _held_and_stale(answer)
+    return held, -stale
+
+
+def _held_and_stale(answer: Answer) -> tuple[int, int]:
     stale = sum(age_ms > BOUND_MS for age_ms in answer.ages.by_site.values())
-    return int.from_bytes(answer.ages.held).bit_count(), -stale
+    return int.from_bytes(answer.ages.held).bit_count(), stale

@@ -37,6 +37,9 @@ class _Dated(NamedTuple):
     floor: int
     saved_floor: int
     wall: float
+    # Its clock has shown a later time than the poll's, and then gone back.
+    was_set_back: bool = False
+    voters: tuple[str, ...] = ()
 
 
 # It takes a poll's time, and how long ago that was.
@@ -49,6 +52,7 @@ class Dates:
         self._homes, self._rpc, self._clock = homes, homes.rpc, homes.runtime.clock
         self._applied, self._revision = Arrivals(), FROM_THE_START
         self._by_wall, self._latest_wall = Arrivals(), -math.inf
+        self._set_back_from = -math.inf
         # A revision that is past the site's last loss, and a time by which it had been applied.
         self._saved = 0, math.inf
         # A neighbour's wall clock, and when it was asked.
@@ -62,16 +66,23 @@ class Dates:
         members = self._homes.topology.group(self._homes.site).members
         names = [member.name for member in members if member.token_keys]
         replies = await asyncio.gather(*(self._ask(name, time, since) for name in names))
-        dated = [reply for reply in replies if reply is not None]
-        if 2 * len(dated) <= len(names):
+        heard = {name: reply for name, reply in zip(names, replies, strict=True) if reply}
+        # A node that was added has no say until it votes.
+        voters = next(filter(None, (each.voters for each in heard.values())), names)
+        dated = [heard[name] for name in voters if name in heard]
+        if 2 * len(dated) <= len(voters):
             raise Unavailable(
                 f"Most nodes of {self._homes.site} do not answer, or disagree with the clock of "
                 f"{self._rpc.name}, so some changes could be missed. Ask again with the same times."
             )
         # A saved time is by a clock that nobody checked, so most must agree with it.
-        saved = sorted((each.saved_floor for each in dated), reverse=True)[len(names) // 2]
+        saved = sorted((each.saved_floor for each in dated), reverse=True)[len(voters) // 2]
         floor = max(saved, *(each.floor for each in dated))
         return Floors(floor, floor)
+
+    async def floor_if_set_back(self, time: float, since: float) -> int | None:
+        dated = await self._ask(self._rpc.name, time, since)
+        return dated.floor if dated and dated.was_set_back else None
 
     async def neighbours_wall(self) -> tuple[float, float]:
         """Another node's wall clock, or infinity, and when it read that, by the monotonic one."""
@@ -97,7 +108,8 @@ class Dates:
             except Elsewhere:
                 return _Dated(FROM_THE_START, FROM_THE_START, math.nan)  # A node of 0.5.0.
             is_prompt = self._clock.monotonic() - asked_at <= WAIT_S
-            if is_prompt and abs(dated.wall - self._clock.wall()) <= MAX_AHEAD_S:
+            wall = time + self._clock.monotonic() - since
+            if is_prompt and abs(dated.wall - wall) <= MAX_AHEAD_S:
                 return dated
         return None
 
@@ -108,7 +120,10 @@ class Dates:
         floor = self._by_wall.floor(time, self._applied.floor(since, self._revision))
         revision, wall = self._saved
         lost = min(revision, deletions.forgotten_revision(self._homes.local))
-        return _Dated(floor, lost if lost and wall < time else FROM_THE_START, self._clock.wall())
+        saved_floor = lost if lost and wall < time else FROM_THE_START
+        was_set_back = self._set_back_from >= time
+        voters = self._homes.replica.status().voters
+        return _Dated(floor, saved_floor, self._clock.wall(), was_set_back, voters)
 
     async def _keep(self, disk: Disk | None) -> None:
         self._date()
@@ -122,7 +137,9 @@ class Dates:
             await asyncio.sleep(BOUND_S / 2)
 
     def _date(self) -> None:
-        self._latest_wall = max(self._latest_wall, self._clock.wall())
+        if (wall := self._clock.wall()) < self._latest_wall - MAX_AHEAD_S:
+            self._set_back_from = self._latest_wall
+        self._latest_wall = max(self._latest_wall, wall)
         if (revision := self._homes.local.revision) != self._revision:
             self._applied.note(self._clock.monotonic(), self._revision)
             self._by_wall.note(self._latest_wall, self._revision)

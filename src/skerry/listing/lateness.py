@@ -20,6 +20,8 @@ from skerry.runtime import Clock
 LAGGING_S = 2.0
 # For peers that are silent, and for rows that are known to be missing.
 PATIENCE_S = 2 * BOUND_S
+# For silent peers after a cut. Listings must be fresh in 10 s, and noticing a heal takes time.
+AFTER_A_CUT_S = 7.0
 
 
 class State(IntEnum):
@@ -119,7 +121,7 @@ class Lateness:
         """
         cut_off_at = self.cut_off_at()
         is_uncompared = any(at < cut_off_at for at in self.compared_at.values())
-        awaits_peers = is_uncompared and self._now() < cut_off_at + PATIENCE_S
+        awaits_peers = is_uncompared and self._now() < cut_off_at + AFTER_A_CUT_S
         owed = {
             site
             for site, project in self.owed(EVERY_PROJECT)

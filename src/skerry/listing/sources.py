@@ -72,6 +72,11 @@ class Wanted(NamedTuple):
     # A poll's time, on this node's monotonic clock.
     since: float | None = None
 
+    def wall_at(self, now: float) -> float:
+        """Of a poll: the time of day by its one reading of the clock, which may jump."""
+        assert self.since is not None
+        return (self.sought.query.updated_at__gte or 0) / 1000 + now - self.since
+
 
 class _Indexed(NamedTuple):
     """An index's answer, or what stands in for it, and the notes that it has not overtaken."""
@@ -129,9 +134,11 @@ class Sources:
             if not any(copy.left_out >> topology.group(name).number & 1 for copy in copies):
                 # No witness knows that it would be named, so no later poll would make up for it.
                 raise FellSilent(f"{name} fell silent just now. Ask again with the same times.")
-        # A client polls on from a listing's date, so that must not be ahead. A poll's never is.
+        if wanted.since is not None:
+            return structs.replace(page, wall=wanted.wall_at(self._now()))
+        # A client polls on from a listing's date, so that must not be ahead.
         wall = min((copy.wall + self._now() - copy.asked_at for copy in copies), default=math.inf)
-        is_ahead = wanted.since is None and wall < self._homes.runtime.clock.wall() - MAX_LEAD_S
+        is_ahead = wall < self._homes.runtime.clock.wall() - MAX_LEAD_S
         return structs.replace(page, wall=wall) if is_ahead else page
 
     async def look_up(self, caller: Caller, server_id: str, with_deleted: bool) -> Listed | None:
@@ -294,14 +301,16 @@ class Sources:
     ) -> Answered | None:
         allowed_s, since, is_own = POLL_TRIP_S, wanted.since, wanted.sites == self._own
         while True:
-            began_at, request.stamp = self._now(), self._homes.runtime.clock.wall()
-            request.since_s = None if since is None else began_at - since + allowed_s
+            began_at = self._now()
+            if since is not None:
+                request.stamp = wanted.wall_at(began_at)
+                request.since_s = began_at - since + allowed_s
             try:
                 asked = await self._indexes.ask(
                     POLL, request, patience._replace(insists=not is_own)
                 )
             except Unavailable as error:
-                if is_own:
+                if is_own and not error.details.get("by_clock"):
                     return None
                 raise Unavailable(
                     f"Some changes could be missed. {error} Ask again with the same times."
@@ -349,7 +358,13 @@ class Sources:
             return None
         told = indexed.answered and indexed.answered.answer.floors
         time = (wanted.sought.query.updated_at__gte or 0) / 1000
-        return Floors(*told) if told else await self._dates.floors(time, wanted.since)
+        if not told:
+            return await self._dates.floors(time, wanted.since)
+        if wanted.sites != self._own:
+            return Floors(*told)
+        # The last poll may have been answered in a cut, by a clock that no witness saw.
+        floor = await self._dates.floor_if_set_back(time, wanted.since)
+        return Floors(*(told if floor is None else (min(each, floor) for each in told)))
 
     async def _from_mirror(self, wanted: Wanted, indexed: _Indexed, floors: Floors | None) -> Copy:
         sought, showing = wanted.sought, wanted.showing

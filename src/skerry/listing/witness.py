@@ -53,9 +53,9 @@ class Bench(NamedTuple):
 
     @classmethod
     def of(cls, topology: Topology) -> "Bench":
-        """The regions that found a fleet are the same for ever."""
-        founders = (region.name for region in topology.regions() if region.founding)
-        return cls.among(list(map(topology.names_in, founders)))
+        """The regions that found a fleet are the same for ever. A node counts once enrolled."""
+        founders = (region.members for region in topology.regions() if region.founding)
+        return cls.among([[m.name for m in members if m.token_keys] for members in founders])
 
     @classmethod
     def among(cls, founders: list[list[str]]) -> "Bench":

@@ -33,7 +33,7 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
     is_blind: bool = False
     # From a row to the cursor of a page that is cut short there.
     cursor_after: Callable[[Any], str] = lambda row: row.id
-    # The time of day where the rows are kept, if this node's clock is ahead of that.
+    # The time of day to poll on from, if that may differ from this node's clock.
     wall: float | None = None
 
 

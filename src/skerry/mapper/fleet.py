@@ -5,7 +5,7 @@ paging: a page is empty only if no row follows, because stock clients stop at an
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import lru_cache
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
@@ -161,13 +161,16 @@ class FleetQuery(Generic[R]):
             found[:size], reader.freshness, after, age_of, cursor_after=order.cursor_after
         )
 
-    async def all(self) -> list[R]:
-        page = await self.page(MAX_PAGE_ROWS)
-        rows = list(page.rows)
-        while page.cursor:
-            page = await self.page(MAX_PAGE_ROWS, page.cursor)
-            rows += page.rows
-        return rows
+    async def each(self) -> AsyncIterator[R]:
+        """It holds one page at a time."""
+        after = None
+        while True:
+            page = await self.page(MAX_PAGE_ROWS, after)
+            for row in page.rows:
+                yield row
+            if (after := page.cursor) is None:
+                return
+            del page
 
     def explain(self) -> str:
         steps = [str(self._reader.source.plan(part)) for part in self._parts]

@@ -30,6 +30,8 @@ from skerry.runtime.errors import Invalid, OutcomeUnknown, Unavailable
 GROUP_WAIT_S, GROUP_TIMEOUT_S = 0.7, 3.0
 SURVEY_WAIT_S, SURVEY_TIMEOUT_S, SURVEY_HEDGE_S = 2.0, 4.0, 1.5
 MAX_TROUBLES_A_GROUP = 8
+# Sites that an endpoint asks first when no region answers for them, in case it is cut off itself.
+SITES_PROBED = 3
 
 State = Literal["ok", "degraded", "down", "unreachable", "unknown"]
 
@@ -126,11 +128,14 @@ class Overviews:
             self.logins.of(caller),
         )
         listed = summaries[source]
+        direct = {} if is_local else await self._without_their_regions(caller, surveys)
 
         def standing(group: Group) -> Standing:
-            sighting = own.get(group.name) or _from_survey(group.name, surveys.get(group.region))
+            sighting = own.get(group.name) or direct.get(group.name)
+            sighting = sighting or _from_survey(group.name, surveys.get(group.region))
             sighting = self._with_last_room(group.name, sighting)
-            if login.is_outlived and group.name != here:
+            is_awaited = sighting.is_pending and group.name in direct
+            if is_awaited or (login.is_outlived and group.name != here):
                 return Standing(
                     group.name, group.region, "unknown", [], sighting.room, sighting.age_ms
                 )
@@ -152,6 +157,19 @@ class Overviews:
         is_cut_off = bool(others) and all(state == "unreachable" for state in others)
         in_regions = [standing(region) for region in topology.regions()]
         return Overview(self._homes.rpc.name, here, is_cut_off, BOUND_MS, in_regions, sites)
+
+    async def _without_their_regions(
+        self, caller: Caller, surveys: dict[str, Latest[dict[str, Sighting]]]
+    ) -> dict[str, Sighting]:
+        """A site is not cut off because no region answers for it."""
+        topology, here = self._topology, self._homes.site
+        silent = {name for name, seen in surveys.items() if seen.fault and not seen.is_pending}
+        sites = [s.name for s in topology.sites() if s.region in silent and s.name != here]
+        sites.sort(key=partial(topology.distance_ms, here))
+        nearest = await self._sightings.at(sites[:SITES_PROBED], caller.token)
+        if all(sighting.fault for sighting in nearest.values()):
+            return {}
+        return nearest | await self._sightings.at(sites[SITES_PROBED:], caller.token)
 
     def _with_last_room(self, group: str, sighting: Sighting) -> Sighting:
         now_ms = self._homes.runtime.clock.monotonic() * 1000

@@ -14,7 +14,7 @@ from skerry.api.compute.calls import Call
 from skerry.api.compute.server_view import Detail
 from skerry.mapper.ages import BOUND_MS, AgedPage, at_most_ms
 from skerry.models.servers import Server
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import SkerryError, Unavailable
 
 MAX_WAIT_S = 1.0
 # Kept between a page's age and the bound, for a timer that fires late.
@@ -43,11 +43,15 @@ async def beside(
         page, began_at = await reading, now()
         freshness = page.freshness
         wait_s = min(MAX_WAIT_S, (freshness.bound_ms - freshness.age_ms) / 1000 - MARGIN_S)
-        await asyncio.wait([asking], timeout=max(wait_s, 0))
+        waited_ms = 0
+        if wait_s > 0 and not asking.done():
+            await asyncio.wait([asking], timeout=wait_s)
+            waited_ms = at_most_ms(now() - began_at)
         known = asking.result() if asking.done() else {}
     finally:
         asking.cancel()
-    waited_ms = at_most_ms(now() - began_at)
+    if freshness.age_ms and freshness.age_ms + waited_ms > freshness.bound_ms:
+        raise Unavailable("This node was held up until the page was past its bound. Try again.")
 
     def age_of(server_id: str) -> tuple[int, bool]:
         age_ms, is_unavailable = page.age_of(server_id)

@@ -132,7 +132,7 @@ async def _rows(call: Call, groups: list[ServerGroup], fleet: FleetReader) -> li
         for start in range(0, len(ids), MAX_VALUES):
             wanted = tuple(ids[start : start + MAX_VALUES])
             query = servers.where(group_id__in=wanted).keep(partial(_is_in, set(wanted)))
-            for server in await query.all():
+            async for server in query.each():
                 members[server.group_id].append(server.id)
 
     projects = list(by_project)

@@ -1,5 +1,6 @@
 """/fleet/v1: where a project's quota is, its reserves, and what a site could launch if cut."""
 
+import asyncio
 from typing import Any
 
 from msgspec import Struct
@@ -13,7 +14,10 @@ from skerry.api.services import Services
 from skerry.models.size import Size, spelt_out
 from skerry.monitoring.headroom import headroom_at
 from skerry.monitoring.reserves import UNITS, Reserve, Reserves, atlas_of
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import Invalid, NotFound, Overloaded
+
+# A change sets off work at a region and a site that no request's ticket pays for.
+BETWEEN_CHANGES_S, CHANGES_AT_ONCE, MAX_WAIT_S = 0.25, 3, 2.0
 
 
 class _Amounts(Struct, forbid_unknown_fields=True):
@@ -32,6 +36,8 @@ class QuotaRoutes:
     def __init__(self, services: Services) -> None:
         self._services, self._homes = services, services.homes
         self._atlas = atlas_of(services.homes)
+        # By project and site, until when that reserve's changes have used up its time.
+        self._due_at: dict[tuple[str, str], float] = {}
 
     def add_to(self, routes: Routes) -> None:
         quota = f"{ROOT}/quotas/{{project_id}}"
@@ -75,12 +81,24 @@ class QuotaRoutes:
         size = Size(*astuple(request.json(_Put).reserve))
         if not size:
             raise Invalid("A reserve cannot be empty. To remove one, use DELETE.")
+        await self._take_turn(request)
         reserve = await self._of(request).set(request.params["site"], size)
         return json_response({"reserve": _reserve(reserve)})
 
     async def _delete(self, request: Request) -> Response:
+        await self._take_turn(request)
         await self._of(request).delete(request.params["site"])
         return Response(204)
+
+    async def _take_turn(self, request: Request) -> None:
+        now, params = self._homes.runtime.clock.monotonic(), request.params
+        self._due_at = {reserve: at for reserve, at in self._due_at.items() if at > now}
+        at = self._due_at.get(reserve := (params["project_id"], params["site"]), now)
+        wait_s = at - now - (CHANGES_AT_ONCE - 1) * BETWEEN_CHANGES_S
+        if wait_s > MAX_WAIT_S:
+            raise Overloaded("This reserve is changed too often. Nothing was done. Slow down.")
+        self._due_at[reserve] = at + BETWEEN_CHANGES_S
+        await asyncio.sleep(max(wait_s, 0))
 
     async def _if_cut(self, request: Request) -> Response:
         if not self._atlas.is_site(site := request.params["site"]):

@@ -7,6 +7,7 @@ import {
 import { get, projectNames, session } from "./session.js";
 
 const PAGE_ROWS = 100;
+const MAX_PAGE_ROWS = 1000;
 const MAX_SITES_NAMED = 6;
 // A pattern's length and cost are limited, so the rest of a long name is compared here.
 const MAX_CHARS_SENT = 40;
@@ -57,11 +58,26 @@ async function find(text, query) {
 
 async function byName(text, query) {
   const start = [...text].slice(0, MAX_CHARS_SENT).join("");
-  const holdsAll = ({ name }) => start === text || name.toLowerCase().includes(text.toLowerCase());
+  const holdsText = ({ name }) => name.toLowerCase().includes(text.toLowerCase());
+  try {
+    const named = { ...query, name: text && `(?i)${literally(start)}` };
+    return await firstMatches(named, (server) => start === text || holdsText(server));
+  } catch (refusal) {
+    // A cut site refuses a search that lacks the whole name, but lists all that it knows.
+    if (refusal.status !== 503 || !text) throw refusal;
+    const page = await firstMatches({ ...query, limit: MAX_PAGE_ROWS }, holdsText);
+    if (!page.servers.length && !page.marker) throw refusal;
+    const servers = page.servers.slice(0, PAGE_ROWS);
+    const marker = servers.length < page.servers.length ? servers.at(-1).id : page.marker;
+    return { ...page, servers, marker };
+  }
+}
+
+async function firstMatches(query, isMatch) {
   let { marker } = query;
   for (let skipped = 0; ; skipped++) {
-    const page = await listing({ ...query, marker, name: text && `(?i)${literally(start)}` });
-    const servers = page.servers.filter(holdsAll);
+    const page = await listing({ ...query, marker });
+    const servers = page.servers.filter(isMatch);
     if (servers.length || !page.marker || skipped === MAX_PAGES_SKIPPED) return { ...page, servers };
     marker = page.marker;
   }

@@ -1,0 +1,96 @@
+"""A poll goes by one reading of its endpoint's clock, which others have checked."""
+
+from email.utils import parsedate_to_datetime
+
+import pytest
+
+from skerry.api.compute import host_statuses
+from skerry.listing import BOUND_MS
+from skerry.mapper import replace
+from skerry.mapper.ages import at_most_ms
+from skerry.net.topology import Member
+from tests.listing.test_changes import Poller, come_and_go
+
+SITE, ZONE = "site-004", "availability_zone=site-004"
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    fleet = make_fleet(sites=4)
+    come_and_go(fleet.tenant, SITE)  # Which leaves rights there for another.
+    fleet.world.run_for(100)
+    return fleet
+
+
+def set_clocks(fleet, skew_s):
+    for node in fleet.nodes(SITE):
+        node.wall_skew_s = skew_s
+
+
+@pytest.mark.parametrize("skew_s", [-60, 60])
+def test_a_site_whose_clocks_are_all_wrong_refuses_a_poll_of_its_zone(fleet, skew_s):
+    set_clocks(fleet, skew_s)
+    assert b"clock" in Poller(fleet, fleet.tenant.at(SITE), ZONE).poll().expect(503).body
+
+
+def test_a_site_whose_clocks_were_ahead_in_a_cut_hides_no_change_once_they_are_mended(fleet):
+    fleet.cut(SITE)
+    set_clocks(fleet, 60)
+    poller = Poller(fleet, fleet.tenant.at(SITE), ZONE)
+    poller.poll(after_s=10).expect(200)
+    fleet.heal()
+    set_clocks(fleet, 0)
+    gone = come_and_go(fleet.tenant, SITE)
+    poller.poll(after_s=15).expect(200)
+    assert poller.seen == {gone: "DELETED"}
+
+
+def test_a_polls_date_is_the_time_that_was_checked(fleet):
+    node = fleet[f"{SITE}/node-1"]
+    began = node.runtime.clock.wall()
+
+    def step(_sender, _receiver, frame):
+        node.wall_skew_s = 60 if b"changes_since" in frame else node.wall_skew_s
+
+    fleet.world.internet.tap = step
+    date = fleet.tenant.at(node).list("changes-since=2000-01-01").expect(200).headers.get("date")
+    assert node.wall_skew_s == 60
+    assert date and abs(parsedate_to_datetime(date).timestamp() - began) < 2
+
+
+def register(fleet, group_name, *members):
+    for node in (node for group in fleet.groups for node in fleet.nodes(group)):
+        topology = node.program.homes.topology
+        group = topology.group(group_name)
+        grown = replace(group, members=(*group.members, *members), version=group.version + 1)
+        node.call(topology.put, grown)
+    fleet.world.run_for(8)
+
+
+def test_region_nodes_that_have_yet_to_enrol_are_no_witnesses(fleet):
+    planned = (Member(f"region-01/node-{n}", SITE, f"new:{n}", f"new:{n}") for n in (4, 5))
+    register(fleet, "region-01", *planned)
+    fleet["region-01/node-3"].kill()
+    Poller(fleet, fleet.tenant.at(SITE)).poll(after_s=12).expect(200)
+
+
+def test_a_node_that_has_yet_to_start_holds_up_no_poll_of_its_cut_site(fleet):
+    register(fleet, SITE, Member(f"{SITE}/node-4", SITE, "new:4", "new:4", False, (bytes(32),)))
+    fleet.cut(SITE)
+    fleet[f"{SITE}/node-3"].kill()
+    Poller(fleet, fleet.tenant.at(f"{SITE}/node-1"), ZONE).poll(after_s=12).expect(200)
+
+
+def test_an_admins_listing_states_no_age_past_the_bound(fleet, monkeypatch):
+    # On a real clock, even the shortest wait takes some time.
+    monkeypatch.setattr(host_statuses, "at_most_ms", lambda seconds: at_most_ms(seconds + 1e-6))
+    admin = fleet.admin.at(f"{SITE}/node-1")
+    fleet.cut("site-003")
+    fleet.world.run_for(4)
+    calls = []
+    for _ in range(1200):
+        calls.append(admin.begin("GET", "/compute/v2.1/servers/detail?complete=true"))
+        fleet.world.run_for(0.001)
+    replies = [call.result().expect(200, 503) for call in calls]
+    ages = [int(reply.headers["skerry-age-ms"]) for reply in replies if reply.status == 200]
+    assert BOUND_MS - 10 < max(ages) <= BOUND_MS
