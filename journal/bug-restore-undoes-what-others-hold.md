@@ -22,10 +22,8 @@ stands there, whose key allows the same, or on `--trust`. If any other claims mo
 | Believe two sites that agree | The site that is furthest ahead is alone by definition, so the operator is needed anyway. |
 | Believe a site's deletions only | A new password or project would still be lost. |
 
-**What remains.** Once half of the sites have answered, and half of those where its nodes stand, the region goes on without
-the rest, and the command names them. A change that had reached only those, and no other region, is undone. That is still
-open, with a test that is expected to fail. To merge it when such a site returns, that site would have to hold back its feed
-until the region had judged its word, and names may have been given away by then. That was not built.
+Once half of the sites have answered, and half of those where its nodes stand, the region goes on without the rest. What only
+those hold is [taken back when they return](bug-restore-undoes-what-a-silent-site-holds.md).
 
 **Cost.** A dead region keeps a restored one's directory at 503 until the operator gives it up. A cut site adds about 3 s
 to a region's restore, or 8 to 12 s with one region. To undo a change in a fleet of one region, a restore now needs

@@ -28,6 +28,8 @@ RIGHTS = {
     "directory.give_word": OPERATOR,
     "store.snapshot_piece": OPERATOR | PEER,
     # Inside one group.
+    "directory.change_again": PEER,
+    "quota.set_again": PEER,
     "raft": PEER,
     "store.forward": PEER,
     "quota.to_leader": PEER,
@@ -119,6 +121,8 @@ RIGHTS = {
     "directory.check_token": NODES,
     "directory.position": REGIONS,
     "directory.take_back": REGIONS,
+    "directory.how_far_set_aside": REGIONS,
+    "directory.read_set_aside": REGIONS,
     "directory.groups": NODES | OPERATOR,
     "directory.fetch": NODES | OPERATOR,
     "directory.claimant": NODES | OPERATOR,

@@ -347,9 +347,6 @@ def test_it_waits_for_the_sites_that_hear_of_a_change_first(make_office):
         office.run(repair)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A change that only a silent site holds is undone."
-)
 def test_a_change_that_only_one_silent_site_holds_is_not_undone(make_office):
     office = make_office()
     lose = by_restore(office, REGION)

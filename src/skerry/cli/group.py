@@ -28,8 +28,8 @@ from skerry.monitoring.health import health_of
 from skerry.net.topology import group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.spreadsheet import default_api
-from skerry.node.repair import replicas
-from skerry.node.repair.crew import Crew
+from skerry.node.repair import going_back, replicas
+from skerry.node.repair.crew import Crew, listed
 from skerry.runtime.errors import Invalid
 from skerry.store.interface import Status
 
@@ -117,6 +117,27 @@ def vouch(
     )
     done = f"Vouched for {', '.join(vouched)}." if vouched else "Nothing needed vouching for."
     finish_going_back(as_json, f"{done} {name} is serving.", unheard, vouched=vouched)
+
+
+@group.command("take-back")
+@fleet_option
+@json_option
+@wait_option
+@click.argument("name", metavar="REGION")
+@word_options
+def take_back(fleet_dir: Path, as_json: bool, patience_s: int, name: str, **word: Any) -> None:
+    """Take or undo the changes of a site that was silent while REGION was restored.
+
+    \b
+    Example, once `skerry doctor` has reported lost_changes:
+      skerry group take-back north --trust oslo
+    """
+    if not any(word.values()):
+        raise click.UsageError("Give --trust SITE, --give-up SITE or --give-up-sites.")
+    awaited = with_crew(
+        fleet_dir, lambda c: going_back.take_back(c, name, word_from(c, **word)), patience_s
+    )
+    finish(as_json, f"Done. {name} now awaits {listed(awaited) or 'no site'}.", awaited=awaited)
 
 
 @group.command("hand-over")

@@ -153,5 +153,8 @@ def finish(as_json: bool, text: str, failures: Mapping[str, str] = {}, **facts: 
 
 def finish_going_back(as_json: bool, text: str, unheard: list[str], **facts: object) -> None:
     if unheard:
-        text += f" It did without {listed(unheard)}: changes that no other group held are undone."
+        text += (
+            f" It did without {listed(unheard)}. What only a silent site holds comes back when it"
+            " does, unless you gave it up."
+        )
     finish(as_json, text, {}, unheard=unheard, **facts)

@@ -10,9 +10,7 @@ import asyncio
 from collections.abc import Set
 from typing import TypeVar
 
-import msgspec
-
-from skerry.directory import log
+from skerry.directory import log, set_aside
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, CLAIMANT, READ_LOG, Address
@@ -140,9 +138,11 @@ class Copy:
             if not batches:
                 return
             await self.store(batches)
-            if batches[-1].settled is not None:
-                break
             await homes.sync(STEP_TIMEOUT_S)
+            # A copy that has more to set aside has not applied them.
+            settled = batches[-1].settled
+            if settled is not None and log.position(homes.local, home.number).sequence >= settled:
+                return
         await homes.sync(STEP_TIMEOUT_S)
 
     def _apply(self, tx: Transaction, batches: list[LogBatch]) -> None:
@@ -151,6 +151,8 @@ class Copy:
             was_settled = log.position(tx, batch.origin).settled
             if is_region:
                 self._drop_credentials(tx, batch)
+            elif not set_aside.prepare_for(tx, self._homes.topology, self._group.name, batch):
+                return
             for entry in log.apply(tx, batch, keep_log=is_region):
                 if entry.kind == log.PURGE:
                     floor = int(log.entry_key(entry)[0])
@@ -179,13 +181,8 @@ class Copy:
     def _purge(
         self, tx: Transaction, origin: int, floor: int, survivors: Set[int] = frozenset()
     ) -> list[DirectoryRecord]:
-        def is_gone(old: DirectoryRecord) -> bool:
-            key = log.key_of(old)
-            if old.sequence > floor or home_of(self._homes.topology, key[0]).number != origin:
-                return False
-            return log.tag_of(old.schema.name, msgspec.msgpack.encode(key)) not in survivors
-
-        gone = [record for kind in log.KINDS.values() for record in tx.query(kind).keep(is_gone)]
+        old = (r for r in log.homed_in(self._homes.topology, tx, origin) if r.sequence <= floor)
+        gone = [record for record in old if log.tag_of_record(record) not in survivors]
         for record in gone:
             tx.delete(record)
         return gone

@@ -24,7 +24,7 @@ from skerry.directory.procedures import (
     Claim,
     Holder,
 )
-from skerry.mapper import Homes, decode_record, encode_record
+from skerry.mapper import Homes, Procedure, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord
 from skerry.net.topology import Group
 from skerry.runtime.errands import deadline_within
@@ -48,9 +48,12 @@ class Editor:
     """`token` is the user's; None relies on this process's own certificate."""
 
     def __init__(
-        self, homes: Homes, catch_up: Callable[[Group], Awaitable[None]] | None = None
+        self,
+        homes: Homes,
+        catch_up: Callable[[Group], Awaitable[None]] | None = None,
+        procedure: Procedure[Change, bytes | None] = CHANGE,
     ) -> None:
-        self._homes, self._catch_up = homes, catch_up
+        self._homes, self._catch_up, self._procedure = homes, catch_up, procedure
         self._turns: WeakValueDictionary[Address, asyncio.Lock] = WeakValueDictionary()
 
     async def create(self, token: str | None, record: R) -> R:
@@ -157,7 +160,7 @@ class Editor:
                 with _harmless():
                     await homes.write(self._home(name).name, CLAIM, claim)
             change = Change(token, Address(label, key), body, basis, lapsed)
-            return await homes.write(home.name, CHANGE, change)
+            return await homes.write(home.name, self._procedure, change)
 
         try:
             stored = await attempt(None)

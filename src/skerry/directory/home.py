@@ -8,11 +8,12 @@ that dies half-way blocks nothing, and a late one cannot take a name that was gi
 
 import msgspec
 
-from skerry.directory import log, rules
+from skerry.directory import log, merging, rules
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
     CHANGE,
+    CHANGE_AGAIN,
     CLAIM,
     CLAIMANT,
     FETCH,
@@ -38,6 +39,7 @@ class DirectoryHome:
         homes.serve_read(CLAIMANT, self._claimant, may_read)
         homes.serve_read(READ_LOG, self._read_log, may_read)
         homes.serve_write(CHANGE, self._change, may_read)
+        homes.serve_write(CHANGE_AGAIN, self._change_again, homes.rpc.own_group)
         homes.serve_write(CLAIM, self._claim, may_read)
         homes.serve_write(CHALLENGE, self._challenge, may_read)
 
@@ -58,7 +60,11 @@ class DirectoryHome:
         claim = reader.get(NameClaim, name.kind, *name.key)
         return claim.owner_id if claim else None
 
-    def _change(self, tx: Transaction, change: Change) -> bytes | None:
+    def _change_again(self, tx: Transaction, change: Change) -> bytes | None:
+        with merging.unnoted(tx, self._kind_homed_here(change.address), change.address.key):
+            return self._change(tx, change, is_again=True)
+
+    def _change(self, tx: Transaction, change: Change, is_again: bool = False) -> bytes | None:
         context = self._context(tx, change.token)
         kind, key = self._kind_homed_here(change.address), change.address.key
         before = tx.get(kind, *key)
@@ -69,7 +75,7 @@ class DirectoryHome:
         after = None if change.body is None else _decode(kind, key, change.body, before)
         if before is None and after is None:
             raise NotFound(f"There is no such {_noun(kind)}.")
-        after = rules.vet(context, before, after)
+        after = (rules.vet_again if is_again else rules.vet)(context, before, after)
 
         old_name, new_name = (r.unique_name if r else None for r in (before, after))
         if new_name != old_name:

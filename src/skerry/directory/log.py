@@ -11,12 +11,14 @@ Tenants can write more than a link carries. So while a reader lacks more than a 
 that only an admin can write, or that end somebody's access, are also sent ahead in a preview.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from hashlib import blake2b
 from itertools import chain
 
 import msgspec
 
+from skerry.directory.merging import note_change
+from skerry.directory.placement import home_of
 from skerry.mapper import Reader, Transaction, carried_over, encode_record, replace
 from skerry.models import directory as models
 from skerry.models.directory import (
@@ -27,6 +29,8 @@ from skerry.models.directory import (
     LogTrim,
     Republication,
 )
+from skerry.models.restores import Gap
+from skerry.net.topology import Topology
 
 MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
@@ -35,6 +39,8 @@ MAX_PREVIEW_SCAN = 2000
 TAG_BYTES = 8
 PURGE = "purge"
 """The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
+GAP = "gap"
+"""The kind of an entry whose body is the `Gap` of its origin's latest restore."""
 
 _END = 2**63 - 1
 
@@ -55,7 +61,7 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         models.Membership,
     )
 }
-_URGENT = {
+_URGENT = {GAP} | {
     kind.schema.name
     for kind in (
         models.Project,
@@ -138,6 +144,17 @@ def tag_of(kind: str, packed_key: bytes) -> int:
     return int.from_bytes(blake2b(kind.encode() + packed_key, digest_size=TAG_BYTES).digest())
 
 
+def tag_of_record(record: DirectoryRecord) -> int:
+    return tag_of(record.schema.name, msgspec.msgpack.encode(key_of(record)))
+
+
+def homed_in(topology: Topology, reader: Reader, origin: int) -> Iterator[DirectoryRecord]:
+    for kind in KINDS.values():
+        yield from reader.query(kind).keep(
+            lambda record: home_of(topology, key_of(record)[0]).number == origin
+        )
+
+
 def position(reader: Reader, origin: int) -> LogPosition:
     return reader.get(LogPosition, origin) or LogPosition(origin=origin)
 
@@ -174,6 +191,8 @@ def append(
     """At its home, store a record or delete it, and log that. Returns it as logged."""
     sequence = next_sequence(tx, origin)
     body = None
+    if tx.restored_at and not is_restoring(tx):
+        note_change(tx, kind, key, record)
     if record is not None:
         body = encode_record(replace(record, sequence=sequence, revision=0))
         if old_row := tx.row(kind, *key):
@@ -185,6 +204,10 @@ def append(
 
 def append_purge(tx: Transaction, origin: int, floor: int) -> None:
     _log(tx, origin, next_sequence(tx, origin), PURGE, (str(floor), str(origin)), None)
+
+
+def append_gap(tx: Transaction, origin: int, gap: Gap) -> None:
+    _log(tx, origin, next_sequence(tx, origin), GAP, (str(origin),), msgspec.msgpack.encode(gap))
 
 
 def is_restoring(reader: Reader) -> bool:

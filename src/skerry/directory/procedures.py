@@ -4,6 +4,7 @@ import msgspec
 
 from skerry.directory.log import Cursor, Key, LogBatch
 from skerry.mapper import Procedure
+from skerry.models.directory import Project
 from skerry.net.topology import Identity
 
 
@@ -46,6 +47,9 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
 
 FETCH = Procedure[Address, Stored]("directory.fetch", Address, Stored)
 CHANGE = Procedure[Change, bytes | None]("directory.change", Change, bytes | None)
+# A region's own, for what a restore lost. The second is served with the quota ledgers.
+CHANGE_AGAIN = Procedure[Change, bytes | None]("directory.change_again", Change, bytes | None)
+SET_QUOTA_AGAIN = Procedure[Project, None]("quota.set_again", Project, None)
 CLAIM = Procedure[Claim, None]("directory.claim", Claim, None)
 CHALLENGE = Procedure[Claim, None]("directory.challenge", Claim, None)
 CLAIMANT = Procedure[Address, str | None]("directory.claimant", Address, str | None)

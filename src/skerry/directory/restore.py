@@ -2,7 +2,8 @@
 
 It decides nothing until it has taken its own log back from the other groups (`taking_back.py`).
 Then it logs every record again, and tells all copies to drop whatever is older. So a change
-survives unless only groups that it did without had it, and is then undone there too.
+survives unless only groups that the operator gave up had it, and is then undone there too. One that
+only silent sites had comes back when they do (`stragglers.py`).
 
 The operator has told its nodes the whole fleet map. That goes into the log in the same step, so
 no copy ever hears of a revoked machine or a retired site as a member again.
@@ -13,6 +14,7 @@ import asyncio
 from skerry.directory import log
 from skerry.directory.copy import Copy
 from skerry.directory.placement import home_of
+from skerry.directory.stragglers import Latecomers, open_gap
 from skerry.directory.taking_back import RETRY_S, Search, search_of
 from skerry.mapper import Homes, Transaction, replace
 from skerry.models.directory import LogEntry, Membership, NameClaim, Project, Republication
@@ -37,12 +39,14 @@ class Restorer:
                 await homes.write_now(self._republish_some)
             except SkerryError:
                 await asyncio.sleep(RETRY_S)
+        await Latecomers(homes).run()
 
     def _republish_some(self, tx: Transaction) -> None:
         origin = self._region.number
-        progress = tx.get(Republication, tx.restored_at) or tx.put(
-            Republication(restored_at=tx.restored_at, floor=log.next_sequence(tx, origin) - 1)
-        )
+        if (progress := tx.get(Republication, tx.restored_at)) is None:
+            floor = log.next_sequence(tx, origin) - 1
+            progress = tx.put(Republication(restored_at=tx.restored_at, floor=floor))
+            open_gap(tx, origin, floor)
         old = tx.query(LogEntry).where(origin=origin, sequence__lte=progress.floor)
         entries = old.limit(log.MAX_BATCH_ENTRIES).all()
         for entry in tx.while_room(entries):

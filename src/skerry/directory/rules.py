@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from typing import Any
 
 from skerry.directory.caller import Caller
+from skerry.directory.log import key_of
+from skerry.directory.merging import touched
 from skerry.directory.placement import home_of
 from skerry.mapper import Query, Transaction, replace
 from skerry.models.directory import (
@@ -87,6 +89,22 @@ def vet(
         case None if isinstance(before, Membership):
             raise Invalid("A site or region is retired, never deleted.")
     return after
+
+
+def vet_again(
+    context: Context, before: DirectoryRecord | None, after: DirectoryRecord | None
+) -> DirectoryRecord | None:
+    """For a change that was vetted once, and that a restore lost."""
+    tx = context.tx
+    if isinstance(after, ApplicationCredential) and before is None:
+        _check_name(tx, after)
+    if not isinstance(after, User | Project | Grant):
+        return after
+    if before is not None or touched(tx, type(after), key_of(after)):
+        vetted = vet(context, before, after)
+        return vetted and replace(vetted, tokens_from=max(_since(vetted), after.tokens_from))
+    # Like any other that has been through a restore, it has its quota counted afresh.
+    return replace(after, restored_at=tx.restored_at) if isinstance(after, Project) else after
 
 
 def casualties(
@@ -221,10 +239,15 @@ def _credential(context: Context, credential: ApplicationCredential, is_new: boo
     if caller.project_id != credential.project_id or credential.role not in caller.roles:
         raise Forbidden("An application credential can have only the roles of your token.")
     _check_beside(context, credential.id, credential.user_id)
+    _check_name(tx, credential)
+    held = tx.query(ApplicationCredential).where(user_id=credential.user_id)
+    _check_room(held, MAX_CREDENTIALS_PER_USER, "application credentials for one user")
+
+
+def _check_name(tx: Transaction, credential: ApplicationCredential) -> None:
     held = tx.query(ApplicationCredential).where(user_id=credential.user_id)
     if any(other.name == credential.name for other in held):
         raise Conflict(f"You already have an application credential named {credential.name!r}.")
-    _check_room(held, MAX_CREDENTIALS_PER_USER, "application credentials for one user")
 
 
 def _revocation(context: Context, revocation: Revocation, is_new: bool) -> None:

@@ -2,27 +2,26 @@
 
 It waits for every other region, until the operator gives one up. It cannot wait for every site, as
 one is always cut. So it goes on once half have answered, and half of those where its own nodes
-stand, which hear of a change even when the WAN is at its worst.
+stand, which hear of a change even when the WAN is at its worst. The others are asked when they
+return (`stragglers.py`).
 
 A site's word could make anybody an admin. So it counts only where a region's node stands, whose
 keys allow that anyway, or if the operator trusts it. If another site claims more, the region waits.
 """
 
 import asyncio
-from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from operator import attrgetter
 
 import msgspec
 
-from skerry.directory import log
+from skerry.directory import log, set_aside
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.log import Cursor, LogBatch
-from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.directory import DirectoryRecord, LogEntry, LogPosition
-from skerry.models.restores import TakingBack
+from skerry.models.directory import LogEntry, LogPosition
+from skerry.models.restores import Stragglers, TakingBack
 from skerry.net.rpc import operators
 from skerry.net.topology import Group, Identity, Topology
 from skerry.runtime.errors import SkerryError
@@ -43,6 +42,8 @@ class Word(msgspec.Struct, frozen=True):
 class Progress(msgspec.Struct, frozen=True):
     search: TakingBack
     is_done: bool
+    awaited: tuple[str, ...] = ()
+    """The sites that it has gone on without, and has yet to settle with."""
 
 
 GIVE_WORD = Procedure[Word, Progress]("directory.give_word", Word, Progress)
@@ -61,7 +62,10 @@ def take_word(tx: Transaction, word: Word) -> Progress:
     search, is_done = search_of(tx), not log.is_restoring(tx)
     given_up, trusted = {*search.given_up, *word.given_up}, {*search.trusted, *word.trusted}
     told = replace(search, given_up=tuple(sorted(given_up)), trusted=tuple(sorted(trusted)))
-    return Progress(search if is_done or told == search else tx.put(told), is_done)
+    stragglers = tx.get(Stragglers, tx.restored_at)
+    awaited = stragglers.sites if stragglers else ()
+    is_moot = told == search or (is_done and not awaited)
+    return Progress(search if is_moot else tx.put(told), is_done, awaited)
 
 
 def serve_taking_back(homes: Homes) -> None:
@@ -71,6 +75,8 @@ def serve_taking_back(homes: Homes) -> None:
     else:
         homes.serve_read(_TAKE_BACK, partial(_read_copy, homes.topology), _is_region)
         homes.serve_read(_POSITION, log.position, _is_region)
+        homes.serve_read(set_aside.HOW_FAR, set_aside.how_far, _is_region)
+        homes.serve_read(set_aside.READ, set_aside.read, _is_region)
 
 
 def _is_region(peer: Identity) -> bool:
@@ -85,31 +91,25 @@ def _read_copy(topology: Topology, reader: Reader, cursors: list[Cursor]) -> lis
 def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:
     origin, settled = cursor.origin, log.position(reader, cursor.origin).settled
     floor = settled if settled > cursor.settled else 0
-    records = sorted(_homed_in(topology, reader, origin), key=attrgetter("sequence"))
+    records = sorted(log.homed_in(topology, reader, origin), key=attrgetter("sequence"))
     entries: list[LogEntry] = []
     room_bytes = log.MAX_BATCH_BYTES
     for record in (record for record in records if record.sequence > cursor.sequence):
         if room_bytes <= 0 or len(entries) >= log.MAX_BATCH_ENTRIES:
             return LogBatch(origin, cursor.sequence, entries, None, floor)
-        kind, key = record.schema.name, _packed_key(record)
+        kind, key = record.schema.name, msgspec.msgpack.encode(log.key_of(record))
         body = reader.row(type(record), *log.key_of(record)) or b""
         entries.append(
             LogEntry(kind=kind, key=key, origin=origin, sequence=record.sequence, body=body)
         )
         room_bytes -= len(key) + len(body)
-    survivors = [log.tag_of(r.schema.name, _packed_key(r)) for r in records] if floor else None
+    survivors = list(map(log.tag_of_record, records)) if floor else None
     return LogBatch(origin, cursor.sequence, entries, settled, floor, survivors)
 
 
-def _homed_in(topology: Topology, reader: Reader, origin: int) -> Iterator[DirectoryRecord]:
-    for kind in log.KINDS.values():
-        yield from reader.query(kind).keep(
-            lambda record: home_of(topology, log.key_of(record)[0]).number == origin
-        )
-
-
-def _packed_key(record: DirectoryRecord) -> bytes:
-    return msgspec.msgpack.encode(log.key_of(record))
+def believed_sites(topology: Topology, search: TakingBack) -> set[str]:
+    housing = (member.site for region in topology.regions() for member in region.members)
+    return {*housing, *search.trusted}
 
 
 class Search:
@@ -169,8 +169,7 @@ class Search:
 
     async def _take_from_sites(self, sites: list[Group], search: TakingBack) -> list[str]:
         """Returns those that claim more, and are not believed."""
-        housing = (member.site for region in self._topology.regions() for member in region.members)
-        believed = {*housing, *search.trusted}
+        believed = believed_sites(self._topology, search)
         heard = [site.name for site in sites if site.name in self._positions]
         for name in heard:
             if name in believed and name not in self._taken and self._is_ahead(name):

@@ -1,5 +1,7 @@
 """What a group that has gone back in time was told by the operator, and whom it waits for."""
 
+from msgspec import Struct
+
 from skerry.mapper import Record, model
 from skerry.mapper.ages import some_of
 
@@ -37,3 +39,56 @@ class TakingBack(Record, kw_only=True, frozen=True):
                 "Wait for that, or give --give-up GROUP to undo whatever no other group holds."
             )
         return "It is taking back its later changes."
+
+
+class Gap(Struct, frozen=True):
+    """The sequences after `reached`, up to `floor`: the changes that a restore may have lost."""
+
+    reached: int
+    floor: int
+    sites: tuple[str, ...]
+    """Those that were silent, and so may hold some."""
+
+
+@model("stragglers", home="region", key=("restored_at",))
+class Stragglers(Record, kw_only=True, frozen=True):
+    """The sites that a restored region went on without, and has yet to settle with."""
+
+    restored_at: int
+    gap: Gap
+    sites: tuple[str, ...]
+    reached: int
+    """It rises as their changes are taken."""
+    doubted: tuple[str, ...] = ()
+    taking: str = ""
+
+
+@model("touched", home="region", key=("restored_at", "kind", "key"))
+class Touched(Record, kw_only=True, frozen=True):
+    """The parts of one directory record that have changed since a restore with stragglers."""
+
+    restored_at: int
+    kind: str
+    key: bytes
+    parts: tuple[str, ...]
+
+
+@model("set_aside", home="site", key=("origin",))
+class SetAside(Record, kw_only=True, frozen=True):
+    """What a straggler held of one region's directory, just before it heard of the restore."""
+
+    origin: int
+    floor: int
+    through: int = 0
+    """Its latest sequence; 0 until all of its entries are set aside."""
+    settled: int = 0
+    survivors: tuple[int, ...] = ()
+    """The tag of every record that it held, as it keeps no deletions."""
+
+
+@model("set_aside_entry", home="site", key=("origin", "sequence"))
+class SetAsideEntry(Record, kw_only=True, frozen=True):
+    origin: int
+    sequence: int
+    kind: str
+    body: bytes

@@ -5,6 +5,7 @@ from functools import partial
 from msgspec import Struct
 
 from skerry.directory.log import is_restoring
+from skerry.directory.stragglers import awaited
 from skerry.directory.taking_back import search_of
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.quota import NOTHING, Account, Ledger, Pair, Rights
@@ -50,6 +51,10 @@ def _inspect_ledgers(region: str, reader: Reader, asked: Inspection) -> Inspecte
     if is_restoring(reader) and not asked.after_project:
         message = f"Its directory and quotas answer 503. {search_of(reader).obstacle}"
         page.troubles.append(Trouble("critical", "restoring", region, message))
+    if (stragglers := awaited(reader)) and not asked.after_project:
+        for site in stragglers.doubted:
+            message = f"{site} holds changes that the restore of {region} lost."
+            page.troubles.append(Trouble("critical", "lost_changes", region, message))
     for ledger in reader.query(Ledger).where(project_id__gt=asked.after_project):
         project_id = ledger.project_id
         accounts = reader.query(Account).where(project_id=project_id).all()

@@ -30,6 +30,7 @@ ADVICE = {
     "stranded_rights": "They return when it does. If it is gone for good: `skerry site retire`.",
     "pending_limit": "The limit takes effect once those sites are reached or retired.",
     "restoring": "To give an option, run its `group restore` or `vouch --accept-loss` again.",
+    "lost_changes": "Run `skerry group take-back REGION`, with --trust SITE or --give-up SITE.",
     "unchecked": "Run the doctor again once it answers.",
     "down": "Start its agent and libvirt. If it is dead, `skerry host fence` and `evacuate`.",
     "fake_host": "Give it the libvirt driver, as docs/guests.md says, or disable it.",

@@ -8,8 +8,9 @@ from functools import partial
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory import Tokens, log, project_region
+from skerry.directory import Tokens, log, merging, project_region
 from skerry.directory.home import require_restored
+from skerry.directory.procedures import SET_QUOTA_AGAIN
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED, Ledger
@@ -82,6 +83,7 @@ class RegionQuota:
         self._runner = Runner(homes, lambda: Ledgers(homes.group, atlas))
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
         homes.serve_write(SET_RESERVE, self._set_reserve, nodes_and_operators)
+        homes.serve_write(SET_QUOTA_AGAIN, self._set_again, homes.rpc.own_group)
         homes.serve_read(READ_LEDGER, self._read_ledger, nodes_and_operators)
         homes.before_leading(upgrade.convert_region)
         homes.while_leading(partial(self._runner.lead, self._take_up))
@@ -148,6 +150,22 @@ class RegionQuota:
         else:
             check_reserve(size)
             self._change(tx, change.project_id, lambda books: books.set_reserve(site, size))
+
+    def _set_again(self, tx: Transaction, lost: Project) -> None:
+        """The limits and reserves that a restore lost, but for those that were set since."""
+        key, ours = (lost.id,), tx.get(Project, lost.id)
+        if ours is None or (wanted := merging.merged(tx, Project, key, ours, lost)) is None:
+            return
+
+        def edit(books: Books) -> None:
+            books.set_limit(wanted.limit or books.ledger.limit)
+            held, reserves = books.ledger.reserves, dict(wanted.reserves)
+            for site in filter(self._atlas.is_site, held | reserves):
+                if held.get(site) != reserves.get(site):
+                    books.set_reserve(site, reserves.get(site, NOTHING))
+
+        with merging.unnoted(tx, Project, key):
+            self._change(tx, lost.id, edit)
 
     def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
         self._require_project(tx, project_id)

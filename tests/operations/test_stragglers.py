@@ -1,0 +1,240 @@
+"""What only a silent site held when its region was restored comes back when that site does."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from simulation.fleet.fleet import PASSWORD
+from skerry.directory.taking_back import Word
+from skerry.models.directory import Project, User
+from skerry.models.restores import SetAside, SetAsideEntry, Stragglers, Touched
+from skerry.monitoring.doctor import diagnose
+from skerry.node.repair import going_back
+from skerry.runtime import batches
+from skerry.runtime.errors import Conflict
+from tests.api.identity.test_keystone import make_credential, use_credential
+from tests.operations.simulated import by_restore, either_way
+from tests.operations.test_going_back import (
+    PLAIN,
+    PROJECTS,
+    REGION,
+    SITE,
+    USERS,
+    holders_of,
+    make_project,
+)
+
+FLAVORS, KEY_PAIRS, OTHER = f"{COMPUTE}/flavors", f"{COMPUTE}/os-keypairs", "site-002"
+
+
+def lose_with(office, site, changes, prepare=by_restore, word=going_back.NO_WORD):
+    """Only `site` hears of the changes, and it is down while the region goes back."""
+    fleet = office.fleet
+    others = [group for group in fleet.groups if group not in (site, REGION)]
+    lose = prepare(office, REGION)
+    office.stop(*others)
+    made = changes()
+    office.world.run_for(2)
+    office.stop(site)
+    repair = lose()
+    office.start(*others)
+    assert office.run(repair, word=word).unheard == [site]
+    office.world.run_for(5)
+    return made
+
+
+def bring_back(office, site):
+    office.start(site)
+    office.world.run_for(30)
+
+
+def edit_user(admin, tenant, **fields):
+    admin.request("PATCH", f"{USERS}/{tenant.user_id}", {"user": fields}).expect(200)
+
+
+def roles_path(tenant):
+    return f"{PROJECTS}/{tenant.project_id}/users/{tenant.user_id}/roles"
+
+
+def limits_of(admin, tenant):
+    found = admin.get(f"{COMPUTE}/os-quota-sets/{tenant.project_id}").expect(200).json["quota_set"]
+    return found["instances"], found["cores"]
+
+
+def leftovers(office):
+    stores = [office.fleet.leader(group).program.homes.local for group in office.fleet.groups]
+    kinds = (SetAside, SetAsideEntry, Stragglers, Touched)
+    return [row for store in stores for kind in kinds for row in store.query(kind)]
+
+
+@either_way
+@pytest.mark.parametrize("batch_bytes", [1, batches.BATCH_BYTES])
+def test_access_that_was_ended_ends_again(make_office, prepare, batch_bytes, monkeypatch):
+    office = make_office()
+    fleet, admin = office.fleet, office.fleet.admin
+    names = ("gone", "changed", "out", "demoted", "kept")
+    gone, changed, out, demoted, kept = (fleet.new_tenant(name, cores=8) for name in names)
+
+    def changes():
+        admin.delete(f"{USERS}/{gone.user_id}").expect(204)
+        edit_user(admin, changed, password="new")
+        out.delete("/identity/v3/auth/tokens", {"X-Subject-Token": out.token}).expect(204)
+        admin.delete(f"{roles_path(demoted)}/member").expect(204)
+        admin.set_limits(kept.project_id, cores=2).expect(200)
+
+    lose_with(office, SITE, changes, prepare)
+    meanwhile = fleet.anonymous.at(OTHER).login("changed", PASSWORD, "changed")
+    monkeypatch.setattr(batches, "BATCH_BYTES", batch_bytes)
+    bring_back(office, SITE)
+
+    for site in fleet.sites:
+        for tenant in (gone, changed, meanwhile, out, demoted):
+            tenant.at(site).get(FLAVORS).expect(401)
+        kept.at(site).get(FLAVORS).expect(200)
+    fleet.anonymous.try_login("changed", PASSWORD, "changed").expect(401)
+    fleet.anonymous.login("changed", "new", "changed")
+    kept.launch(4, SITE).expect(403)
+    kept.boot(2, SITE)
+    assert leftovers(office) == []
+
+
+def test_a_new_tenant_comes_back_whole_and_within_its_limit(make_office):
+    office = make_office()
+
+    def changes():
+        tenant = office.fleet.new_tenant("new", cores=3)
+        tenant.post(KEY_PAIRS, {"keypair": {"name": "laptop"}}).expect(201)
+        return tenant, tenant.boot(2, SITE), make_credential(tenant, name="robot")
+
+    tenant, server, credential = lose_with(office, SITE, changes)
+    bring_back(office, SITE)
+    elsewhere = tenant.at(OTHER)
+    elsewhere.show(server).expect(200)
+    elsewhere.get(f"{KEY_PAIRS}/laptop").expect(200)
+    use_credential(elsewhere, credential).expect(201)
+    elsewhere.launch(2, OTHER).expect(403)
+    elsewhere.boot(1, OTHER)
+
+
+def test_what_was_changed_since_the_restore_stays(make_office):
+    office = make_office()
+    fleet, admin, there = office.fleet, office.fleet.admin, office.fleet.admin.at(OTHER)
+    names = ("edited", "regranted", "deleted", "barred")
+    edited, regranted, deleted, barred = (fleet.new_tenant(name, cores=8) for name in names)
+    edit_user(admin, barred, enabled=False)
+
+    def changes():
+        edit_user(admin, edited, enabled=False, email="lost")
+        admin.set_limits(edited.project_id, instances=3, cores=4).expect(200)
+        admin.delete(f"{roles_path(edited)}/member").expect(204)
+        admin.put(f"{roles_path(regranted)}/admin", None).expect(204)
+        edit_user(admin, deleted, email="lost")
+        deleted.post(KEY_PAIRS, {"keypair": {"name": "laptop"}}).expect(201)
+        edit_user(admin, barred, enabled=True)
+
+    lose_with(office, SITE, changes)
+    edit_user(there, edited, email="since")
+    there.set_limits(edited.project_id, cores=6).expect(200, 504)
+    there.put(f"{roles_path(edited)}/reader", None).expect(204)
+    there.put(f"{roles_path(regranted)}/admin", None).expect(204)
+    there.delete(f"{roles_path(regranted)}/admin").expect(204)
+    there.delete(f"{USERS}/{deleted.user_id}").expect(204)
+    edit_user(there, barred, enabled=False)
+    newcomer = there.post(USERS, {"user": {"name": "newcomer"}}).expect(201).json["user"]
+    bring_back(office, SITE)
+
+    user = admin.get(f"{USERS}/{edited.user_id}").json["user"]
+    assert (user["enabled"], user["email"], limits_of(admin, edited)) == (False, "since", (3, 6))
+    for tenant, role in ((edited, "reader"), (regranted, "member")):
+        assert [each["id"] for each in admin.get(roles_path(tenant)).json["roles"]] == [role]
+    admin.get(f"{USERS}/{deleted.user_id}").expect(404)
+    admin.get(f"{KEY_PAIRS}/laptop?user_id={deleted.user_id}").expect(404)
+    assert not admin.get(f"{USERS}/{barred.user_id}").json["user"]["enabled"]
+    admin.get(f"{USERS}/{newcomer['id']}").expect(200)
+
+
+def test_a_record_whose_name_was_given_away_comes_back_under_another(make_office):
+    office = make_office(sites=6, regions=2, hosts=1)
+    name = lose_with(office, SITE, lambda: make_project(office))
+    body = {"project": {"name": name}}
+    taker = office.fleet.admin.at(OTHER).post(PROJECTS, body).expect(201).json["project"]
+    bring_back(office, SITE)
+    local = office.fleet.leader("site-003").program.homes.local
+    names = {p.name: p.id for p in local.query(Project) if p.name.startswith(name)}
+    assert names.pop(name) == taker["id"]
+    ((renamed, lost_id),) = names.items()
+    assert renamed == f"{name}-{lost_id}"
+
+
+@pytest.mark.parametrize("is_trusted", [True, False])
+def test_a_site_with_no_regions_node_waits_for_the_operators_word(make_office, is_trusted):
+    office = make_office(sites=4)
+    fleet = office.fleet
+
+    def reported():
+        found = fleet.operator.run(diagnose(fleet.operator.program, [fleet.groups[REGION]]), 60)
+        return [trouble.message for trouble in found.troubles if trouble.kind == "lost_changes"]
+
+    made = lose_with(office, PLAIN, lambda: make_project(office, at=PLAIN))
+    bring_back(office, PLAIN)
+    assert holders_of(office, made) == set()
+    assert [PLAIN in message for message in reported()] == [True]
+    body = {"project": {"name": "since"}}
+    fleet.admin.post(PROJECTS, body).expect(201)
+    assert holders_of(office, "since") == set(fleet.groups)
+
+    with pytest.raises(Conflict, match=f"awaits the changes of {PLAIN}"):
+        office.run(going_back.take_back, REGION, Word(trusted=(OTHER,)))
+    word = Word(trusted=(PLAIN,)) if is_trusted else Word(given_up=(PLAIN,))
+    assert office.run(going_back.take_back, REGION, word) == []
+    assert holders_of(office, made) == (set(fleet.groups) if is_trusted else set())
+    assert reported() == leftovers(office) == []
+
+
+@pytest.mark.parametrize("order", [(SITE, PLAIN), (PLAIN, SITE)])
+def test_of_two_such_sites_the_later_copy_counts(make_office, order):
+    office = make_office(sites=4)
+    fleet, admin, tenant = office.fleet, office.fleet.admin, office.fleet.new_tenant("edited")
+    lose = by_restore(office, REGION)
+    office.stop(OTHER, "site-003")
+    edit_user(admin.at(PLAIN), tenant, email="first")
+    office.stop(PLAIN)
+    edit_user(admin, tenant, email="second")
+    made = make_project(office)
+    office.stop(SITE)
+    repair = lose()
+    office.start(OTHER, "site-003")
+    office.run(repair, word=Word(trusted=(PLAIN,)))
+    for site in order:
+        bring_back(office, site)
+    assert holders_of(office, made) == set(fleet.groups)
+    assert fleet.leader(PLAIN).program.homes.local.get(User, tenant.user_id).email == "second"
+
+
+def test_it_goes_on_when_the_regions_leader_dies_part_way(make_office):
+    office = make_office()
+    fleet, names = office.fleet, [f"lost-{number}" for number in range(20)]
+
+    def changes():
+        for name in names:
+            fleet.admin.post(PROJECTS, {"project": {"name": name}}).expect(201)
+
+    lose_with(office, SITE, changes)
+    leader = fleet.leader(REGION)
+    office.start(SITE)
+    projects = leader.program.homes.local
+    office.world.run_until(lambda: projects.query(Project).where(name=names[5]).all())
+    leader.kill()
+    assert holders_of(office, names[-1]) == set(fleet.groups)
+    held = fleet.leader(OTHER).program.homes.local.query(Project)
+    assert {project.name for project in held if project.name.startswith("lost")} == set(names)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A second restore undoes what a silent site holds."
+)
+def test_a_site_that_is_silent_through_two_restores_keeps_its_change(make_office):
+    office = make_office()
+    made = lose_with(office, SITE, lambda: make_project(office))
+    office.run(by_restore(office, REGION)())
+    bring_back(office, SITE)
+    assert holders_of(office, made) == set(office.fleet.groups)
