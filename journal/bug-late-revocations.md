@@ -16,10 +16,13 @@ A source is now overdue after 2.5 s. The reader then asks the other regions how 
 quarter of a second apart, and reads from the first to answer. Polls of one second were tried too. They double the
 share of changes that fall between two polls and wait a round trip longer, which `tests/waits` caught.
 
-**Cost.** A backlog's urgent entries are sent twice. Nothing goes ahead while the reader or its source runs 0.5.0.
+Images, key pairs, server groups and new credentials at first still waited, as a tenant could have filled the preview with them.
+Each preview now also takes up to 2 kB of each tenant's, and 8 kB in all. One that does not fit is passed over and comes in its
+turn, so that needs no log for each project.
 
-**Still open.** Images, key pairs, server groups and new credentials wait behind a backlog, for longer than 5 s. Tenants write
-those, so sending them ahead would let a tenant fill that lane too. A turn for each project would need a log for each; it was
-not tried.
+**Cost.** A backlog's urgent entries are sent twice, and tenants' shares add up to an eighth of a second to a preview. Nothing goes
+ahead while the reader or its source runs 0.5.0.
 
-**Test.** `tests/directory/test_late_changes.py`, where the open part is expected to fail.
+**What remains.** What is beyond those shares can still take longer than 5 s. No order can carry more than the link does.
+
+**Test.** `tests/directory/test_late_changes.py`.

@@ -8,6 +8,7 @@ import pytest
 from experiments.listing.stand_ins import Wan
 from simulation.fleet import COMPUTE
 from simulation.world.network import End
+from skerry.directory.log import PREVIEW_BYTES_A_TENANT
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import READ_LOG
 from skerry.models.directory import EarlyEntry, Image, User
@@ -65,7 +66,6 @@ def test_no_ending_waits_behind_a_tenants_images(wide, monkeypatch):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a deleted key pair waits behind another tenant's images")
 def test_no_key_pair_waits_behind_a_tenants_images(wide, monkeypatch):
     bulky, owner = tenants_of(wide, "region-01", 2)
     path = f"{COMPUTE}/os-keypairs"
@@ -77,6 +77,22 @@ def test_no_key_pair_waits_behind_a_tenants_images(wide, monkeypatch):
     owner.delete(f"{path}/old").expect(204)
     wide.world.run_for(BOUND_S)
     assert owner.at("site-008").get(path).json["keypairs"] == []
+
+
+def test_a_preview_has_a_little_of_each_tenants_writes(wide):
+    busy, quiet = tenants_of(wide, "region-01", 2)
+    wide.world.run_for(3)
+    wide.cut("site-008")
+    register_images(busy, 5)
+    for number in range(100):
+        busy.post("/image/v2/images", {"name": f"small-{number}" * 20}).expect(201)
+    quiet.post("/image/v2/images", {"name": "quiet"}).expect(201)
+    copy, operator = wide.leader("site-008").program.tokens.copy, wide.operator
+    cursors = copy.cursors([wide.groups["region-01"]], wants_preview=True)
+    (preview,) = operator.run(operator.program.read("region-01", READ_LOG, cursors))
+    *others, last = preview.early
+    assert b"quiet" in last.body
+    assert 0 < sum(len(entry.body) for entry in others) <= PREVIEW_BYTES_A_TENANT
 
 
 def test_a_source_that_is_behind_does_not_undo_what_came_early(wide, monkeypatch):

@@ -12,7 +12,6 @@ import skerry
 from simulation.fleet import Fleet, Layout
 from simulation.world import World
 from skerry.directory import claims
-from skerry.directory.taking_back import GIVE_WORD
 from skerry.mapper import Procedure, replace
 from skerry.net.rpc import Method
 from skerry.node.care.agents import AgentMailbox
@@ -171,7 +170,7 @@ def test_a_call_for_a_user_checks_the_token_where_it_runs(fleet, methods, name):
 @pytest.mark.parametrize("name", [name for name, row in RIGHTS.items() if row <= OPERATOR | PEER])
 def test_another_site_cannot_make_the_calls_of_operators_and_peers(fleet, methods, name):
     rogue, site = fleet[ROGUE], fleet[SITE]
-    written_at = "region-01" if name == GIVE_WORD.name else "site-001"
+    written_at = "site-001" if name in site.program.store._writes else "region-01"
     homes, dropped = rogue.program.homes, site.runtime.counts["messages_dropped"]
     if name in site.program.homes.rpc._messages:
         rogue.call(homes.rpc.send, SITE, methods[name], None)

@@ -9,8 +9,10 @@ been told which records survive, and has dropped every other that is as old.
 
 Tenants can write more than a link carries. So while a reader lacks more than a batch, the entries
 that only an admin can write, or that end somebody's access, are also sent ahead in a preview.
+So is a little of what each tenant writes, so that one who writes much holds up only their own.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from hashlib import blake2b
 from itertools import chain
@@ -19,7 +21,7 @@ import msgspec
 
 from skerry.directory.merging import note_change
 from skerry.directory.placement import home_of
-from skerry.mapper import Reader, Transaction, carried_over, encode_record, replace
+from skerry.mapper import Reader, Transaction, carried_over, decode_record, encode_record, replace
 from skerry.models import directory as models
 from skerry.models.directory import (
     DirectoryRecord,
@@ -36,6 +38,8 @@ MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
 """About a second and a half of the worst link between regions."""
 MAX_PREVIEW_SCAN = 2000
+PREVIEW_BYTES_A_TENANT, PREVIEW_BYTES_ALL_TENANTS = 2 << 10, 8 << 10
+"""Besides the urgent entries, which that delays by an eighth of a second on the worst link."""
 TAG_BYTES = 8
 PURGE = "purge"
 """The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
@@ -238,17 +242,33 @@ def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
     entries: Iterable[LogEntry | EarlyEntry] = chain(logged, ahead)
     early: list[EarlyEntry] = []
     room_bytes = MAX_BATCH_BYTES // 4
+    shares = Counter[str]()
     for count, e in enumerate(entries, start=1):
         is_ending = e.kind == models.ApplicationCredential.schema.name and e.body is None
-        if e.kind in _URGENT or is_ending:
+        size = len(e.key) + len(e.body or b"")
+        if is_urgent := e.kind in _URGENT or is_ending:
+            room_bytes -= size
+        if is_urgent or _take_share(shares, e, size):
             early.append(
                 EarlyEntry(kind=e.kind, key=e.key, origin=origin, sequence=e.sequence, body=e.body)
             )
-            room_bytes -= len(e.key) + len(e.body or b"")
         if room_bytes <= 0 or len(early) >= MAX_BATCH_ENTRIES or count >= MAX_PREVIEW_SCAN:
             through = e.sequence
             break
     return LogBatch(origin, cursor.sequence, [], None, early=early, previewed=through)
+
+
+def _take_share(shares: Counter[str], entry: LogEntry | EarlyEntry, size: int) -> bool:
+    room_bytes = min(PREVIEW_BYTES_A_TENANT, PREVIEW_BYTES_ALL_TENANTS - shares.total())
+    if size > room_bytes or (kind := KINDS.get(entry.kind)) is None:
+        return False
+    # A key pair's key names its user. Other deletions name nobody, and so each has its own share.
+    record = entry.body and decode_record(kind, entry.body)
+    owner = getattr(record, "owner", None) or getattr(record, "user_id", entry_key(entry)[0])
+    if shares[owner] + size > PREVIEW_BYTES_A_TENANT:
+        return False
+    shares[owner] += size
+    return True
 
 
 def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
