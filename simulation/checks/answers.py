@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from typing import Any
 
 from simulation.checks import Violation
-from simulation.checks.limits import UNITS
+from simulation.checks.limits import amounts
 from simulation.checks.order import Order
 from simulation.checks.records import Records
 from simulation.fleet import Reply
@@ -175,9 +175,9 @@ class Reads:
         """Sites answer a poll at different moments, so each counts at its peak since `began`."""
         records = self._records
         named = re.findall(r"site-\d+", reply.body.decode())
-        for unit in UNITS:
+        for unit, amount in amounts(wanted).items():
             peaks = {
-                site: max(getattr(size, unit) for size in use.since(began))
+                site: max(amounts(size)[unit] for size in use.since(began))
                 for site, use in records.use[project_id].items()
             }
             # A reserve counts only if the refusal names it.
@@ -185,7 +185,7 @@ class Reads:
                 reserved = records.limits.most_reserved(project_id, site, unit, began)
                 peaks[site] = max(peaks.get(site, 0), reserved)
             peak = sum(peaks.values())
-            if peak + getattr(wanted, unit) > min(records.limits.of_unit(project_id, unit, began)):
+            if amount and peak + amount > min(records.limits.of_unit(project_id, unit, began)):
                 return
         evidence = f"{wanted} on top of {records.total_use(project_id)} got {reply}"
         raise Violation("403 means that the quota is used up", evidence)

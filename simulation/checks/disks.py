@@ -4,7 +4,11 @@ No record is read. The judge follows each server's live copy, the one that was l
 on, and is told only what tenants and operators have been answered. Fences are true.
 """
 
+from collections.abc import Callable
+
 from simulation.checks import Violation
+from simulation.checks.answers import is_refusal
+from simulation.fleet import Reply
 from skerry.agent.fake import FakeHypervisor
 from skerry.compute.lifecycle import ARRIVING, BUILDING, STEPS
 from skerry.mapper import replace
@@ -20,7 +24,7 @@ class Disks:
         self._limit = limit
         self.off: set[str] = set()
         self._live: dict[str, str] = {}
-        # Servers whose live copy somebody has agreed to lose, if there is another.
+        # Servers whose live copy somebody has agreed to replace with another.
         self._given_up: set[str] = set()
         self._deleted: set[str] = set()
         # Those whose tenant has seen them built, and that have lost no copy to a broken disk.
@@ -59,10 +63,18 @@ class Disks:
     def given_up(self, server_id: str) -> None:
         self._given_up.add(server_id)
 
-    def deleted(self, server_id: str) -> None:
+    def delete(self, server_id: str, request: Callable[[str], Reply]) -> Reply:
+        """It counts from when it is sent, unless it is refused."""
+        was_deleted, was_written_off = server_id in self._deleted, server_id in self._written_off
         self._deleted.add(server_id)
         if self.live_host(server_id) in self.off:
             self._written_off.add(server_id)
+        if is_refusal(reply := request(server_id)):
+            if not was_deleted:
+                self._deleted.remove(server_id)
+            if not was_written_off:
+                self._written_off.discard(server_id)
+        return reply
 
     def restored(self) -> None:
         self._unheard = set(self._holders)
@@ -129,7 +141,7 @@ class Disks:
         server_id, evidence = wanted.server_id, f"{wanted} on {host}"
         if server_id in self._deleted:
             return
-        if host == self.live_host(server_id) and server_id not in self._given_up:
+        if host == self.live_host(server_id):
             raise Violation("no live disk is erased", evidence)
         if list(self.copies(server_id)) == [host] and server_id in self._safe - self._damaged:
             raise Violation("a disk is erased last", evidence)

@@ -11,8 +11,14 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from simulation.world import World
+from skerry.models.size import Size
 
-UNITS = ("instances", "cores")
+UNITS = ("instances", "cores", "ram")
+
+
+def amounts(size: Size) -> dict[str, int]:
+    """By the API's names for the units."""
+    return dict(zip(UNITS, (size.instances, size.cores, size.ram_mb), strict=True))
 
 
 def reserve_key(project_id: str, site: str) -> str:

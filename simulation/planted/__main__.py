@@ -9,6 +9,7 @@ import click
 from simulation.campaign import Seed, Verdict, run_seeds
 from simulation.planted import (
     Bug,
+    in_access,
     in_deadlines,
     in_fleet,
     in_guests,
@@ -24,6 +25,7 @@ BUGS = {
     for bug in (
         *in_store.BUGS,
         *in_fleet.BUGS,
+        *in_access.BUGS,
         *in_guests.BUGS,
         *in_listings.BUGS,
         *in_quota.BUGS,

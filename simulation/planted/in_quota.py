@@ -29,3 +29,10 @@ def tell_a_revived_project_its_old_totals(begin, books, step, atlas, project_id)
 def count_an_emptied_reserve_as_free(owed_to, books, site):
     """It is filled only for as long as it has never held anything."""
     return NOTHING if books._account(site).burnt else owed_to(books, site)
+
+
+@plant(
+    "directory.taking_back.Search.run", "no quota is exceeded", "an acknowledged limit is in force"
+)
+async def restore_a_region_without_asking_the_others(_run, _search):
+    pass

@@ -6,8 +6,10 @@ from functools import partial
 
 from simulation.checks import Violation
 from simulation.checks.answers import is_refusal
+from simulation.checks.limits import UNITS
 from simulation.checks.records import Records
 from simulation.fleet import COMPUTE, Client, Reply
+from simulation.fleet.fleet import RAM_MB_PER_CORE
 from simulation.scenarios.load import Load
 from simulation.world import Pending
 from skerry.models.directory import Flavor
@@ -18,7 +20,9 @@ CONTESTED_NAMES = 4
 
 def _random_limits(chance: random.Random, scale: int) -> dict[str, int]:
     cores = chance.choice((-1, 3, 6, 9, 12, 16, 24))
-    return {"instances": chance.randint(2, MOST_INSTANCES) * scale, "cores": max(cores * scale, -1)}
+    ram = chance.choice((-1, -1, 4, 7, 10, 14, 200)) * RAM_MB_PER_CORE
+    limits = {"instances": chance.randint(2, MOST_INSTANCES), "cores": cores, "ram": ram}
+    return {unit: max(limit * scale, -1) for unit, limit in limits.items()}
 
 
 class Admins:
@@ -103,11 +107,12 @@ class Admins:
         project_id, site = chance.choice(self._project_ids), chance.choice(self._load.fleet.sites)
         url = f"/fleet/v1/quotas/{project_id}/reserves/{site}"
         if chance.random() < 0.3:
-            size, pending = {"instances": 0, "cores": 0}, admin.begin("DELETE", url)
+            size, pending = dict.fromkeys(UNITS, 0), admin.begin("DELETE", url)
         else:
             instances = chance.randint(1, 3) * self._scale
-            size = {"instances": instances, "cores": instances * chance.randint(1, 3)}
-            pending = admin.begin("PUT", url, {"reserve": size | {"ram": 8192 * instances}})
+            cores, ram = chance.randint(1, 3), chance.choice((1, 2, 8)) * RAM_MB_PER_CORE
+            size = {"instances": instances, "cores": instances * cores, "ram": instances * ram}
+            pending = admin.begin("PUT", url, {"reserve": size})
         key = self._records.limits.begin_reserve(project_id, site)
         self._follow_setting(admin, key, size, pending, (200, 204, 404, 409))
 

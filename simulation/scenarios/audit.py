@@ -7,15 +7,17 @@ from typing import Any, TypeVar
 
 from simulation.checks import Violation
 from simulation.checks.answers import Effects
-from simulation.checks.limits import UNITS, reserve_key
+from simulation.checks.limits import UNITS, amounts, reserve_key
 from simulation.checks.records import Records
 from simulation.checks.replication import TrueLog
 from simulation.fleet import COMPUTE, Client, Fleet, Reply
+from simulation.fleet.fleet import RAM_MB_PER_CORE
 from simulation.scenarios.load import NOT_SERVED
 from simulation.world import Process
 from skerry.compute.host_admin import HostAdmin
 from skerry.models.hosts import Host
 from skerry.models.servers import AffinityPin
+from skerry.models.size import Size
 from skerry.monitoring.doctor import diagnose
 from skerry.runtime.errors import SkerryError
 
@@ -107,7 +109,8 @@ class Audit:
         possible = self._records.limits.possible(tenant.project_id, self._world.now)
         if limits not in possible:
             raise Violation("an acknowledged limit is in force", f"{limits} is not in {possible}")
-        return min(limit for limit in limits.values() if limit != -1)
+        each = amounts(Size(1, 1, RAM_MB_PER_CORE))
+        return min(limit // each[unit] for unit, limit in limits.items() if limit != -1)
 
     def _troubles(self) -> object:
         operator = self._fleet.operator

@@ -20,7 +20,7 @@ from typing import ClassVar
 from msgspec.structs import replace
 
 from simulation.checks.answers import Effects, Reads
-from simulation.checks.limits import UNITS, Limits, reserve_key
+from simulation.checks.limits import Limits, amounts, reserve_key
 from simulation.checks.records import Records
 from simulation.checks.replication import KeyChange, TrueLog
 from simulation.faults import KINDS, Storm, Target
@@ -28,6 +28,7 @@ from simulation.fleet import Fleet, Layout
 from simulation.fleet.desk import Desk
 from simulation.fleet.largest import add_largest_flavor
 from simulation.knobs import is_shrunk, shipped_sizes
+from simulation.scenarios.access import Access
 from simulation.scenarios.admins import Admins
 from simulation.scenarios.audit import Audit
 from simulation.scenarios.load import Load
@@ -39,7 +40,6 @@ from simulation.world import Process, World
 from skerry.agent.fake import Faults
 from skerry.models.directory import Project
 from skerry.models.quota import DEFAULT_LIMIT, NOTHING
-from skerry.models.size import Size
 from skerry.net.topology import group_of
 from skerry.quota.usage import shown
 from skerry.store.snapshot import read_snapshot
@@ -50,6 +50,7 @@ log = logging.getLogger(__name__)
 STORM_S = 15.0
 MEAN_FAULT_GAP_S = 0.6
 MEAN_REQUEST_GAP_S = 0.12
+MEAN_ACCESS_GAP_S = 0.5
 SLOW_PACE = 5.0
 # A request that the storm held back may take 3 s to arrive, and then wait 8 s for quota.
 STRAGGLERS_S = 11.5
@@ -135,9 +136,11 @@ class FleetScenario:
         self.admins = admins = Admins(load, records, [c.project_id for c in clients], self.scale)
         admins.set_first_limits()
         seekers = Seekers(load, records, clients)
+        access = Access(load, records, self.true_logs)
 
         habits = tenants.habits | admins.habits | seekers.habits
         load.start(habits, MEAN_REQUEST_GAP_S * self.pace)
+        load.start(access.habits, MEAN_ACCESS_GAP_S * self.pace)
         if is_bulky:
             self._flood(tenants)
         world.run_for(DIRECTORY_SPREAD_S if self.style == "wan" else self.chance.uniform(0, 2))
@@ -212,10 +215,10 @@ class FleetScenario:
             sure = copies[len(sites) // 2 :]
             sure += filter(None, (held[name].get(project_id) for name in self.fleet.regions))
             if project := max(sure, key=attrgetter("sequence"), default=None):
-                surviving[project_id] = _amounts(shown(project.limit or DEFAULT_LIMIT))
+                surviving[project_id] = amounts(shown(project.limit or DEFAULT_LIMIT))
                 for site in self.records.limits.reserved_sites(project_id):
                     reserve = dict(project.reserves).get(site, NOTHING)
-                    surviving[reserve_key(project_id, site)] = _amounts(reserve)
+                    surviving[reserve_key(project_id, site)] = amounts(reserve)
         return surviving
 
     def _storm(self, targets: list[Target], repairs: Repairs) -> Storm:
@@ -294,10 +297,6 @@ class FleetScenario:
 def _projects(values: Values) -> dict[str, Project]:
     rows = (row for key, row in values.items() if key.startswith(Project.schema.primary.prefix))
     return {project.id: project for project in map(Project.schema.decode, filter(None, rows))}
-
-
-def _amounts(size: Size) -> dict[str, int]:
-    return {unit: getattr(size, unit) for unit in UNITS}
 
 
 def _is_recovered(node: Process) -> bool:

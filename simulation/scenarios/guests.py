@@ -191,8 +191,7 @@ class GuestsScenario:
         tenant = self._tenant.at(OTHER_SITE)
         if self._elsewhere and self._chance.random() < 0.5:
             while self._elsewhere:
-                self._disks.deleted(self._elsewhere[-1])
-                tenant.destroy(self._elsewhere.pop()).expect(204)
+                self._disks.delete(self._elsewhere.pop(), tenant.destroy).expect(204)
             return "all freed"
         for cores in (4, 2, 1):
             if (reply := tenant.launch(cores, OTHER_SITE)).status == 202:
@@ -201,8 +200,7 @@ class GuestsScenario:
 
     def _delete(self) -> object:
         server_id = self._chance.choice(self._servers)
-        self._disks.deleted(server_id)
-        return server_id, self._tenant.destroy(server_id).status
+        return server_id, self._disks.delete(server_id, self._tenant.destroy).status
 
     def _back_up(self) -> object:
         if self._backup is not None and self._chance.random() < 0.6:

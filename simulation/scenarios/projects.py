@@ -1,7 +1,7 @@
 """Projects that come and go, and launch against their limits all the while."""
 
 from simulation.checks.answers import Effects, Reads
-from simulation.checks.limits import UNITS
+from simulation.checks.limits import amounts
 from simulation.checks.records import Records
 from simulation.fleet import Client, Reply
 from simulation.fleet.fleet import PASSWORD, RAM_MB_PER_CORE
@@ -51,8 +51,7 @@ class Projects:
         def grant(_: float, reply: Reply) -> None:
             if reply.status == 201:
                 project_id = reply.json["project"]["id"]
-                limits = {unit: getattr(DEFAULT_LIMIT, unit) for unit in UNITS}
-                self._records.limits.begin(project_id, limits)
+                self._records.limits.begin(project_id, amounts(DEFAULT_LIMIT))
                 self.admins.doubtful_projects.add(project_id)
                 self.admins.send_limits(project_id)
                 url = f"{PROJECTS}/{project_id}/users/{self._user_id}/roles/member"

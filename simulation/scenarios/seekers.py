@@ -7,6 +7,7 @@ from simulation.checks import Violation
 from simulation.checks.answers import AGE_BOUND_MS
 from simulation.checks.records import Records
 from simulation.fleet import COMPUTE, Client, Reply
+from simulation.knobs import is_shrunk
 from simulation.scenarios.load import Load
 
 LANDMARK = "landmark"
@@ -31,8 +32,9 @@ class Seekers:
 
     def __init__(self, load: Load, records: Records, polled: list[Client]) -> None:
         self._load, self._records = load, records
+        self._first_sites = list(load.fleet.sites)
         self.owner = load.fleet.new_tenant("settler")
-        limits = {"instances": 2, "cores": 2}
+        limits = {"instances": 2, "cores": 2, "ram": -1}
         records.limits.sent(self.owner.project_id, limits)
         load.fleet.admin.set_limits(self.owner.project_id, **limits).expect(200)
         # The last site keeps this project's rows. Those between the two have none.
@@ -73,6 +75,8 @@ class Seekers:
             if chain.since != since or node.wall_skew_s != skew_s:
                 return
             if reply.status == 400:
+                if not self._may_have_forgotten():
+                    raise Violation("only documented answers", f"poll {query} got {reply}")
                 chain.began_at, chain.since, chain.seen = load.world.now, load.world.now, {}
                 chain.date = None
             elif reply.status == 200 and "servers_links" not in reply.json:
@@ -84,6 +88,12 @@ class Seekers:
         query = f"freshness=true&changes-since={datetime.fromtimestamp(wall, UTC):%FT%TZ}"
         pending = client.begin("GET", f"{COMPUTE}/servers/detail?{query}")
         load.follow(f"poll {query}", client, pending, (200, 400), judge)
+
+    def _may_have_forgotten(self) -> bool:
+        """Only a restore, a retirement or too many deletions leave a poll with no answer."""
+        is_whole = self._load.fleet.sites == self._first_sites
+        has_gone_back = any(site in self._records.went_back_at for site in self._first_sites)
+        return has_gone_back or not is_whole or is_shrunk("listing.index.MAX_GRAVE_BYTES")
 
     def _check_poll(self, chain: _Chain, unavailable_sites: list[str]) -> None:
         for server_id, versions in self._records.servers.items():

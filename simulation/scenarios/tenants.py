@@ -159,8 +159,9 @@ class Tenants:
         chance, host = self._chance, self._records.hosts.get(server.host or "")
         fitting = ("evacuate",) if host and host.fenced else ACTIONS_BY_STATUS.get(server.status)
         action = chance.choice(fitting if fitting and chance.random() < 0.85 else ANY_ACTION)
+        cores = chance.choice((1, 2, 4, 8))
         argument = {
-            "resize": {"flavorRef": flavor_id(chance.choice((1, 2, 4, 8)))},
+            "resize": {"flavorRef": flavor_id(cores)},
             "reboot": {"type": chance.choice(("SOFT", "HARD"))},
             "rebuild": {"imageRef": IMAGE_ID},
         }.get(action)
@@ -172,6 +173,9 @@ class Tenants:
             self._judge_change(reply.headers["x-openstack-request-id"], server, began, reply)
             if reply.status == 404:
                 self._reads.not_found(server.id, began)
+            elif reply.status == 403 and action == "resize":
+                at_most = Size(0, cores, cores * RAM_MB_PER_CORE)
+                self._reads.over_quota(server.project_id, at_most, began, reply)
 
         self._load.follow(
             f"{action} {server.id} {argument}",
