@@ -25,8 +25,9 @@ test: setup
 
 test-slow: test-slow-real test-slow-simulated test-waits
 
+# A lab under load needs more than a core, and one that lacks it rightly refuses calls and commands.
 test-slow-real: setup
-	$(SLOW) --maxprocesses 10 $(addprefix --ignore ,$(SIMULATED) tests/waits)
+	$(SLOW) --maxprocesses $$(($(CORES) > 15 ? 10 : ($(CORES) + 1) / 2)) $(addprefix --ignore ,$(SIMULATED) tests/waits)
 
 test-slow-simulated: setup
 	$(SLOW) --maxprocesses 8 $(SIMULATED)

@@ -1,5 +1,6 @@
 """The release before this one, for tests that run its processes beside this checkout's."""
 
+import compileall
 import io
 import os
 import subprocess
@@ -35,6 +36,8 @@ class OldDesk(Desk):
 
     def install_present(self) -> None:
         """Like installing another wheel: each process takes it up when it next starts."""
+        # As pip does. A process that has to compile its code takes twice as long to start.
+        compileall.compile_dir(PRESENT, quiet=1)
         self.installed.unlink()
         self.installed.symlink_to(PRESENT)
 
