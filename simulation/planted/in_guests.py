@@ -8,7 +8,7 @@ BUGS = Bugs("guests")
 plant = BUGS.plant
 
 
-@plant("compute.left_copies.keep", "a disk is erased last")
+@plant("compute.left_copies.keep", "no live disk is erased", "a disk is erased last")
 def erase_the_old_disk_before_a_new_one_is_built(_keep, tx, tombstone, found):
     claims.instruct(tx, tombstone, claims.removal_of(tx, found))
 

@@ -175,7 +175,7 @@ def test_a_reserve_excuses_no_403_beside_it(reserved):
 
 @pytest.mark.parametrize(
     ("status", "cores", "broken"),
-    [(202, 2, set()), (503, 2, {"reserves"}), (504, 2, {"reserves"}), (503, 4, set())],
+    [(202, 2, set()), (503, 2, {"reserves"}), (504, 2, {"reserves", "service"}), (503, 4, set())],
 )
 def test_a_cut_site_must_launch_within_its_reserve(reserved, status, cores, broken):
     reserved.out("site-1", "cut", 1, 9)

@@ -101,6 +101,7 @@ def test_an_unknown_row_has_to_state_its_true_age(story):
 
 def test_a_cut_sites_vms_stay_listed_wherever_an_index_is_reached(story):
     story.out("site-0", "cut", 50, 99)
+    story.out("site-2", "cut", 50, 99)
     story.launch(1, "a")
     story.listing(2, row("a"))
     story.listing(60, unavailable=[0, 2])

@@ -3,8 +3,10 @@ import pytest
 from skerry.lab.bench.client import BROKEN
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.service import check_resumption
-from skerry.lab.chaos.history import Episode
+from skerry.lab.chaos.history import Episode, Login
 from tests.lab.chaos.stories import row
+
+LACKS_RIGHTS = "Cannot check the quota: this site holds too few of its rights, and"
 
 
 def test_a_cut_site_may_lack_rights_but_has_to_serve_its_own_vms(story):
@@ -15,6 +17,50 @@ def test_a_cut_site_may_lack_rights_but_has_to_serve_its_own_vms(story):
     story.miss(4, "a", 503, site=1)
     assert not story.broken
     story.change(5, "a", "delete", 503)
+    assert story.broken == {"service"}
+
+
+@pytest.mark.parametrize(
+    ("status", "message", "broken"),
+    [
+        (503, f"{LACKS_RIGHTS} site-2 did not answer.", set()),
+        (503, f"{LACKS_RIGHTS} the rest were not gathered in time.", set()),
+        (503, f"{LACKS_RIGHTS} site-1 did not answer.", {"service"}),
+        (503, f"{LACKS_RIGHTS} site-2, region did not answer.", {"service"}),
+        (503, "site-0/node-0 cannot reach a working majority of site-0.", {"service"}),
+        (504, f"{LACKS_RIGHTS} site-2 did not answer.", {"service"}),
+    ],
+)
+def test_a_cut_elsewhere_excuses_a_launch_only_if_it_blames_the_silent(
+    story, status, message, broken
+):
+    story.out("site-2", "cut", 2, 50)
+    story.launch(3, "a", status, message=message)
+    assert story.broken == broken
+    story.launch(61, "b", status, message=message)
+    assert story.broken == {"service"}
+
+
+def test_a_cut_site_knows_what_became_of_its_own_launch(story):
+    story.out("site-0", "cut", 2, 50)
+    story.launch(3, "a", 504)
+    assert story.broken == {"service"}
+
+
+def test_a_cut_site_logs_users_in(story):
+    story.out("site-0", "cut", 2, 50)
+    story.events.append(Login(tenant=0, site=0, sent=3, answered=4, status=503))
+    assert story.broken == {"service"}
+
+
+def test_only_the_loss_of_most_witnesses_excuses_a_poll_and_nothing_else(story):
+    story.run.index_nodes = ["region/node-0"]
+    story.out("region/node-1", "kill", 2, 50)
+    story.poll(3, 1, status=503)
+    assert story.broken == {"service"}
+    story.out("region/node-2", "kill", 2, 50)
+    assert not story.broken
+    story.listing(4, status=503)
     assert story.broken == {"service"}
 
 
@@ -78,16 +124,15 @@ def test_a_cut_excuses_a_forwarded_call_only_at_one_of_its_ends(story, status):
 @pytest.mark.parametrize(
     "excuse",
     [
-        lambda story: story.out("site-0/node-1", "pause", 2, 4),
         lambda story: story.run.crowds.update({"site-0/node-2": [(2, 4)]}),
         lambda story: story.run.idle_percents.append(3),
         lambda story: setattr(story.run, "paced", (5, 50)),
     ],
-    ids=["a failed node", "a crowd", "no idle core", "the fill"],
+    ids=["a crowd", "no idle core", "the fill"],
 )
 def test_a_429_needs_an_excuse_at_its_own_site_and_time(story, excuse):
     story.launch(1, "a")
-    story.out("site-1/node-1", "pause", 2, 4)
+    story.out("site-0/node-1", "pause", 2, 4)
     story.run.crowds["site-1/node-1"] = [(2, 4)]
     story.miss(3, "a", 429)
     assert story.broken == {"service"}
@@ -101,6 +146,7 @@ def test_a_429_needs_an_excuse_at_its_own_site_and_time(story, excuse):
     "needless",
     [
         lambda story: story.launch(3, "b", 503),
+        lambda story: story.launch(3, "b", 503, message=f"{LACKS_RIGHTS} spare did not answer."),
         lambda story: story.launch(3, "b", 504, home=-1),
         lambda story: story.launch(3, "b", 503, home=-1, message="but site-unbuilt might"),
         lambda story: story.limit(3, 503, cores=8),
@@ -158,6 +204,28 @@ def test_sites_are_named_unavailable_only_around_a_fault(story):
     story.listing(19, unavailable=[2])
     assert not story.broken
     story.listing(21, unavailable=[2])
+    assert story.broken == {"service"}
+
+
+@pytest.mark.parametrize(
+    "needless",
+    [
+        lambda story: story.listing(3, unavailable=[0]),
+        lambda story: story.listing(3, unavailable=[0, 2]),
+        lambda story: story.listing(3, unavailable=[1]),
+        lambda story: story.listing(3, status=503, home=0, wants_complete=True),
+        lambda story: story.listing(30, status=503, wants_complete=True),
+    ],
+)
+def test_a_site_that_has_only_lost_a_node_is_not_unavailable(story, needless):
+    story.out("site-0/node-1", "kill", 2, 50)
+    story.out("site-1/node-1", "kill", 2, 50)
+    story.out("site-2", "cut", 2, 10)
+    story.listing(3, unavailable=[2])
+    story.listing(3, site=2, unavailable=[0, 1])
+    story.listing(3, status=503, wants_complete=True)
+    assert not story.broken
+    needless(story)
     assert story.broken == {"service"}
 
 

@@ -1,4 +1,4 @@
-"""Revokes tokens, and tries each at once at the endpoint that acknowledged its revocation."""
+"""Revokes tokens, and tries each at once at that endpoint, and later at every node of its site."""
 
 import asyncio
 from random import Random
@@ -12,6 +12,8 @@ from skerry.lab.chaos.recorder import TOKENS, Account, Recorder, login_order
 EVERY_S = 0.5
 # At once, so that they take several connections and reach the node's several workers.
 TRIES = 6
+# A change to the directory shows at every node by then, even at one that was away.
+SPREAD_S = 5.0
 # Below the most that one user may have.
 MOST_REVOKED = 900
 
@@ -39,6 +41,12 @@ async def revoke_tokens(
         if (await endpoint.call("DELETE", TOKENS, token, None, subject)).status == 204:
             served = (await use()).count(200)
             recorder.events.add(Tally("tokens", f"uses of a revoked token {where}", 0, served))
+            await habits.rest(SPREAD_S)
+            if not habits.is_ending:
+                calls = [e.call("GET", f"{SERVERS}?limit=1", token) for e in fleet.endpoints[site]]
+                served = [answer.status for answer in await asyncio.gather(*calls)].count(200)
+                what = f"nodes that still take a token that was revoked {where}"
+                recorder.events.add(Tally("tokens", what, 0, served))
 
     async with asyncio.TaskGroup() as revocations:
         for _ in range(MOST_REVOKED):

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import multiprocessing
+import os
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
 from random import Random
+from statistics import fmean
 from typing import Any
 
 import msgspec
@@ -233,10 +235,12 @@ class _Recording:
             )
 
     async def _note_idle_cpu(self) -> None:
-        psutil.cpu_times_percent()
+        """Of the cores that this process may use, which a lab is taken to share."""
+        psutil.cpu_times_percent(percpu=True)
         await self._habits.rest(IDLE_SPAN_S)
         while not self._habits.is_ending:
-            self._run.idle_percents.append(psutil.cpu_times_percent().idle)
+            cores = psutil.cpu_times_percent(percpu=True)
+            self._run.idle_percents.append(fmean(cores[n].idle for n in os.sched_getaffinity(0)))
             await self._habits.rest(IDLE_SPAN_S)
 
     async def _end(self) -> None:

@@ -20,7 +20,7 @@ PROMISES = {
     "listings": "each listing is true as of its age",
     "polls": "a poller loses no change",
     "reserves": "a launch within a reserve needs no other site",
-    "tokens": "a token ends at once where it is revoked",
+    "tokens": "a token ends where it is revoked",
     "service": "a site with a majority keeps serving",
     "resumption": "writes resume within 1 s of a leader's death",
     "answers": "every request gets a proper answer within 10 s",

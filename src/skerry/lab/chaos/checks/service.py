@@ -1,6 +1,7 @@
 """Decides which calls had a right to succeed, from the record of what was out of service."""
 
 import math
+import re
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
@@ -32,6 +33,8 @@ BUSY_IDLE_PERCENT = 15.0
 # Under the peak load, the fleet remembers its deletions for longer than this.
 POLL_WITHIN_S = 60.0
 _ANY_CALL = (NOT_SENT, BROKEN, 429, 503, 504)
+# After these words, a refusal names only groups that are silent.
+_ABOUT_QUOTA = re.compile("too few of its rights|not enforced yet")
 _PROPER: dict[type[Call], tuple[int, ...]] = {
     Launch: (202, 403, 409),
     Change: (200, 202, 204, 404, 409),
@@ -86,8 +89,6 @@ class Service:
         self._site_out = [without_majority(site.nodes) for site in run.sites]
         self._cut = [Spans(out[site.name]) for site in run.sites]
         self._apart = [_until_healed(*both) for both in zip(self._site_out, self._cut, strict=True)]
-        regions_out = [without_majority(nodes) for nodes in run.regions.values()]
-        self._split = _until_healed(*self._site_out, *self._cut, *regions_out)
 
         def out_of_reach(nodes: list[str], count: int) -> Spans:
             each = (Spans(out[node] + out[run.site_of.get(node, "")]) for node in nodes)
@@ -96,8 +97,11 @@ class Service:
         self._no_index = out_of_reach(run.index_nodes, len(run.index_nodes))
         bench = Bench.among(list(run.regions.values()))
         self._no_witnesses = out_of_reach(bench.names, bench.majority)
-        self._strained = [
-            Spans(span for node in site.nodes for span in out[node] + run.crowds.get(node, []))
+        self._silent = {site.name: out for site, out in zip(run.sites, self._apart, strict=True)}
+        for region, nodes in run.regions.items():
+            self._silent[region] = out_of_reach(nodes, len(nodes) // 2 + 1)
+        self._crowded = [
+            Spans(span for node in site.nodes for span in run.crowds.get(node, []))
             for site in run.sites
         ]
         began, ended = run.paced
@@ -106,7 +110,6 @@ class Service:
             [(-math.inf, began), (ended, math.inf)]
             + [(began + n * IDLE_SPAN_S, began + (n + 1) * IDLE_SPAN_S + CATCH_UP_S) for n in busy]
         )
-        self._any_fault = Spans((o.began, o.ended + HEAL_S) for o in run.outages if o.name in out)
 
     def take(self, call: Call, may_find_nothing: bool = False) -> None:
         """A site that can reach no index may refuse a listing in which it finds nothing."""
@@ -154,31 +157,41 @@ class Service:
         """Beyond the site at which it entered. No call needs a site that is not built."""
         if isinstance(call, Read) and not call.server and call.home == NO_SITE:
             if call.wants_complete:
-                return bool(self._run.cut_throughout) or self._any_fault.touch(call)
+                lacks_a_site = any(apart.touch(call) for apart in self._apart)
+                return lacks_a_site or bool(self._run.cut_throughout) or self._no_index.touch(call)
             reaches_no_index = self._apart[call.site].touch(call) or self._no_index.touch(call)
             lacks_witnesses = bool(call.poller) and self._no_witnesses.touch(call)
             return may_find_nothing and (reaches_no_index or lacks_witnesses)
         if isinstance(call, Launch) and call.status == 503 and self._run.found_no_room(call):
             return True
-        # The record does not say which sites hold a tenant's rights.
         needs_rights = isinstance(call, Launch) or (isinstance(call, Change) and call.cores > 0)
-        if needs_rights or call.home == NO_SITE:
-            return self._split.touch(call)
-        if call.home == call.site:
+        may_lack_rights = needs_rights and call.status == 503
+        if isinstance(call, Login) or (call.home == call.site and not may_lack_rights):
             return False
-        if isinstance(call, Read) and call.wants_complete and self._strained[call.home].touch(call):
+        if any(self._apart[site].touch(call) for site in {call.site, call.home} - {NO_SITE}):
             return True
-        return self._apart[call.site].touch(call) or self._apart[call.home].touch(call)
+        return (needs_rights or call.home == NO_SITE) and self._blames_only_the_silent(call)
+
+    def _blames_only_the_silent(self, call: Call) -> bool:
+        """The record does not say who holds a tenant's rights, but a refusal has to."""
+        silent = {group for group, silence in self._silent.items() if silence.touch(call)}
+        *about_quota, text = _ABOUT_QUOTA.split(call.message)
+        named = self._silent.keys() & re.findall(r"[\w.-]*\w", text)
+        # It may name none of these, if a payment was lost with one that has just come back.
+        return bool(silent) and named <= silent if about_quota else bool(named & silent)
 
     def _may_shed(self, call: Call) -> bool:
-        """Calls pile up behind a failed node or a crowd, and on a machine with no idle core."""
+        """Calls pile up behind a crowd, and on a machine with no idle core."""
         sites = {call.site, call.home} - {NO_SITE}
-        return self._flooded.touch(call) or any(self._strained[n].touch(call) for n in sites)
+        return self._flooded.touch(call) or any(self._crowded[n].touch(call) for n in sites)
 
     def _may_name_sites(self, read: Read) -> bool:
         if read.site in read.unavailable:
-            return any(out.touch(read) for out in self._node_out[read.site])
-        return self._any_fault.touch(read)
+            return False
+        needs_an_index = not read.server and read.home == NO_SITE
+        if self._apart[read.site].touch(read) or (needs_an_index and self._no_index.touch(read)):
+            return True
+        return all(self._apart[site].touch(read) for site in read.unavailable)
 
 
 def check_resumption(run: Run, findings: Findings) -> None:
