@@ -1,17 +1,23 @@
 # Disks that all went back let launches in before guests were compared
 
 Found by a model, reading the manual, which admitted it. With every replica's disk rolled back across a reboot, a site
-gave a forgotten guest's address to a new server.
+gave a forgotten guest's address to a new server, and spent quota that it had paid to others.
 
 **Cause.** Only a restore made launches wait, and the store cannot tell such a rollback from a power cut.
 
-**Fix.** A leader that rebooted together with others, and has seen no leader since, marks every host that is up as awaited before it
-serves. Launches and steps wait for up to 5 s, and then get 503, until each has listed its guests or is found down. An ordinary election marks nothing.
+**Fix.** A leader that rebooted together with others, and has seen no leader since, marks every host with the present revision before it
+serves. Launches and steps wait for up to 5 s, and then get 503, until each host that is up has listed its guests or is found down. An ordinary election marks nothing.
 
-**Not fixed.** A host that stays silent for 20 s is not waited for, or one dead host would stop a site after every power
-cut. If it holds a forgotten guest, its address can be given out again, and the older guest is stopped when the host
-returns. Quota is not recounted, as nothing shows that payments were forgotten.
+That alone left a silent host's addresses, and the quota. So each agent now keeps the latest revision that it was shown, and sends it with
+its guests. A host that has not attached since its mark, and has seen that revision, proves a loss. The leader then steps down, and the
+next begins as after a restore: it waits for every host or its fence, and recounts. One host is enough, so a silent one's neighbours speak for it.
 
-**Cost.** After a whole site's power cut, launches and steps wait for the agents, and for up to 20 s if a host is dead.
+**Not taken.** Waiting for every host after every power cut. One dead host would then stop a site until an operator fenced it, also in a cut.
 
-**Test.** The last four tests of `tests/compute/test_restored_guests.py`. The very last shows what is not fixed.
+**Not fixed.** A loss that only silent hosts saw. An idle agent hears the revision every 2 s and stores it within 2 more, so that takes a loss of
+a few seconds, or agents whose disks went back too. It is noticed when such a host returns. A host that is newer than the disks is not waited for.
+
+**Cost.** After a whole site's power cut, launches and steps wait for the agents, and for up to 20 s if a host is dead. An agent syncs one
+small file at most every 2 s. A power cut while a site runs both 0.5.0 and this release can be taken for a loss, which costs a recount.
+
+**Test.** The tests of `tests/compute/test_restored_guests.py` from `power_cycle` on. The very last shows what is not fixed.

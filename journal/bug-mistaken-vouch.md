@@ -11,12 +11,16 @@ payments and claims, but never recounted its quota or compared its guests.
 **Fix.** A replica that finds its committed entries contradicted, with no accepted loss to explain it, now announces the
 loss itself. The leader steps down when it hears, and the next one begins as after `--accept-loss`.
 
-**What remains.** Until that replica returns, nothing shows that the word was false, as with a majority of disks that went
-back. Nor does it show if the replica never learnt that the lost entries were committed.
+That shows nothing while the replica stays away. So after any vouch a site also [asks its hosts](bug-launch-after-rollback.md)
+what they have seen, before it launches.
+
+**What remains.** A region has no hosts, so there the mistake shows only when that replica returns, and only if it had learnt that the lost
+entries were committed. At a site, the same holds for a loss that no host saw.
 
 **Not taken.** Treating every vouch as a restore would close that. But after a power cut a host is often dead too, and a
 restored site launches nothing until each has reported, so an honest vouch would no longer end the wait.
 
-**Cost.** One election, and a restore's recount, after a mistaken vouch.
+**Cost.** One election, and a restore's recount, after a mistaken vouch. After any vouch for a site, launches wait for its agents, and for up to 20 s if a host is dead.
 
-**Test.** `test_a_group_acts_as_restored_once_when_its_loss_is_known` in `tests/store/test_vouching.py`.
+**Tests.** `test_a_group_acts_as_restored_once_when_its_loss_is_known` in `tests/store/test_vouching.py`, and
+`test_a_host_shows_that_a_vouch_was_mistaken_while_the_other_replica_stays_away` in `tests/compute/test_restored_guests.py`.

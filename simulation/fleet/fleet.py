@@ -156,7 +156,7 @@ class Fleet:
 
     async def _run_agent(self, process: Process) -> Agent:
         rpc = Rpc(process.runtime, process.network, self._topology())
-        return Agent(rpc, self.hypervisors[process.identity.site])
+        return Agent(rpc, self.hypervisors[process.identity.site], process.disk)
 
     async def _run_operator(self, process: Process) -> Homes:
         rpc = Rpc(process.runtime, process.network, self._topology())

@@ -4,6 +4,7 @@ import pytest
 
 from simulation.fleet.client import IMAGE_ID
 from skerry.runtime.errors import Conflict
+from skerry.store.operations import VOUCH, Vouch
 from tests.compute.sites import HOST_1, HOST_2, HOST_3
 from tests.compute.test_real_hosts import SOUND, set_drivers
 from tests.compute.test_restore import back_up, kinds, restore
@@ -259,14 +260,82 @@ def test_a_reboot_of_the_leader_alone_waits_for_no_host(site):
         site.admin.launch().expect(202)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="After a rollback with no restore, a silent host's address is given again."
-)
 def test_disks_that_all_went_back_unannounced_wait_for_a_host_that_stays_silent(site):
     images = power_cycle(site, lambda node: node.drive.image())
     for _ in range(5):
         site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
     site.switch_off(HOST_1)
     power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.world.run_for(25)
+    site.admin.launch(networks="auto").expect(409, 503)
+
+
+def test_a_host_that_returns_late_after_a_true_power_cut_starts_no_restore(site):
+    site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
+    site.switch_off(HOST_1)
+    for _ in range(2):
+        power_cycle(site)
+        site.world.run_for(25)
+        site.admin.boot(networks="auto")
+    site.switch_on(HOST_1)
+    site.world.run_for(5)
+    site.admin.boot(1, f"{site.name}:{HOST_1}")
+    assert site.store.restored_at == 0
+
+
+def test_disks_that_all_went_back_unannounced_spend_no_quota_twice(make_site):
+    site = make_site(sites=2)
+    tenant = site.fleet.new_tenant("tight", instances=4)
+    tenant.boot(1, site.name)
+    site.world.run_for(10)
+    images = power_cycle(site, lambda node: node.drive.image())
+    for _ in range(3):
+        tenant.boot(1, "site-002")
+    site.world.run_for(5)
+    site.agent.power_off()
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.agent.start()
+    site.world.run_for(25)
+    tenant.launch(1, site.name).expect(403)
+
+
+def test_a_host_shows_that_a_vouch_was_mistaken_while_the_other_replica_stays_away(site):
+    fleet = site.fleet
+    absent, (forgetful, behind) = fleet.leader(site.name), fleet.followers(site.name)
+    forgetful.power_off()
+    image = forgetful.drive.image()
+    forgetful.start()
+    site.world.run_for(5)
+    behind.kill()
+    for _ in range(5):
+        site.admin.at(absent).boot(1, f"{site.name}:{HOST_1}", networks="auto")
+    site.world.run_for(5)
+    absent.kill(), forgetful.power_off(), site.switch_off(HOST_1)
+    forgetful.drive.restore(image)
+    forgetful.start(), behind.start()
+    site.world.run_for(3)
+    site.run(fleet.operator.program.rpc.call(forgetful.name, VOUCH, Vouch(False), 3.0))
+    site.world.run_for(30)
+    site.admin.at(behind).launch(networks="auto").expect(503)
+
+    site.switch_on(HOST_1)
+    site.world.run_for(10)
+    site.admin.at(behind).launch(networks="auto").expect(409)
+
+
+@pytest.mark.xfail(strict=True, reason="A rollback that only silent hosts saw is not noticed")
+def test_disks_that_all_went_back_unannounced_are_noticed_with_no_host_that_saw_more(site):
+    images = power_cycle(site, lambda node: node.drive.image())
+    site.agent.power_off()
+    memory = site.agent.drive.image()
+    site.agent.start()
+    site.world.run_for(5)
+    for _ in range(5):
+        site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
+    site.switch_off(HOST_1)
+    site.agent.power_off()
+    site.agent.drive.restore(memory)
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.agent.start()
     site.world.run_for(25)
     site.admin.launch(networks="auto").expect(409, 503)

@@ -34,6 +34,8 @@ class Inventory(msgspec.Struct, frozen=True):
     session: int
     host: str
     guests: list[Guest]
+    # The latest revision that an earlier session showed the host, as far as it remembers.
+    seen: int = 0
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -20,6 +20,7 @@ from typing import cast
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skerry.agent import witness
 from skerry.agent.agent import Agent
 from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
@@ -205,7 +206,8 @@ async def _agent(
     path: Path, config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
 ) -> AsyncIterator[Caretaker]:
     rpc = Rpc(runtime, network, topology)
-    agent = Agent(rpc, await _open_driver(config, rpc))
+    driver = await _open_driver(config, rpc)
+    agent = Agent(rpc, driver, DirectoryDisk(config.data_dir / witness.DIRECTORY))
     caretaker = Caretaker(rpc, network, config, path)
     runtime.spawn(take_orders(rpc, caretaker), "take orders")
 

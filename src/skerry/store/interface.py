@@ -161,10 +161,13 @@ class LocalReplica(Protocol):
 
     @property
     def follows_blackout(self) -> bool:
-        """It and other replicas have rebooted together, and it has yet to see a leader serve.
+        """It rebooted with others, or heard of a vouch, and has yet to see a leader serve.
 
         There may then have been no running replica to notice that their disks went back.
         """
+
+    def admit_loss(self, evidence: str) -> None:
+        """At the leader: the group has lost writes. The next one begins as after a restore."""
 
     @property
     def is_stuck(self) -> bool:

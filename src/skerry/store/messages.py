@@ -12,6 +12,8 @@ Incarnations = dict[str, int]
 # Two more keys, which name no replica: the term that the latest vouch leapt to, and the same for
 # the latest that accepted a loss. They spread and are stored with the rest.
 VOUCHED, LOSS_ACCEPTED = "vouched", "loss accepted"
+# And the revision to leap to, after the latest loss that somebody outside the group has shown.
+LOSS_SHOWN = "loss shown"
 
 
 class Config(msgspec.Struct, array_like=True, frozen=True):

@@ -20,6 +20,7 @@ from skerry.store.leadership import Leadership
 from skerry.store.log import BrokenInvariant
 from skerry.store.messages import (
     LOSS_ACCEPTED,
+    LOSS_SHOWN,
     VOUCHED,
     Ack,
     Append,
@@ -69,8 +70,8 @@ class Raft:
         self.leadership: Leadership | None = None
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
-        # Until it sees a leader serve: another replica was recovering while this one was.
-        self.recovered_with_others = False
+        # Until it sees a leader serve: it recovered while another did, or has heard of a vouch.
+        self.may_have_forgotten = False
         # Asked each time, as a disk fails and is mended between ticks.
         self.disk_is_failing: Callable[[], object] = lambda: False
         # Set by the caller: its timers ran late lately; and so late, so long, that it refuses work.
@@ -239,7 +240,7 @@ class Raft:
                 self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
                 self._campaign(now, is_pre_vote=False)
             case Survey():
-                self.recovered_with_others |= self.recovery is not None
+                self.may_have_forgotten |= self.recovery is not None
                 answer_survey(self.stable, sender, message, self.recovery is not None)
             case SurveyReply() if self.recovery:
                 self.recovery.hear(sender, message, now)
@@ -277,13 +278,19 @@ class Raft:
             self.stable, self.timing, self._random, self._acquaintances, self._enter_term, now
         )
 
+    def admit_loss(self, revision: int, now: float) -> None:
+        self.has_news = True
+        for name in self.stable.learn_incarnations({LOSS_SHOWN: revision}):
+            self._forget(name, now)
+
     def _forget(self, name: str, now: float) -> None:
+        self.may_have_forgotten |= name == VOUCHED
         if self.recovery:
             self.recovery.forget(name, now)
         elif name == self.name:
             # An abandoned recovery announced a higher number than the one that this replica took.
             self._recover(now)
-        elif self.leadership and name == LOSS_ACCEPTED:
+        elif self.leadership and name in (LOSS_ACCEPTED, LOSS_SHOWN):
             self._stand_down(now)  # The next leader tells the services before it serves.
         elif self.leadership:
             self.leadership.forget(name)

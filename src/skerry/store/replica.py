@@ -21,10 +21,11 @@ from skerry.runtime.errors import Overloaded, Refused, Unavailable
 from skerry.store.compaction import Compaction
 from skerry.store.feeds import Notify
 from skerry.store.files import Loaded, ReplicaFiles
+from skerry.store.founding import leap
 from skerry.store.interface import AppliedView, Change, Status, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import NO_EFFECT, Effect, Machine, decode_effect, encode_effect
-from skerry.store.messages import LOSS_ACCEPTED, Message
+from skerry.store.messages import LOSS_ACCEPTED, LOSS_SHOWN, Message
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
@@ -113,7 +114,13 @@ class Replica:
 
     @property
     def follows_blackout(self) -> bool:
-        return self.raft.recovered_with_others
+        return self.raft.may_have_forgotten
+
+    def admit_loss(self, evidence: str) -> None:
+        logger.error("the group has lost writes, and begins as after a restore: %s", evidence)
+        revision = leap(self._runtime.clock.wall(), self.view.revision)
+        self.raft.admit_loss(revision, self._now())
+        self._advance(self._now())
 
     @property
     def transactions(self) -> Transactions | None:
@@ -411,7 +418,7 @@ class Replica:
             )
             self._duty_tasks = [self._runtime.spawn(d(), "a leader's duty") for d in self._duties]
         if self._transactions or (raft.leader is not None and not leadership):
-            raft.recovered_with_others = False
+            raft.may_have_forgotten = False
         known = (raft.leader, raft.recovery is None, self.is_leader)
         if known != self._known:
             if known[:2] != self._known[:2]:
@@ -424,11 +431,11 @@ class Replica:
                 listener()
 
     def _may_begin(self, leadership: Leadership) -> bool:
-        """After an accepted loss, the first entry with an effect tells the services of it."""
+        """After a loss, the first entry with an effect tells the services of it."""
         log, machine = self.raft.log, self.machine
         if log.commit < log.last:
             return False
-        lost_at = self.raft.state.incarnations.get(LOSS_ACCEPTED, 0)
+        lost_at = max(self.raft.state.incarnations.get(n, 0) for n in (LOSS_ACCEPTED, LOSS_SHOWN))
         if lost_at > machine.tables.restored_at:
             effect = machine.as_if_restored(log.last + 1, lost_at)
         elif not (effect := self._convert_some()).writes:

@@ -83,7 +83,7 @@ class BorrowedReplica:
     def _not_for_a_worker(self, *_: Any, **__: Any) -> NoReturn:
         raise AssertionError("only a node may do this")
 
-    status = hand_over = withdraw = write_now = on_resuming = _not_for_a_worker
+    status = hand_over = withdraw = admit_loss = write_now = on_resuming = _not_for_a_worker
 
     def take(self, lent: Lent) -> None:
         self.leader, self.is_stuck = lent.leader, lent.is_stuck

@@ -1,0 +1,58 @@
+"""The latest revision of its site that each host has been shown.
+
+A site whose disks have all gone back cannot tell that from a power cut, but its hosts can. A
+revision that is too old, or missing, only says less, so no failure here stops the agent.
+"""
+
+import asyncio
+import logging
+
+import msgspec
+
+from skerry.runtime import Runtime
+from skerry.runtime.disk import Disk
+
+log = logging.getLogger(__name__)
+
+# In the agent's data directory. No host can have this name.
+DIRECTORY = ".seen"
+SAVE_GAP_S = 2.0
+
+
+class Witness:
+    def __init__(self, runtime: Runtime, disk: Disk | None, site: str, hosts: list[str]) -> None:
+        self._runtime, self._disk, self._site, self._hosts = runtime, disk, site, hosts
+        self._stored: dict[str, int] = {}
+        self._latest = 0
+        self._has_news = asyncio.Event()
+
+    async def open(self) -> None:
+        if (disk := self._disk) is None:
+            return
+        try:
+            if self._site in await disk.names():
+                stored = await disk.read(self._site)
+                self._stored = msgspec.json.decode(stored, type=dict[str, int])
+        except (OSError, msgspec.DecodeError) as error:
+            log.warning("cannot read the revision that %s last showed: %s", self._site, error)
+        self._runtime.spawn(self._keep_saving(disk), "save the site's revision")
+
+    def seen_by(self, host: str) -> int:
+        return self._latest or self._stored.get(host, 0)
+
+    def note(self, revision: int) -> None:
+        """Only once every host has attached."""
+        if revision != self._latest:
+            self._latest = revision
+            self._has_news.set()
+
+    async def _keep_saving(self, disk: Disk) -> None:
+        while True:
+            await self._has_news.wait()
+            self._has_news.clear()
+            seen = self._stored | dict.fromkeys(self._hosts, self._latest)
+            try:
+                await disk.replace(self._site, [msgspec.json.encode(seen)])
+            except OSError as error:
+                log.debug("cannot save the revision that %s last showed: %s", self._site, error)
+            await asyncio.sleep(SAVE_GAP_S)
