@@ -4,7 +4,7 @@ A feed holds every change with a revision above its `floor`. A reader from furth
 a revision that this replica has not reached, is told to take a snapshot.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -13,8 +13,9 @@ from operator import attrgetter
 from skerry.native import record_changes
 from skerry.store.interface import Change
 
-MIN_KEPT_CHANGES = 2048
-MAX_KEPT_CHANGES = 100_000
+# Old changes are kept up to the first two bounds, and recent ones up to the others.
+MIN_KEPT_CHANGES, MIN_KEPT_BYTES = 2048, 8 << 20
+MAX_KEPT_CHANGES, MAX_KEPT_BYTES = 100_000, 128 << 20
 _REVISION = attrgetter("revision")
 
 Notify = Callable[[list[Change] | None], None]
@@ -28,6 +29,19 @@ class _Feed:
     notified: int = 0
     # The keys that `changes` deletes.
     deleted: set[bytes] = field(default_factory=set)
+    # For each change that has been measured, the bytes of all up to it, dropped ones included.
+    ends: list[int] = field(default_factory=list)
+    dropped_bytes: int = 0
+
+    def start_within(self, count: int, size: int) -> int:
+        """Where the latest changes begin that are at most so many, and so large in all."""
+        total = self.ends[-1] if self.ends else self.dropped_bytes
+        for change in self.changes[len(self.ends) :]:
+            total += len(change.before or b"") + len(change.after or b"")
+            self.ends.append(total)
+        is_over = total - self.dropped_bytes > size
+        by_size = bisect_left(self.ends, total - size) + 1 if is_over else 0
+        return max(by_size, len(self.changes) - count)
 
     def start_after(self, revision: int) -> int:
         return bisect_right(self.changes, revision, key=_REVISION)
@@ -66,20 +80,24 @@ class Feeds:
             feed.floor, feed.notified = revision, 0
             feed.changes.clear()
             feed.deleted.clear()
+            feed.ends.clear()
         for feed in feeds:
             for notify in feed.watchers:
                 notify(None)
 
     def trim(self, keep_after: int) -> None:
         for feed in self._feeds.values():
-            size = len(feed.changes)
-            wanted_from = min(feed.start_after(keep_after), size - MIN_KEPT_CHANGES)
-            dropped = min(max(wanted_from, size - MAX_KEPT_CHANGES), feed.notified)
+            old = min(
+                feed.start_after(keep_after), feed.start_within(MIN_KEPT_CHANGES, MIN_KEPT_BYTES)
+            )
+            excess = feed.start_within(MAX_KEPT_CHANGES, MAX_KEPT_BYTES)
+            dropped = min(max(old, excess), feed.notified)
             if dropped > 0:
                 feed.floor = feed.changes[dropped - 1].revision
                 feed.notified -= dropped
                 feed.deleted -= {change.key for change in feed.changes[:dropped]}
-                del feed.changes[:dropped]
+                feed.dropped_bytes = feed.ends[dropped - 1]
+                del feed.changes[:dropped], feed.ends[:dropped]
 
     def _feed(self, prefix: bytes, applied: int) -> _Feed:
         if prefix not in self._feeds:
