@@ -8,12 +8,13 @@ Another tester found that a cut site gave 503 for a repeat whose image, key pair
 let it go. A key was looked up after a refusal of its order, but not after a 503.
 
 **Fix.** After any other refusal, the entry site has the far one commit that the attempt will never land, and brings the
-route home. A group is pinned to another site only once that has answered. The key is looked up after a 503 too.
+route home. A group is pinned to another site only once that has answered. The key is looked up after a 503 too. A keyed launch
+that follows its affinity group numbers its attempts like any other, so its route comes home in the same way.
 
 **Not fixed.** A site that goes silent between its answer and the launch still keeps the route or the pin until it returns,
-as nobody else can know that nothing landed. A keyed launch in an affinity group keeps its route.
+as nobody else can know that nothing landed.
 
 **Cost.** Such a refusal takes one more round trip, or up to 1.5 s. A group's first launch at another site than it entered
 takes two more, and moving an empty group one more.
 
-**Test.** The first three tests of `tests/compute/test_refused_launches.py`. Its last shows what is not fixed.
+**Test.** The first three tests of `tests/compute/test_refused_launches.py`, and its last.

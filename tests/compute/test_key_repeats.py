@@ -3,6 +3,11 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.compute import key_claims
+from skerry.models.servers import KeyClaim, UntoldKey
+from tests.compute.sites import listed
+from tests.compute.test_keys import stored
+from tests.compute.test_siting import fill, site_of
 
 
 def affinity_group(tenant):
@@ -17,14 +22,136 @@ def launch_and_delete(tenant, site, **fields):
     return server_id
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A keyed launch that names no site makes a twin through another site"
-)
 def test_a_repeat_through_another_site_makes_no_second_server(fleet):
     first = fleet.tenant.at("site-001").launch(key="order-1").expect(202).id
     fleet.tenant.at("site-002").launch(key="order-1").expect(202, 409)
     fleet.world.run_for(5)
     assert [server["id"] for server in fleet.tenant.list().json["servers"]] == [first]
+
+
+@pytest.fixture
+def wide(make_fleet):
+    """Its fourth and fifth sites have no node of the region, and each has rights in hand."""
+    fleet = make_fleet(sites=5)
+    reserve = {"reserve": {"instances": 2, "cores": 2, "ram": 2048}}
+    for site in ("site-004", "site-005"):
+        path = f"/fleet/v1/quotas/{fleet.tenant.project_id}/reserves/{site}"
+        fleet.admin.put(path, reserve).expect(200)
+    fleet.world.run_for(5)
+    return fleet
+
+
+def through(fleet, number):
+    return fleet.tenant.at(f"site-00{number}")
+
+
+@pytest.mark.parametrize("grouped", [False, True])
+@pytest.mark.parametrize("full", [(), ("site-001",), ("site-001", "site-002")])
+def test_copies_that_race_through_every_site_all_get_one_server(fleet, full, grouped):
+    for site in full:
+        fill(fleet, site)
+    for n in range(4):
+        order = {"key": f"k{n}", "group": affinity_group(fleet.tenant) if grouped else None}
+        copies = [fleet.tenant.at(site).begin_launch(**order) for site in fleet.sites * 2]
+        assert len({copy.result().expect(202).id for copy in copies}) == 1
+    assert len(listed(fleet.tenant)) == 4
+
+
+def test_the_same_key_with_another_body_is_another_request_through_another_site(fleet):
+    first = through(fleet, 1).launch(1, key="k").expect(202).id
+    assert through(fleet, 2).launch(2, key="k").expect(202).id != first
+    assert through(fleet, 3).launch(1, key="k").expect(202).id == first
+
+
+def test_a_repeat_through_another_site_outlives_its_flavor(fleet):
+    first = through(fleet, 1).launch(2, key="k").expect(202).id
+    fleet.admin.delete(f"{COMPUTE}/flavors/c2").expect(202)
+    fleet.world.run_for(5)
+    assert through(fleet, 2).launch(2, key="k").expect(202).id == first
+
+
+def test_a_repeat_through_another_site_is_refused_while_the_first_is_cut(wide):
+    first = through(wide, 4).launch(key="k").expect(202).id
+    wide.cut("site-004")
+    through(wide, 5).launch(key="k").expect(503)
+    through(wide, 5).launch(key="other").expect(202)
+    assert through(wide, 4).launch(key="k").expect(202).id == first
+    wide.heal()
+    wide.world.run_for(10)
+    assert through(wide, 5).launch(key="k").expect(202).id == first
+
+
+def test_a_cut_site_refuses_a_repeat_that_it_once_answered_for_another(wide):
+    first = through(wide, 4).launch(key="k").expect(202).id
+    assert through(wide, 5).launch(key="k").expect(202).id == first
+    wide.cut("site-005")
+    through(wide, 5).launch(key="k").expect(503)
+
+
+def test_a_launch_at_a_cut_site_is_known_elsewhere_once_it_heals(wide):
+    wide.cut("site-004")
+    first = through(wide, 4).launch(key="k").expect(202).id
+    wide.world.run_for(30)
+    wide.leader("site-004").kill()
+    wide.heal()
+    wide.world.run_for(10)
+    assert through(wide, 5).launch(key="k").expect(202).id == first
+    assert stored(wide, UntoldKey) == 0
+
+
+def test_a_silent_region_refuses_only_new_keys_that_name_no_site(wide):
+    first = through(wide, 4).launch(key="k").expect(202).id
+    for node in wide.nodes(wide.groups["site-004"].region):
+        node.kill()
+    through(wide, 5).launch(key="k").expect(503)
+    through(wide, 5).launch(1, "site-005", key="named").expect(202)
+    assert through(wide, 4).launch(key="k").expect(202).id == first
+
+
+def test_a_region_that_stands_at_one_cut_site_stops_no_launch(make_fleet):
+    fleet = make_fleet(sites=3, region_replicas=1)
+    launch_and_delete(through(fleet, 3), "site-003")
+    fleet.cut("site-001")
+    through(fleet, 3).launch(key="k").expect(202)
+
+
+def test_a_region_of_the_release_before_stops_no_launch(wide):
+    nodes = wide.nodes(wide.groups["site-004"].region)
+    for node in nodes:
+        del node.program.store._writes[key_claims.CLAIM.name]
+    first = through(wide, 4).launch(key="k").expect(202).id
+    for node in nodes:
+        key_claims.serve_key_claims(node.program.homes)
+    wide.world.run_for(3)
+    assert through(wide, 5).launch(key="k").expect(202).id == first
+
+
+def test_a_refusal_leaves_no_claim_for_a_cut_to_hold_up(wide):
+    through(wide, 4).launch(16, key="k", min_count=3).expect(409)
+    tight = wide.new_tenant("tight", instances=0)
+    tight.at("site-004").launch(key="k").expect(403)
+    assert stored(wide, KeyClaim) == 0
+    wide.admin.set_limits(tight.project_id, instances=1).expect(200)
+    server_id = tight.at("site-004").launch(key="k").expect(202).id
+    assert site_of(tight, server_id) == "site-004"
+
+
+def test_a_claim_whose_sender_died_gives_way(wide):
+    sender = wide.followers("site-004")[0]
+    wide.tenant.at(sender).begin_launch(key="k")
+    wide.world.run_until(lambda: stored(wide, KeyClaim))
+    sender.kill()
+    first = through(wide, 5).launch(key="k").expect(202).id
+    assert through(wide, 4).launch(key="k").expect(202).id == first
+    assert [site_of(wide.tenant, row["id"]) for row in listed(wide.tenant)] == ["site-005"]
+
+
+@pytest.mark.xfail(strict=True, reason="A cut site cannot tell a repeat from a new keyed launch")
+@pytest.mark.parametrize(("first", "second"), [(4, 5), (5, 4)])
+def test_a_copy_on_each_side_of_a_cut_makes_one_server(wide, first, second):
+    wide.cut("site-004")
+    through(wide, first).launch(key="k").expect(202)
+    through(wide, second).launch(key="k").expect(503)
 
 
 def test_a_repeat_gets_its_first_answer_after_its_group_has_moved(fleet):

@@ -5,7 +5,7 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from skerry.compute import key_life
 from skerry.compute.key_life import KEY_LIFE_S
-from skerry.models.servers import LaunchKey, LaunchRoute
+from skerry.models.servers import KeyClaim, LaunchKey, LaunchRoute
 from tests.compute.sites import listed
 from tests.compute.test_siting import fill, site_of
 
@@ -72,15 +72,16 @@ def test_a_refused_launch_with_no_site_leaves_its_key_free(fleet, site, entry):
     fleet.tenant.launch(16, key="k", min_count=2).expect(409)
 
 
-@pytest.mark.parametrize("site", ["site-002", None])
-def test_a_keyed_launch_with_rights_in_hand_calls_no_other_site(fleet, site):
+@pytest.mark.parametrize(("site", "most_s"), [("site-002", 0.02), (None, 3.6)])
+def test_a_keyed_launch_with_rights_in_hand_needs_no_other_site(fleet, site, most_s):
+    """With no site, it first finds out that neither its region nor another site answers."""
     inside = fleet.tenant.at("site-002")
     earlier = inside.boot(1, "site-002")
     fleet.cut("site-002")
     remove(inside, earlier)
     began = fleet.world.now
     inside.launch(1, site, "k").expect(202)
-    assert fleet.world.now - began < 0.02
+    assert fleet.world.now - began < most_s
     fleet.heal()
     fleet.world.run_for(10)
     assert stored(fleet, LaunchKey) == stored(fleet, LaunchKey, "site-002") == 1
@@ -127,7 +128,7 @@ def test_a_key_lasts_as_long_as_one_of_its_servers_and_ten_minutes_more(fleet, s
     assert tenant.launch(1, site, "k", min_count=2).expect(202).id == first
     assert listed(tenant) == []
     fleet.world.run_for(LONGEST_LIFE_S + KEY_LIFE_S / 2)
-    assert stored(fleet, LaunchKey) == stored(fleet, LaunchRoute) == 0
+    assert stored(fleet, LaunchKey) == stored(fleet, LaunchRoute) == stored(fleet, KeyClaim) == 0
 
 
 @pytest.mark.parametrize(

@@ -115,9 +115,6 @@ def test_a_member_that_waits_does_not_leave_a_host_on_which_another_has_booted(m
     site.assert_books_balance()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A refused keyed launch in an affinity group still needs the far site."
-)
 def test_a_key_that_was_refused_at_its_groups_site_does_not_wait_for_that_site(make_site):
     fleet = make_site(sites=4).fleet
     tenant = fleet.new_tenant("tight", instances=1)

@@ -1,8 +1,8 @@
 """When a site forgets an idempotency key.
 
 A key lasts while one of its servers exists, and ten minutes past its last deletion or repeat. An
-entry site keeps a key's route for as long as the one site that it leads to keeps the key. So only
-that site is ever asked, and a cut site holds up no key but its own.
+entry site keeps a key's route, and a region its claim, for as long as the one site that it leads to
+keeps the key. So only that site is ever asked, and a cut site holds up no key but its own.
 
 Age is measured on the leader's monotonic clock, so a step of the wall clock or a change of leader
 can make forgetting late, but never early.
@@ -15,7 +15,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.mapper import Homes, Procedure, Reader, Record, Transaction
-from skerry.models.servers import KeyReminder, LaunchKey, LaunchRoute, Server
+from skerry.models.servers import KeyClaim, KeyReminder, LaunchKey, LaunchRoute, Server
 from skerry.net.rpc import any_node
 from skerry.runtime.errors import SkerryError
 
@@ -26,7 +26,7 @@ SWEEPS_A_LIFE = 3
 # A step takes about a millisecond, so a busy leader's sweep has a few percent of its core.
 ROWS_A_STEP, REST_S = 300, 0.03
 
-Row = LaunchKey | LaunchRoute
+Row = LaunchKey | LaunchRoute | KeyClaim
 Named = tuple[str, str]
 
 # For each project and key, whether this site remembers a launch with it.
@@ -36,14 +36,16 @@ KEYS_HELD: Procedure[list[Named], list[bool]] = Procedure(
 
 
 class KeyLife:
-    """For site nodes."""
-
     def __init__(self, homes: Homes) -> None:
         self._homes, self._clock = homes, homes.runtime.clock
+        if homes.rpc.identity.role == "region":
+            homes.while_leading(partial(self._sweep_for_ever, KeyClaim))
+            _clear_away(homes, LaunchKey)
+            return
         homes.serve_read(KEYS_HELD, _keys_held, any_node)
         homes.while_leading(partial(self._sweep_for_ever, LaunchKey))
         homes.while_leading(partial(self._sweep_for_ever, LaunchRoute))
-        clear_away(homes, KeyReminder)
+        _clear_away(homes, KeyReminder)
 
     async def _sweep_for_ever(self, kind: type[Row]) -> None:
         idle_since: dict[int, float] = {}
@@ -85,7 +87,7 @@ class KeyLife:
             silent.add(home)
 
 
-def clear_away(homes: Homes, kind: type[Record]) -> None:
+def _clear_away(homes: Homes, kind: type[Record]) -> None:
     """Delete the rows that 0.4.0 kept in this group, and that nothing reads any more."""
 
     def drop_some(tx: Transaction) -> None:
@@ -112,5 +114,5 @@ def _keys_held(reader: Reader, named: list[Named]) -> list[bool]:
 
 def _drop_unchanged(rows: Sequence[Row], tx: Transaction) -> None:
     for row in rows:
-        if tx.get(type(row), row.project_id, row.key) == row:
+        if tx.get(type(row), *row.schema.primary.values(row)) == row:
             tx.delete(row)

@@ -1,6 +1,7 @@
 """Idempotency keys: what makes two requests the same.
 
-A key belongs to a project and a site, and that site's launch transaction alone decides it.
+A key belongs to a project and a site, and that site's launch transaction decides it. A request
+that names no site is led to the same one each time.
 """
 
 import hashlib
@@ -26,7 +27,8 @@ def reused() -> Conflict:
     return Conflict("That idempotency key was used with a different request. Nothing was done.")
 
 
-def homes_tried(reader: Reader, project_id: str, key: str) -> list[str]:
+def homes_tried(reader: Reader, project_id: str, key: str, here: str) -> list[str]:
     """The sites to which this entry site has sent a key, and where it may have landed."""
-    found = reader.get(LaunchRoute, project_id, key), reader.get(LaunchKey, project_id, key)
-    return list(dict.fromkeys(row.sent_to for row in found if row and row.sent_to))
+    route, seen = reader.get(LaunchRoute, project_id, key), reader.get(LaunchKey, project_id, key)
+    sent_to = dict.fromkeys(row.sent_to for row in (route, seen) if row and row.sent_to)
+    return list(sent_to) or ([here] if seen else [])

@@ -26,12 +26,13 @@ from skerry.models.servers import (
     Server,
     ServerFlavor,
     Shape,
+    UntoldKey,
     new_id,
 )
 from skerry.net.rpc import any_node
 from skerry.quota import SiteQuota
 from skerry.runtime.batches import until_full
-from skerry.runtime.errors import NoCapacity
+from skerry.runtime.errors import NoCapacity, OutcomeUnknown, Unavailable
 
 
 class Launch(msgspec.Struct, frozen=True, array_like=True):
@@ -49,6 +50,8 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     # For a member of an affinity group: the turn of the pin that sent it here.
     turn: int = 0
     runs_on: RunsOn = ""
+    # For a numbered attempt: its project's region has no claim for it.
+    is_untold: bool = False
 
 
 # The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
@@ -68,6 +71,18 @@ class Recall(msgspec.Struct, frozen=True, array_like=True):
 
 # The first answer to a keyed order, if it has had one here. It launches nothing.
 RECALL: Procedure[Recall, Launched | None] = Procedure("compute.recall", Recall, Launched | None)
+
+
+async def recall_at(homes: Homes, name: str, ask: Recall, timeout_s: float) -> Launched | None:
+    site = homes.topology.find(name)
+    if site is None or site.kind != "site" or site.retired:
+        return None
+    try:
+        return await homes.write(name, RECALL, ask, timeout_s)
+    except OutcomeUnknown as error:
+        raise Unavailable(
+            f"Cannot ask {name} about this key: {error} Nothing was created."
+        ) from None
 
 
 class Launches:
@@ -131,6 +146,8 @@ class Launches:
             reservation_id=made.reservation_id,
             sealed_password=sealed,
         )
+        if launch.is_untold:
+            tx.put(UntoldKey(project_id=project_id, key=key, entry=entry, attempt=attempt or 0))
         return made
 
     def _launch(

@@ -1,6 +1,7 @@
 """The compute service of one node. Any site takes any call, and sends it to the server's home."""
 
 from collections.abc import Awaitable
+from contextlib import suppress
 from typing import TypeVar
 
 from skerry.compute import actions, demands, drivers, keys
@@ -12,8 +13,9 @@ from skerry.compute.blueprints import serve_blueprints
 from skerry.compute.consoles import CONSOLE, Consoles
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.images import serve_images
+from skerry.compute.key_claims import KeyClaims
 from skerry.compute.key_life import KeyLife
-from skerry.compute.launch import RECALL, Launch, Launches, Recall
+from skerry.compute.launch import Launch, Launches, Recall, recall_at
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
 from skerry.compute.placement import Scheduler
@@ -62,7 +64,8 @@ class Compute:
     ) -> None:
         self._homes, self._directory, self._listing = homes, directory, listing
         self._copy = tokens.copy
-        self._siting = Siting(homes)
+        self._key_claims = KeyClaims(homes)
+        self._siting = Siting(homes, self._key_claims)
         self._affinity = Affinity(homes, tokens)
         self._site_number = homes.topology.group(homes.site).number
         self.hosts = HostAdmin(homes, tokens.copy)
@@ -172,14 +175,13 @@ class Compute:
 
     async def _launch_keyed(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:
         """A repeat gets its first answer, even if the order could not be accepted today."""
-        if self._may_lead_elsewhere(order.group_id) and (
-            first := await self._recall(caller, order)
-        ):
+        may_wait = order.site is None or self._may_lead_elsewhere(order.group_id)
+        if may_wait and (first := await self._recall(caller, order)):
             return first
         try:
             launch = await self._resolve(caller, order, request_id)
         except (Invalid, Forbidden, Conflict, Unavailable):
-            if first := await self._recall(caller, order):
+            if first := await self._recall(caller, order, asks_region=True):
                 return first
             raise
         return await self._send(caller, launch)
@@ -191,32 +193,32 @@ class Compute:
         group = self._homes.local.get(ServerGroup, group_id)
         return group is None or group.policy == "affinity"
 
-    async def _recall(self, caller: Caller, order: LaunchOrder) -> Launched | None:
+    async def _recall(
+        self, caller: Caller, order: LaunchOrder, asks_region: bool = False
+    ) -> Launched | None:
         homes, time_left = self._homes, self._siting.time_for_attempt
-        if order.site is None:
-            here, key = await homes.sync(time_left()), order.idempotency_key or ""
-            sites = keys.homes_tried(here, caller.project_id, key) or [homes.site]
-        else:
-            sites = [order.site]
+        key = order.idempotency_key or ""
         ask = Recall(caller.token, order, keys.fingerprint(order))
-        for name in sites:
-            if (site := homes.topology.find(name)) and site.kind == "site" and not site.retired:
-                try:
-                    if first := await homes.write(name, RECALL, ask, time_left()):
-                        return first
-                except OutcomeUnknown as error:
-                    raise Unavailable(
-                        f"Cannot ask {name} about this key: {error} Nothing was created."
-                    ) from None
-        return None
+        if order.site is not None:
+            return await recall_at(homes, order.site, ask, time_left())
+        here = await homes.sync(time_left())
+        for name in keys.homes_tried(here, caller.project_id, key, homes.site):
+            if first := await recall_at(homes, name, ask, time_left()):
+                return first
+        claim = None
+        if asks_region:
+            with suppress(Unavailable):  # The order's own refusal is then true enough.
+                claim = await self._key_claims.find(caller.project_id, key, ask.fingerprint)
+        return await recall_at(homes, claim.sent_to, ask, time_left()) if claim else None
 
     async def _send(self, caller: Caller, launch: Launch) -> Launched:
         wanted, rule, key = launch.order.site, launch.group, launch.order.idempotency_key
 
         async def launch_at(site: str, turn: int) -> Launched:
+            in_turn = replace(launch, turn=turn)
             if key is not None and wanted is None:
-                await self._siting.route_to(site, caller.project_id, key)
-            return await self._siting.launch_at(site, replace(launch, turn=turn))
+                return await self._siting.launch_keyed_at(site, in_turn, caller.project_id)
+            return await self._siting.launch_at(site, in_turn)
 
         if rule is not None and rule.policy == "affinity":
             search = self._siting.search(launch, caller.project_id)

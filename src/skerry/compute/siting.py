@@ -1,86 +1,34 @@
 """Taking a launch that names no site to one with room: this one, or else one that a search finds.
 
 It moves on only after a definite refusal, never after an unknown outcome. With an idempotency
-key, repeats of the request must also agree with each other. So attempts are numbered, the entry
-site commits where attempt n goes before it is sent, and attempt n + 1 exists only once attempt n's
-site has committed that it will never land. Attempt 0 is always local, and cannot land once the
-key has a route.
+key, the refusal must also hold for every copy of the request (`attempts.py`).
 """
 
-from contextlib import suppress
-
-import msgspec
-
 from skerry.compute import canvass
+from skerry.compute.attempts import Attempts, serve_routes
+from skerry.compute.key_claims import KeyClaims
 from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch
 from skerry.compute.orders import Launched
 from skerry.compute.search import Search
-from skerry.mapper import Homes, Procedure, Transaction, replace
-from skerry.models.servers import LaunchKey, LaunchRoute
+from skerry.mapper import Homes
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import NoCapacity, Overloaded, Refused, SkerryError, Unavailable
+from skerry.runtime.errors import NoCapacity, Overloaded, Unavailable
 
 # An attempt with less time than this would only end as unknown.
 MIN_ATTEMPT_S = 1.0
-WITHDRAW_TIMEOUT_S = 1.5
-
-
-class Advance(msgspec.Struct, frozen=True):
-    project_id: str
-    key: str
-    declined_attempt: int
-    next_site: str | None
-
-
-ADVANCE: Procedure[Advance, LaunchRoute | None] = Procedure(
-    "compute.advance_route", Advance, LaunchRoute | None
-)
-
-
-def _advance(tx: Transaction, ask: Advance) -> LaunchRoute | None:
-    """The attempt that follows a declined one. A repeat that got here first has chosen it."""
-    route = tx.get(LaunchRoute, ask.project_id, ask.key)
-    if route is not None and route.attempt > ask.declined_attempt:
-        return tx.put(route)  # Its life starts again, so it outlasts the attempt that it sends.
-    if ask.next_site is None:
-        return None
-    attempt = ask.declined_attempt + 1
-    return tx.put(
-        LaunchRoute(project_id=ask.project_id, key=ask.key, sent_to=ask.next_site, attempt=attempt)
-    )
-
-
-class Withdrawal(msgspec.Struct, frozen=True):
-    project_id: str
-    key: str
-    attempt: int
-
-
-# Whether that attempt of the caller's site has not landed. If so, it now never will.
-WITHDRAW: Procedure[Withdrawal, bool] = Procedure("compute.withdraw_attempt", Withdrawal, bool)
-
-
-def _withdraw(tx: Transaction, ask: Withdrawal) -> bool:
-    unseen = LaunchKey(project_id=ask.project_id, key=ask.key, fingerprint=b"")
-    seen, entry = tx.get(LaunchKey, ask.project_id, ask.key) or unseen, tx.peer.site
-    if not seen.server_ids:
-        latest = max(ask.attempt, seen.declined.get(entry, -1))
-        tx.put(seen, declined=seen.declined | {entry: latest})
-    return not seen.server_ids
 
 
 class Siting:
-    def __init__(self, homes: Homes) -> None:
-        self._homes = homes
+    def __init__(self, homes: Homes, claims: KeyClaims) -> None:
+        self._homes, self._claims = homes, claims
         self._clock = homes.runtime.clock
         self._sites, self._regions = canvass.of_sites(homes), canvass.of_regions(homes)
         canvass.serve_room(homes)
-        homes.serve_write(ADVANCE, _advance, homes.rpc.own_group)
-        homes.serve_write(WITHDRAW, _withdraw, lambda peer: peer.role == "site")
+        serve_routes(homes)
 
     async def launch(self, launch: Launch, project_id: str) -> Launched:
-        if (key := launch.order.idempotency_key) is not None:
-            return await self._launch_keyed(launch, project_id, key)
+        if launch.order.idempotency_key is not None:
+            return await self._launch_keyed(launch, project_id)
         try:
             return await self.launch_at(self._homes.site, launch)
         except NoCapacity as refusal:
@@ -98,11 +46,22 @@ class Siting:
         assert isinstance(outcome, Launched)
         return outcome
 
-    async def route_to(self, site: str, project_id: str, key: str) -> None:
-        """Record where a keyed launch follows its affinity group, for its repeats to find."""
-        route = LaunchRoute(project_id=project_id, key=key, sent_to="", attempt=0)
-        while route.sent_to != site:
-            route = await self._after(route, site) or route
+    async def launch_keyed_at(self, site: str, launch: Launch, project_id: str) -> Launched:
+        """For one that names no site, and follows its affinity group there."""
+        attempts = await self._attempts(launch, project_id)
+        while True:
+            if attempts.site == site:
+                outcome = await attempts.send()
+                if isinstance(outcome, Launched):
+                    return outcome
+                if outcome != DECLINED_BEFORE:
+                    await attempts.give_up()
+                    raise NoCapacity(outcome)
+            elif not await attempts.withdraw():
+                if first := await attempts.recall(attempts.site):
+                    return first
+                continue
+            await attempts.advance(site)
 
     def search(self, launch: Launch, project_id: str) -> Search:
         return Search(self._homes, self._sites, self._regions, _question(launch, project_id))
@@ -113,51 +72,28 @@ class Siting:
             raise Unavailable("No site with room answered in time. Nothing was created.")
         return left_s
 
-    async def _launch_keyed(self, launch: Launch, project_id: str, key: str) -> Launched:
-        """A refusal that is not committed ends it, since a repeat of the attempt may yet land."""
-        here, search = self._homes.site, None
-        route = LaunchRoute(project_id=project_id, key=key, sent_to=here, attempt=0)
-        while True:
-            numbered = replace(launch, attempt=route.attempt)
-            try:
-                outcome = await self._homes.write(
-                    route.sent_to, LAUNCH, numbered, self.time_for_attempt()
-                )
-            except Refused as refusal:
-                if route.sent_to != here and not isinstance(refusal, Overloaded):
-                    await self._bring_home(route)
-                raise
-            if isinstance(outcome, Launched):
-                return outcome
+    async def _attempts(self, launch: Launch, project_id: str) -> Attempts:
+        attempts = Attempts(self._homes, self._claims, launch, project_id, self.time_for_attempt)
+        await attempts.begin()
+        return attempts
+
+    async def _launch_keyed(self, launch: Launch, project_id: str) -> Launched:
+        here, attempts = self._homes.site, await self._attempts(launch, project_id)
+        search, is_full_here = None, False
+        while not isinstance(outcome := await attempts.send(), Launched):
             search = search or self.search(launch, project_id)
             if outcome != DECLINED_BEFORE:
-                search.rule_out(route.sent_to, NoCapacity(outcome))
-            elif later := await self._after(route, None):
-                route = later
+                search.rule_out(attempts.site, NoCapacity(outcome))
+                is_full_here |= attempts.site == here
+            elif await attempts.advance(None if is_full_here else here):
                 continue
-            chosen = await search.site_with_room(2 * MIN_ATTEMPT_S)
-            # With no site to go to, the route comes home, so that no far site can hold the key up.
-            later = await self._after(route, chosen or here)
-            assert later is not None
-            if chosen is None and later.sent_to == here:
-                raise search.refusal()
-            route = later
-
-    async def _bring_home(self, route: LaunchRoute) -> None:
-        """So that a site where nothing landed cannot hold the key up. It may not answer."""
-        ask = Withdrawal(route.project_id, route.key, route.attempt)
-        with suppress(SkerryError):
-            timeout_s = min(WITHDRAW_TIMEOUT_S, self.time_for_attempt())
-            if await self._homes.write(route.sent_to, WITHDRAW, ask, timeout_s):
-                await self._after(route, self._homes.site)
-
-    async def _after(self, declined: LaunchRoute, site: str | None) -> LaunchRoute | None:
-        ask = Advance(declined.project_id, declined.key, declined.attempt, site)
-        try:
-            return await self._homes.write(self._homes.site, ADVANCE, ask, self.time_for_attempt())
-        except SkerryError as error:
-            # Whether or not the route was written, no launch was sent along it.
-            raise Unavailable(f"Cannot choose a site: {error} Nothing was created.") from None
+            if chosen := await search.site_with_room(2 * MIN_ATTEMPT_S):
+                await attempts.advance(chosen)
+            else:
+                await attempts.give_up()
+                if attempts.site == here:
+                    raise search.refusal()
+        return outcome
 
 
 def _question(launch: Launch, project_id: str) -> canvass.Question:

@@ -15,7 +15,8 @@ from skerry.api.routing import Routes
 from skerry.api.services import Services
 from skerry.compute.affinity import serve_pins
 from skerry.compute.canvass import serve_region_room
-from skerry.compute.key_life import clear_away
+from skerry.compute.key_claims import serve_key_claims
+from skerry.compute.key_life import KeyLife
 from skerry.compute.service import Compute
 from skerry.compute.settings import unheard_host
 from skerry.directory import Directory, Tokens
@@ -23,7 +24,6 @@ from skerry.directory.taking_back import serve_taking_back
 from skerry.listing import RegionListing, SiteListing
 from skerry.listing.witness import Witness
 from skerry.mapper import Homes, Transaction
-from skerry.models.servers import LaunchKey
 from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network
 from skerry.net.rpc import Rpc
@@ -96,7 +96,8 @@ async def start_node(
         Witness(rpc)
         serve_pins(homes, tokens)
         serve_region_room(homes)
-        clear_away(homes, LaunchKey)
+        serve_key_claims(homes)
+        KeyLife(homes)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:
         site = _site_services(homes, tokens, directory, monitoring, disk)

@@ -7,6 +7,9 @@ from typing import Any
 
 import msgspec
 
+# Every release refuses an unknown procedure in these words.
+OTHER_VERSION = "it runs another version of Skerry"
+
 
 class SkerryError(Exception):
     def __init__(self, message: str, **details: Any) -> None:

@@ -20,6 +20,7 @@ from skerry.net.topology import Identity
 from skerry.runtime import Runtime
 from skerry.runtime.errands import deadline_within, errand, outlast, time_left
 from skerry.runtime.errors import (
+    OTHER_VERSION,
     Elsewhere,
     Forbidden,
     OutcomeUnknown,
@@ -153,8 +154,8 @@ class RoutingStore:
         procedure = table.get(name)
         if procedure is None:
             raise Unavailable(
-                f"{self._rpc.name} has no procedure {name[:100]!r}, as it runs another version of "
-                "Skerry. Nothing was done."
+                f"{self._rpc.name} has no procedure {name[:100]!r}, as {OTHER_VERSION}. "
+                "Nothing was done."
             )
         if not procedure.allow(caller):
             raise Forbidden(f"The certificate of {caller.name} does not allow {name}.")
