@@ -1,14 +1,23 @@
-# Open: three answers that mislead stock clients
+# Three answers misled stock clients
 
 **Found by** a model, testing with stock clients.
 
-| How it shows | Cause |
+| How it showed | Cause | Fix |
+|---|---|---|
+| A tool that makes sure of an aggregate made a twin while its site was cut. | The list left that site out, and said so only in a header. | Each site keeps a copy of its aggregates at its region, and the list shows that for a silent site. A site that cannot reach its region refuses a new aggregate with no zone. |
+| `GET /subnets` listed one subnet. | Each site alone knew its network. | The region has that too, and the list asks the regions. A subnet that none can give has null addresses. |
+| A security group was still there after its delete's 204. | The default group is not stored, and Tempest's clean-up accepts only 204 or 404. | As in Neutron, the group that is made again has a new id. The project counts the deletions. |
+
+| option | why not |
 |---|---|
-| A tool that makes sure of an aggregate makes a twin while its site is cut. | The list leaves that site out, and says so only in a header. |
-| A security group is still there after its delete's 204. | The default group is not stored, and Tempest's clean-up needs the 204. |
-| `GET /subnets` lists one subnet. | Each site alone knows its network. |
+| Refuse the list, or an aggregate with no zone, while any site is silent | Among 300 sites one always is. |
+| A new kind of record in the directory | A site of 0.5.0 skips such a record, and would still lack it after its upgrade. |
+| A field of the site's membership | A site that has no such record would get one, and it would override the fleet map. |
 
-**Weighed, and not built.** Refusing an aggregate with no zone while a site is silent. Among 300 sites one always is, so that call
-would never work. The list needs each site's last known aggregates.
+**What remains.** The list lacks an aggregate that its site made during a cut or a moment before it, and those of a silent site whose region is silent too,
+as all are from a cut site. `Skerry-Unavailable-Sites` still counts them.
 
-**Tests.** `tests/api/test_stock_client_traps.py`, expected to fail.
+**Cost.** A list of subnets waits for the regions, for at most 2 s, where it waited for nobody. A list of aggregates waits as much more if a site
+is silent, and a new aggregate with no zone waits for its region. A site tells its region of each change, and again every ten minutes.
+
+**Tests.** `tests/api/test_stock_client_traps.py`.

@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from tests.compute.sites import Site
 
 NETWORK = "/network/v2.0"
 
@@ -13,7 +14,6 @@ def test_a_deleted_flavor_is_not_found(fleet, part):
     fleet.tenant.get(f"{COMPUTE}/flavors/c2{part}").expect(404)
 
 
-@pytest.mark.xfail(strict=True, reason="A cut site's aggregate reads as absent, and gets a twin")
 def test_making_sure_of_an_aggregate_during_a_cut_leaves_one(make_fleet):
     fleet = make_fleet(sites=4, replicas=1)
 
@@ -33,18 +33,68 @@ def test_making_sure_of_an_aggregate_during_a_cut_leaves_one(make_fleet):
     assert len(listed(fleet.admin)) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="A security group is still there after its delete's 204")
 def test_a_security_group_is_gone_if_its_delete_succeeds(fleet):
     (group,) = fleet.tenant.get(f"{NETWORK}/security-groups").json["security_groups"]
     path = f"{NETWORK}/security-groups/{group['id']}"
     assert fleet.admin.delete(path).status >= 400 or fleet.admin.get(path).status == 404
 
 
-@pytest.mark.xfail(strict=True, reason="The list of subnets has only the endpoint's own")
+def test_a_deleted_security_group_has_a_successor_that_its_servers_are_in(fleet):
+    tenant, url = fleet.tenant, f"{NETWORK}/security-groups"
+    server_id, seen = tenant.boot(networks="auto"), []
+    for _ in range(2):
+        (group,) = tenant.get(url).json["security_groups"]
+        (port,) = tenant.get(f"{NETWORK}/ports?device_id={server_id}").json["ports"]
+        assert port["security_groups"] == [group["id"]] and group["id"] not in seen
+        tenant.launch(security_groups=[{"name": group["id"]}]).expect(202)
+        fleet.admin.delete(f"{url}/{group['id']}").expect(204)
+        fleet.admin.at("site-002").delete(f"{url}/{group['id']}").expect(404)
+        tenant.launch(security_groups=[{"name": group["id"]}]).expect(400)
+        seen.append(group["id"])
+
+
 def test_every_listed_network_has_its_subnet_listed(fleet):
     networks = fleet.tenant.get(f"{NETWORK}/networks").json["networks"]
     subnets = fleet.tenant.get(f"{NETWORK}/subnets").expect(200).json["subnets"]
     assert {each["network_id"] for each in subnets} == {each["id"] for each in networks}
+
+
+def test_a_cut_sites_subnet_is_listed_as_it_last_was(make_fleet):
+    fleet = make_fleet(sites=4, replicas=1)
+    Site(fleet, "site-004").configure(network="192.0.2.0/24")
+    fleet.world.run_for(2)
+    fleet.cut("site-004")
+
+    def cidrs(site):
+        listed = fleet.tenant.at(site).get(f"{NETWORK}/subnets").expect(200)
+        return [subnet["cidr"] for subnet in listed.json["subnets"]]
+
+    assert cidrs("site-001") == ["10.0.64.0/18", "10.0.128.0/18", "10.0.192.0/18", "192.0.2.0/24"]
+    assert cidrs("site-004") == [None, None, None, "192.0.2.0/24"]
+
+
+def test_a_cut_sites_aggregates_are_listed_as_they_last_were(make_fleet):
+    fleet = make_fleet(sites=4, replicas=1)
+    inside, url = fleet.admin.at("site-004"), f"{COMPUTE}/os-aggregates"
+    kept, gone = (inside.post(url, {"aggregate": {"name": n}}).json["aggregate"] for n in "ab")
+    fleet.world.run_for(2)
+    inside.post(f"{url}/{kept['id']}/action", {"add_host": {"host": "site-004-host-01"}})
+    inside.delete(f"{url}/{gone['id']}").expect(200)
+    fleet.world.run_for(2)
+    before = fleet.admin.get(url).json
+    assert [each["hosts"] for each in before["aggregates"]] == [["site-004-host-01"]]
+    fleet.cut("site-004")
+    assert fleet.admin.get(url).expect(200).json == before
+    fleet.admin.delete(f"{url}/{kept['id']}").expect(503, 504)
+    fleet.admin.post(url, {"aggregate": {"name": "new"}}).expect(200)
+
+
+def test_a_cut_site_creates_an_aggregate_only_if_it_is_named(make_fleet):
+    fleet = make_fleet(sites=4, replicas=1)
+    inside, url = fleet.admin.at("site-004"), f"{COMPUTE}/os-aggregates"
+    fleet.cut("site-004")
+    inside.post(url, {"aggregate": {"name": "gpu"}}).expect(503)
+    inside.post(url, {"aggregate": {"name": "gpu", "availability_zone": "site-004"}}).expect(200)
 
 
 def test_a_name_that_is_no_valid_pattern_finds_its_server(fleet):

@@ -78,7 +78,7 @@ class AdminCalls:
         procedure: Procedure[Signed[Body], Result],
         body: Body,
     ) -> Result:
-        ask = _signed(caller, body)
+        ask = signed(caller, body)
         return await self._homes.write(known_site(self._homes, site), procedure, ask)
 
     async def read(
@@ -88,14 +88,14 @@ class AdminCalls:
         procedure: Procedure[Signed[Body], Result],
         body: Body,
     ) -> Result:
-        ask = _signed(caller, body)
+        ask = signed(caller, body)
         return await self._homes.read(known_site(self._homes, site), procedure, ask)
 
     async def read_everywhere(
         self, caller: Caller | None, procedure: Procedure[Signed[None], list[Result]]
     ) -> tuple[list[Result], list[str]]:
         """Every site's rows, and the sites that gave none. It costs one call for each site."""
-        homes, ask = self._homes, _signed(caller, None)
+        homes, ask = self._homes, signed(caller, None)
         deadline = deadline_within(homes.runtime.clock)
         turns = asyncio.Semaphore(MAX_SITES_AT_ONCE)
 
@@ -125,7 +125,7 @@ def known_site(homes: Homes, name: str) -> str:
     return name
 
 
-def _signed(caller: Caller | None, body: Body) -> Signed[Body]:
+def signed(caller: Caller | None, body: Body) -> Signed[Body]:
     if caller is None:
         return Signed(None, body)
     caller.require("admin")

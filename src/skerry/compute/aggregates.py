@@ -1,20 +1,26 @@
-"""Named sets of one site's hosts. Their metadata is copied onto the hosts, for placement."""
+"""Named sets of one site's hosts. Flavors ask for them by their metadata."""
 
 from contextlib import suppress
+from functools import cache
 
-from skerry.compute import hosts
+from skerry.compute import hosts, outlines
 from skerry.compute.admin_calls import AdminCalls, AdminGate, Signed, admin_procedure
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.compute.orders import AggregateChange
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
-from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate
+from skerry.net.channel import encode
 from skerry.net.topology import Group
-from skerry.runtime.errors import Conflict, Invalid, NotFound
+from skerry.runtime.errors import OTHER_VERSION, Conflict, Invalid, NotFound, Unavailable
 
 MAX_AGGREGATES = 256
+# Of all a site's. They are listed in one reply, and a host leaves them in one transaction.
+MAX_BYTES = 6 << 20
+# Of the copy that each host's record has. They are all written in one transaction too.
+MAX_TRAIT_BYTES = 1024
 
 CREATE: Procedure[Signed[str], Aggregate] = admin_procedure("aggregates.create", str, Aggregate)
 GET: Procedure[Signed[int], Aggregate] = admin_procedure("aggregates.get", int, Aggregate)
@@ -41,11 +47,24 @@ class Aggregates:
         self._hosts = HostAdmin(homes, copy)
 
     async def create(self, caller: Caller | None, name: str, site: str | None) -> Aggregate:
-        """With no site, at this one."""
+        """With no site, at this one, unless its lists may lack a namesake that is elsewhere."""
+        if site is None:
+            region = self._homes.topology.group(self._homes.site).region
+            try:
+                await self._homes.read(region, outlines.NETWORKS, None, outlines.TIMEOUT_S)
+            except Unavailable as error:
+                if OTHER_VERSION not in error.message:
+                    raise Unavailable(
+                        f"Another site may have an aggregate of that name: {error} Nothing was "
+                        f"done. To create one here, give the availability_zone {self._homes.site}."
+                    ) from None
         return await self._calls.write(caller, site or self._homes.site, CREATE, name)
 
     async def everywhere(self, caller: Caller | None) -> tuple[list[Aggregate], list[str]]:
-        return await self._calls.read_everywhere(caller, LIST)
+        """And the sites that are silent. Theirs are as their regions last heard of them."""
+        found, silent = await self._calls.read_everywhere(caller, LIST)
+        found += await outlines.known_aggregates(self._homes, caller, silent)
+        return sorted(found, key=lambda aggregate: aggregate.id), silent
 
     async def get(self, caller: Caller | None, number: int) -> Aggregate:
         return await self._calls.read(caller, await self._home(number), GET, number)
@@ -119,10 +138,31 @@ def _change(tx: Transaction, number: int, change: AggregateChange) -> Aggregate:
     after = replace(before, name=change.name or before.name, hosts=tuple(members))
     after = tx.put(replace(after, metadata=metadata, updated_at=tx.now_ms))
     aggregates = tx.query(Aggregate).all()
-    for name in dict.fromkeys(before.hosts + after.hosts):
-        traits = {trait for a in aggregates if name in a.hosts for trait in a.metadata.items()}
-        tx.put(replace(hosts.existing(tx, name), traits=tuple(sorted(traits))))
+    has_grown = len(after.hosts) > len(before.hosts) or any(change.metadata.values())
+    if has_grown and sum(len(encode_record(each)) for each in aggregates) > MAX_BYTES:
+        raise Invalid(f"A site's aggregates hold at most {MAX_BYTES >> 20} MiB. Nothing was done.")
+    affected = (
+        {*before.hosts, *after.hosts} if change.metadata else {*before.hosts} ^ {*after.hosts}
+    )
+    _copy_traits(tx, aggregates, affected)
     return after
+
+
+def _copy_traits(tx: Transaction, aggregates: list[Aggregate], names: set[str]) -> None:
+    of_host: dict[str, list[int]] = {name: [] for name in sorted(names)}
+    for index, aggregate in enumerate(aggregates):
+        for name in names.intersection(aggregate.hosts):
+            of_host[name].append(index)
+
+    @cache
+    def traits_of(indexes: tuple[int, ...]) -> tuple[tuple[str, str], ...]:
+        traits = sorted({item for i in indexes for item in aggregates[i].metadata.items()})
+        return tuple(traits) if len(encode(traits)) <= MAX_TRAIT_BYTES else ()
+
+    for name, indexes in of_host.items():
+        host, traits = hosts.existing(tx, name), traits_of(tuple(indexes))
+        if host.traits != traits:
+            tx.put(replace(host, traits=traits))
 
 
 def _delete(tx: Transaction, number: int) -> None:

@@ -23,6 +23,7 @@ from skerry.compute.orders import (
     Outcome,
     SettingsChange,
 )
+from skerry.compute.outlines import known_networks
 from skerry.compute.progress import Progress
 from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S, Sessions
 from skerry.directory import Caller
@@ -86,7 +87,7 @@ def serve_host_admin(
 
     site, one_check = homes.topology.group(homes.site), asyncio.Lock()
     gate.write(REGISTER, lambda tx, specs: hosts.register(tx, site, specs))
-    gate.read(LIST, lambda view, _: view.query(Host).all())
+    gate.read(LIST, lambda view, _: [replace(host, traits=()) for host in view.query(Host)])
     gate.read(FIND, hosts.detail)
     gate.write(CHANGE, change)
     gate.write(DRAIN, lambda tx, body: emptying.drain(tx, progress, body))
@@ -182,6 +183,12 @@ class HostAdmin:
     async def network(self, site: str) -> addresses.Network:
         chosen = await self.settings(site)
         return addresses.network_of(chosen, self._homes.topology.group(site).number)
+
+    async def networks(self) -> dict[str, addresses.Network]:
+        """This site's, and the others' as their regions last heard. Some may be missing."""
+        here = self._homes.site
+        known, own = await asyncio.gather(known_networks(self._homes), self.network(here))
+        return known | {here: own}
 
     async def configure(
         self, caller: Caller | None, site: str, change: SettingsChange

@@ -1,7 +1,7 @@
 """Choosing hosts. It runs inside the transaction that claims them, so its figures are exact."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from heapq import heappop, heappush
 from itertools import chain, islice
 from typing import NamedTuple
@@ -12,7 +12,7 @@ from skerry.compute import drivers, groups
 from skerry.compute.claims import host_named
 from skerry.compute.groups import Members
 from skerry.mapper import Reader
-from skerry.models.hosts import Claim, Host
+from skerry.models.hosts import Aggregate, Claim, Host
 from skerry.models.servers import GroupRule, ServerFlavor, Shape
 from skerry.runtime.errors import Invalid, NoCapacity
 
@@ -33,21 +33,30 @@ class Need(NamedTuple):
     runs_on: drivers.RunsOn = ""
 
 
-def suits(host: Host, flavor: ServerFlavor) -> bool:
-    """Whether the host is in service, and in the aggregates that the flavor asks for."""
-    if not flavor.extra_specs:
-        return host.takes_guests
-    return host.takes_guests and all(
-        (key.removeprefix(AGGREGATE_SCOPE), value) in host.traits
+def suitable(reader: Reader, flavor: ServerFlavor) -> Callable[[Host], bool]:
+    """Whether a host is in service, and in the aggregates that the flavor asks for."""
+    wanted = [
+        (key.removeprefix(AGGREGATE_SCOPE), value)
         for key, value in flavor.extra_specs.items()
         if key.startswith(AGGREGATE_SCOPE)
+    ]
+    if not wanted:
+        return _takes_guests
+    aggregates = reader.query(Aggregate).all()
+    names = set.intersection(
+        *({h for a in aggregates if a.metadata.get(k) == v for h in a.hosts} for k, v in wanted)
     )
+    return lambda host: host.takes_guests and host.name in names
 
 
-def room_for(hosts: Iterable[Host], flavor: ServerFlavor) -> int:
+def _takes_guests(host: Host) -> bool:
+    return host.takes_guests
+
+
+def room_for(reader: Reader, hosts: Iterable[Host], flavor: ServerFlavor) -> int:
     """How many guests of that flavor they could take."""
-    shape = flavor.shape
-    return sum(max(0, _fitting(host.free, shape)) for host in hosts if suits(host, flavor))
+    shape, suits = flavor.shape, suitable(reader, flavor)
+    return sum(max(0, _fitting(host.free, shape)) for host in hosts if suits(host))
 
 
 class Scheduler:
@@ -67,19 +76,19 @@ class Scheduler:
         flavor, group, named_host, server_id, _, runs_on = need
         if group or named_host is not None or server_id or runs_on:
             return host_named(reader, self.plan(reader, need, 1, 1)[0])
-        shape = flavor.shape
+        shape, suits = flavor.shape, suitable(reader, flavor)
         while True:
             if not self._round:
                 self._round = self._new_round(reader, need, shape)
             host = reader.get(Host, self._round.pop())
-            if host and host.has_room_for(shape) and suits(host, flavor):
+            if host and host.has_room_for(shape) and suits(host):
                 return host
 
     def _new_round(self, reader: Reader, need: Need, shape: Shape) -> list[str]:
         """The better half of the next window that has room, with the best last."""
-        flavor, eligible = need.flavor, 0
+        suits, eligible = suitable(reader, need.flavor), 0
         for window in self._windows(reader, need, None, WINDOW):
-            hosts = [host for host in window if suits(host, flavor)]
+            hosts = [host for host in window if suits(host)]
             eligible += len(hosts)
             ranked = [
                 (h.capacity.vcpus - h.used.vcpus, h.capacity.ram_mb - h.used.ram_mb, h.name)
@@ -95,14 +104,15 @@ class Scheduler:
         """A host for each of as many guests as fit. Any prefix of the plan is valid too."""
         if need.group and need.server_id and groups.is_deleted(reader, need.group):
             need = need._replace(group=None)
-        shape = need.flavor.shape
+        shape, suits = need.flavor.shape, suitable(reader, need.flavor)
         members = Members(reader, need.group, need.server_id) if need.group else None
         is_together = need.group is not None and need.group.policy == "affinity"
         planned: list[str] = []
         seen: set[str] = set()
         eligible = most_on_one = 0
         for window in self._windows(reader, need, members, max(WINDOW, 2 * max_count)):
-            hosts = [h for h in window if h.name not in seen and _is_eligible(reader, h, need)]
+            hosts = [h for h in window if h.name not in seen and suits(h)]
+            hosts = [host for host in hosts if _is_eligible(reader, host, need)]
             seen.update(host.name for host in hosts)
             eligible += len(hosts)
             free = {host.name: host.free for host in hosts if host.has_room_for(shape)}
@@ -165,8 +175,7 @@ class Scheduler:
 
 def _is_eligible(reader: Reader, host: Host, need: Need) -> bool:
     return (
-        suits(host, need.flavor)
-        and (not need.runs_on or drivers.can_run(host, need.runs_on))
+        (not need.runs_on or drivers.can_run(host, need.runs_on))
         and host.name not in need.avoid
         and not (need.server_id and reader.row(Claim, host.name, need.server_id))
     )

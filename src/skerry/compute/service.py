@@ -18,6 +18,7 @@ from skerry.compute.key_life import KeyLife
 from skerry.compute.launch import Launch, Launches, Recall, recall_at
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
+from skerry.compute.outlines import Outliner
 from skerry.compute.placement import Scheduler
 from skerry.compute.progress import Progress
 from skerry.compute.reconcile import Reconciler
@@ -82,6 +83,7 @@ class Compute:
         Consoles(homes, tokens)
         Upkeep(homes, progress)
         KeyLife(homes)
+        Outliner(homes)
         serve_host_admin(homes, gate, progress, quota, sessions)
         serve_aggregates(gate, homes.topology.group(homes.site))
 

@@ -68,6 +68,8 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     reserves: tuple[tuple[str, Size], ...] = ()
     reserves_era: int = 0
     """Its ledger's as they were in that era, for a restored ledger to take back."""
+    security_group_serial: Count = 0
+    """How often its default security group has been deleted, and made again with a new id."""
 
     @property
     def unique_name(self) -> str:

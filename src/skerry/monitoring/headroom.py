@@ -161,7 +161,7 @@ class _Forecaster:
 
     def _with(self, flavor: ServerFlavor, idle: Size) -> Forecast:
         if flavor.id not in self._room:
-            self._room[flavor.id] = room_for(self._hosts, flavor)
+            self._room[flavor.id] = room_for(self._reader, self._hosts, flavor)
         room = self._room[flavor.id]
         is_serving = room or any(host.takes_guests for host in self._hosts)
         bounds: dict[Bound, int] = {"room" if is_serving else "hosts": room}

@@ -17,6 +17,7 @@ from skerry.compute.affinity import serve_pins
 from skerry.compute.canvass import serve_region_room
 from skerry.compute.key_claims import serve_key_claims
 from skerry.compute.key_life import KeyLife
+from skerry.compute.outlines import serve_outlines
 from skerry.compute.service import Compute
 from skerry.compute.settings import unheard_host
 from skerry.directory import Directory, Tokens
@@ -98,6 +99,7 @@ async def start_node(
         serve_region_room(homes)
         serve_key_claims(homes)
         KeyLife(homes)
+        serve_outlines(homes, tokens)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)
     else:
         site = _site_services(homes, tokens, directory, monitoring, disk)

@@ -18,8 +18,8 @@ AGGREGATES, HYPERVISORS = f"{COMPUTE}/os-aggregates", f"{COMPUTE}/os-hypervisors
 SERVICES = f"{COMPUTE}/os-services"
 
 
-def new_aggregate(admin):
-    made = admin.post(AGGREGATES, {"aggregate": {"name": "rack"}}).expect(200)
+def new_aggregate(admin, **fields):
+    made = admin.post(AGGREGATES, {"aggregate": {"name": "rack", **fields}}).expect(200)
     return f"{AGGREGATES}/{made.json['aggregate']['id']}"
 
 
@@ -129,7 +129,8 @@ def test_a_cut_site_finds_its_own_hosts(fleet):
     host = register(fleet, "site-001", "rack7")
     fleet.cut("site-001")
     assert statuses(fleet.admin, host) == dict.fromkeys(LOOK_UPS, 200)
-    add_host(fleet.admin, new_aggregate(fleet.admin), "rack7").expect(200)
+    aggregate = new_aggregate(fleet.admin, availability_zone="site-001")
+    add_host(fleet.admin, aggregate, "rack7").expect(200)
 
 
 def test_hosts_are_found_without_a_listing_index(fleet):

@@ -23,7 +23,7 @@ def test_naming_a_network_places_the_server_at_its_site_with_an_address_in_its_s
 
 
 def test_a_fixed_address_is_never_shared(fleet):
-    (subnet,) = fleet.tenant.get(f"{NETWORK}/subnets").json["subnets"]
+    (subnet,) = fleet.tenant.get(f"{NETWORK}/subnets?name=site-001").json["subnets"]
     networks = [{"uuid": subnet["network_id"], "fixed_ip": subnet["allocation_pools"][0]["start"]}]
     fleet.tenant.launch(networks=networks).expect(202)
     fleet.new_tenant("other").launch(networks=networks).expect(409)

@@ -9,6 +9,7 @@ from skerry.api.compute import server_groups
 from skerry.listing import rows
 from skerry.listing.site import SiteListing
 from skerry.mapper import fleet as fleet_queries
+from skerry.models.directory import ServerGroup
 from tests.api.network.test_networks import NETWORK, network_of
 
 PORTS = f"{NETWORK}/ports"
@@ -173,6 +174,8 @@ def test_a_cut_site_never_says_that_a_group_with_members_elsewhere_is_empty(flee
 def test_a_cut_site_never_says_that_one_of_several_groups_is_empty(fleet):
     group_with_members(fleet.tenant, "site-002")
     group_with_members(fleet.tenant, "site-004")
+    copy = fleet.leader("site-004").program.homes.local
+    fleet.world.run_until(lambda: copy.query(ServerGroup).count() == 2)
     fleet.cut("site-004")
     fleet["site-004/node-1"].kill()
     fleet["site-004/node-1"].start()

@@ -237,7 +237,7 @@ async def _change_group(call: Call, argument: Raw, is_leaving: bool) -> Response
     """Only a label. Ansible takes a server out of `default` when its task names no group."""
     name, caller = _read(argument, _SecurityGroup).name, call.request.caller
     project_id = (await fetch(call)).project_id if caller.is_admin else caller.project_id
-    if not names_default_group(name, project_id):
+    if not names_default_group(call.services.homes.local, name, project_id):
         raise NotFound(no_such_group(name))
     server = await act(call, orders.Edit(left_default_group=is_leaving))
     if server.left_default_group != is_leaving:

@@ -226,8 +226,9 @@ def _image(sent: _NewServer) -> str:
 def _security_groups(call: Call, groups: tuple[_SecurityGroup, ...]) -> tuple[str, ...]:
     if not groups:
         return ()
+    directory, project_id = call.services.homes.local, call.request.caller.project_id
     for group in groups:
-        if not model.names_default_group(group.name, call.request.caller.project_id):
+        if not model.names_default_group(directory, group.name, project_id):
             raise Invalid(model.no_such_group(group.name))
     return (model.DEFAULT_SECURITY_GROUP["name"],)
 

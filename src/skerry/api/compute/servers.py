@@ -171,7 +171,7 @@ async def list_addresses_on(call: Call) -> Response:
 async def list_security_groups(call: Call) -> Response:
     server = await fetch(call)
     group = DEFAULT_SECURITY_GROUP | {
-        "id": security_group_id(server.project_id),
+        "id": security_group_id(call.services.homes.local, server.project_id),
         "tenant_id": server.project_id,
         "rules": [],
     }

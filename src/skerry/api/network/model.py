@@ -2,6 +2,8 @@
 
 import uuid
 
+from skerry.mapper import Reader
+from skerry.models.directory import Project
 from skerry.models.hosts import NUMBERS_PER_SITE, uuid_of_number
 from skerry.models.servers import site_number_of
 from skerry.net.topology import Group, Topology
@@ -17,12 +19,18 @@ def subnet_id(site: Group) -> str:
     return uuid_of_number("subnet", site.number * NUMBERS_PER_SITE)
 
 
-def security_group_id(project_id: str) -> str:
-    return str(uuid.uuid5(uuid.NAMESPACE_OID, f"default security group of {project_id}"))
+def security_group_id(directory: Reader, project_id: str) -> str:
+    project = directory.get(Project, project_id)
+    return numbered_group_id(project_id, project.security_group_serial if project else 0)
 
 
-def names_default_group(name_or_id: str, project_id: str) -> bool:
-    return name_or_id in (DEFAULT_SECURITY_GROUP["name"], security_group_id(project_id))
+def numbered_group_id(project_id: str, serial: int) -> str:
+    name = f"default security group of {project_id}" + f", {serial}" * bool(serial)
+    return str(uuid.uuid5(uuid.NAMESPACE_OID, name))
+
+
+def names_default_group(directory: Reader, name_or_id: str, project_id: str) -> bool:
+    return name_or_id in (DEFAULT_SECURITY_GROUP["name"], security_group_id(directory, project_id))
 
 
 def no_such_group(name_or_id: str) -> str:

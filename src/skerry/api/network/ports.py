@@ -138,7 +138,7 @@ class _Search:
 
     def _port(self, server: Server) -> Row:
         site = self._services.homes.topology.group(server.site)
-        group_id = model.security_group_id(server.project_id)
+        group_id = model.security_group_id(self._services.homes.local, server.project_id)
         return {
             "id": _port_of_server(server.id),
             "device_id": server.id,

@@ -14,12 +14,13 @@ from skerry.api.routing import Access, Handler, Routes
 from skerry.api.services import Services
 from skerry.compute.addresses import Network, usable
 from skerry.directory.placement import UUID_ID
+from skerry.mapper import Reader, replace
 from skerry.models.directory import Project
 from skerry.net.topology import Group
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
 ROOT = "/network/v2.0"
-# Each subnet is read from its own site.
+# Each subnet that is named is read from its own site.
 MAX_SUBNETS_AT_ONCE = 16
 # How many of each a project may create. `openstack quota show` fails without an answer.
 _QUOTA = dict.fromkeys(
@@ -85,11 +86,26 @@ async def _refuse_change(request: Request) -> Response:
 async def _delete_group(services: Services, request: Request) -> Response:
     """In Neutron an admin may delete a default group, and its next use makes it again.
 
-    Tools do that as they remove a project. Nobody can change this one, so it comes back the same.
+    Tools do that as they remove a project. Here the new one differs only in its ids.
     """
     if not request.caller.is_admin:
         return await _refuse_change(request)
-    await _show(services, "security_group", _security_groups, request)
+    wanted = request.params["id"]
+    groups = [
+        row for row in await _security_groups(services, request, wanted) if row["id"] == wanted
+    ]
+    if not groups:
+        raise _not_found("security_group", wanted)
+
+    def renew(project: Project) -> Project:
+        if model.numbered_group_id(project.id, project.security_group_serial) != wanted:
+            raise _not_found("security_group", wanted)
+        return replace(project, security_group_serial=project.security_group_serial + 1)
+
+    accounts = services.directory.accounts
+    stored = await accounts.update(request.caller, Project, groups[0]["project_id"], renew)
+    if model.numbered_group_id(stored.id, stored.security_group_serial) == wanted:
+        raise Unavailable("The project's region is not upgraded yet, and left the group as it was.")
     return Response(204)
 
 
@@ -111,7 +127,11 @@ async def _show(services: Services, kind: str, source: _Source, request: Request
     for row in select(request, await source(services, request, wanted)):
         if row["id"] == wanted:
             return json_response({kind: trim(request, row)})
-    raise NotFound(f"There is no {kind.replace('_', ' ')} with the id {wanted[:255]}.")
+    raise _not_found(kind, wanted)
+
+
+def _not_found(kind: str, wanted: str) -> NotFound:
+    return NotFound(f"There is no {kind.replace('_', ' ')} with the id {wanted[:255]}.")
 
 
 async def _nothing(services: Services, request: Request, wanted: str | None) -> list[Row]:
@@ -123,10 +143,13 @@ async def _networks(services: Services, request: Request, wanted: str | None) ->
 
 
 async def _subnets(services: Services, request: Request, wanted: str | None) -> list[Row]:
-    """The subnets that the request names; with none named, this site's alone."""
+    """The subnets that the request names; with none named, all as far as they are known."""
     topology = services.homes.topology
     ids = [wanted] if wanted else values_of(request, "id") + values_of(request, "network_id")
-    names = values_of(request, "name") or ([] if ids else [services.homes.site])
+    names = values_of(request, "name")
+    if not (ids or names):
+        known = await services.compute.hosts.networks()
+        return [_subnet(site, known.get(site.name)) for site in topology.sites()]
     named = {site.name for each in ids if (site := model.site_of_id(topology, each))}.union(names)
     if len(named) > MAX_SUBNETS_AT_ONCE:
         raise Invalid(f"Ask for at most {MAX_SUBNETS_AT_ONCE} subnets at once.")
@@ -136,50 +159,55 @@ async def _subnets(services: Services, request: Request, wanted: str | None) -> 
 
 
 async def _security_groups(services: Services, request: Request, wanted: str | None) -> list[Row]:
-    return [_security_group(each) for each in await _owners(services, request, wanted)]
+    owners = await _owners(services, request, wanted)
+    return [_security_group(services.homes.local, project_id) for project_id in owners]
 
 
 async def _security_group_rules(
     services: Services, request: Request, wanted: str | None
 ) -> list[Row]:
     owners = await _owners(services, request, wanted)
-    return [rule for project_id in owners for rule in _allow_everything(project_id)]
+    return [
+        rule
+        for project_id in owners
+        for rule in _allow_everything(services.homes.local, project_id)
+    ]
 
 
 async def _owners(services: Services, request: Request, wanted: str | None) -> list[str]:
     """The caller's project, unless an admin names others, or their groups or rules."""
-    caller = request.caller
+    caller, ids_of = request.caller, partial(_ids_of, services.homes.local)
     given = [wanted or "", *values_of(request, "id"), *values_of(request, "security_group_id")]
     ids = set(filter(UUID_ID.fullmatch, given))
     named = {*values_of(request, "project_id"), *values_of(request, "tenant_id")}
-    if not caller.is_admin or (named <= {caller.project_id} and ids <= _ids_of(caller.project_id)):
+    if not caller.is_admin or (named <= {caller.project_id} and ids <= ids_of(caller.project_id)):
         return [caller.project_id]
 
     def is_meant(project_id: str) -> bool:
-        return project_id in named if named else not ids.isdisjoint(_ids_of(project_id))
+        return project_id in named if named else not ids.isdisjoint(ids_of(project_id))
 
     # Such an id is a hash of its project's, so only a scan leads back.
     steps = (p.id if is_meant(p.id) else None for p in services.directory.accounts.all(Project, ""))
     return await services.homes.runtime.long_work.collect(caller.project_id, steps)
 
 
-def _ids_of(project_id: str) -> set[str]:
-    rules = _allow_everything(project_id)
+def _ids_of(directory: Reader, project_id: str) -> set[str]:
+    rules = _allow_everything(directory, project_id)
     return {rule[name] for rule in rules for name in ("id", "security_group_id")}
 
 
-def _security_group(project_id: str) -> Row:
+def _security_group(directory: Reader, project_id: str) -> Row:
     group: Row = {
-        "id": model.security_group_id(project_id),
-        "security_group_rules": _allow_everything(project_id),
+        "id": model.security_group_id(directory, project_id),
+        "security_group_rules": _allow_everything(directory, project_id),
         "shared": False,
         "tags": [],
     }
     return group | model.DEFAULT_SECURITY_GROUP | model.owned_by(project_id)
 
 
-def _allow_everything(project_id: str) -> list[Row]:
-    group_id = model.security_group_id(project_id)
+def _allow_everything(directory: Reader, project_id: str) -> list[Row]:
+    group_id = model.security_group_id(directory, project_id)
     return [
         {
             "id": str(uuid.uuid5(uuid.UUID(group_id), direction)),
@@ -210,23 +238,27 @@ def _network(site: Group) -> Row:
     }
 
 
-def _subnet(site: Group, network: Network) -> Row:
-    whole, gateway = usable(network.cidr), int(IPv4Address(network.gateway))
-    pools = range(whole.start, gateway), range(gateway + 1, whole.stop)
+def _subnet(site: Group, network: Network | None) -> Row:
+    """With no network, its addresses are not known."""
     return {
         "id": model.subnet_id(site),
         "name": site.name,
         "network_id": model.network_id(site),
         "ip_version": 4,
-        "cidr": network.cidr,
-        "gateway_ip": network.gateway,
-        "allocation_pools": [
-            {"start": str(IPv4Address(pool[0])), "end": str(IPv4Address(pool[-1]))}
-            for pool in pools
-            if pool
-        ],
+        "cidr": network and network.cidr,
+        "gateway_ip": network and network.gateway,
+        "allocation_pools": network and _pools(network),
         "dns_nameservers": [],
         "host_routes": [],
         "tags": [],
         **model.owned_by(""),
     }
+
+
+def _pools(network: Network) -> list[Row]:
+    whole, gateway = usable(network.cidr), int(IPv4Address(network.gateway))
+    return [
+        {"start": str(IPv4Address(pool[0])), "end": str(IPv4Address(pool[-1]))}
+        for pool in (range(whole.start, gateway), range(gateway + 1, whole.stop))
+        if pool
+    ]

@@ -1,0 +1,153 @@
+"""Each site's network and aggregates, as its region last heard of them.
+
+A list of subnets then need not ask every site, and a cut site's aggregates do not read as absent.
+"""
+
+import asyncio
+from collections import defaultdict
+from contextlib import suppress
+
+import msgspec
+
+from skerry.compute import addresses
+from skerry.compute.addresses import Network
+from skerry.compute.admin_calls import AdminGate, Signed, admin_procedure, signed
+from skerry.compute.settings import settings_of
+from skerry.directory import Caller, Tokens
+from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record
+from skerry.models.hosts import Aggregate, KnownAggregate, KnownNetwork, SiteSettings
+from skerry.net.rpc import any_node
+from skerry.runtime.backoff import Backoff
+from skerry.runtime.batches import until_full
+from skerry.runtime.errors import SkerryError
+
+TIMEOUT_S = 2.0
+FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
+# In case the region was restored meanwhile.
+REPEAT_S = 600.0
+
+
+class Outline(msgspec.Struct, frozen=True):
+    network: Network
+    # Of every aggregate, by its id.
+    revisions: dict[int, int]
+    # Some that the region lacks.
+    aggregates: list[Aggregate]
+
+
+# Returns the revisions that the region then holds.
+TELL: Procedure[Outline, dict[int, int]] = Procedure("outlines.tell", Outline, dict[int, int])
+NETWORKS: Procedure[None, dict[str, Network]] = Procedure(
+    "outlines.networks", None, dict[str, Network]
+)
+AGGREGATES: Procedure[Signed[list[str]], list[Aggregate]] = admin_procedure(
+    "outlines.aggregates", list[str], list[Aggregate]
+)
+
+
+def serve_outlines(homes: Homes, tokens: Tokens) -> None:
+    """For region nodes."""
+    homes.serve_write(TELL, _store, lambda peer: peer.role == "site")
+    homes.serve_read(NETWORKS, _networks, any_node)
+    AdminGate(homes, tokens).read(AGGREGATES, _aggregates)
+
+
+def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
+    site, known = tx.peer.site, tx.get(KnownNetwork, tx.peer.site)
+    cidr, gateway = outline.network
+    if known is None or (known.cidr, known.gateway) != (cidr, gateway):
+        tx.put(KnownNetwork(site=site, cidr=cidr, gateway=gateway))
+    held = {}
+    for row in tx.query(KnownAggregate).where(site=site).all():
+        if row.id in outline.revisions:
+            held[row.id] = row.aggregate.revision
+        else:
+            tx.delete(row)
+    for aggregate in outline.aggregates:
+        tx.put(KnownAggregate(site=site, id=aggregate.id, aggregate=aggregate))
+        held[aggregate.id] = aggregate.revision
+    return held
+
+
+def _networks(reader: Reader, _: None) -> dict[str, Network]:
+    return {row.site: Network(row.cidr, row.gateway) for row in reader.query(KnownNetwork)}
+
+
+def _aggregates(reader: Reader, sites: list[str]) -> list[Aggregate]:
+    known = reader.query(KnownAggregate)
+    return [row.aggregate for site in sites for row in known.where(site=site)]
+
+
+class Outliner:
+    """For site nodes. The leader keeps its region's copy current."""
+
+    def __init__(self, homes: Homes) -> None:
+        self._homes, self._changed = homes, asyncio.Event()
+        homes.while_leading(self._run)
+        if not homes.is_worker:
+            homes.watch(Aggregate, lambda _: self._changed.set())
+            homes.watch(SiteSettings, lambda _: self._changed.set())
+
+    async def _run(self) -> None:
+        homes = self._homes
+        backoff = Backoff(homes.runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
+        told, held = None, dict[int, int]()
+        while True:
+            self._changed.clear()
+            site, aggregates = homes.topology.group(homes.site), homes.local.query(Aggregate).all()
+            network = addresses.network_of(settings_of(homes.local, site.name), site.number)
+            revisions = {aggregate.id: aggregate.revision for aggregate in aggregates}
+            if (told, held) == (network, revisions):
+                try:
+                    async with asyncio.timeout(REPEAT_S):
+                        await self._changed.wait()
+                except TimeoutError:
+                    told = None
+                continue
+            lacking = (each for each in aggregates if held.get(each.id) != each.revision)
+            some = list(until_full(lacking, lambda each: len(encode_record(each))))
+            try:
+                held = await homes.write(site.region, TELL, Outline(network, revisions, some))
+            except SkerryError:
+                told = None
+                await backoff.pause()
+            else:
+                told = network
+                backoff.reset()
+
+
+async def known_networks(homes: Homes) -> dict[str, Network]:
+    """It lacks the sites that have served, and whose region is silent or has not heard of them."""
+    topology, found = homes.topology, dict[str, Network]()
+
+    async def ask(region: str) -> None:
+        with suppress(SkerryError):
+            told = await homes.read(region, NETWORKS, None, TIMEOUT_S)
+            found.update((s.name, told[s.name]) for s in sites[region] if s.name in told)
+
+    sites = defaultdict(list)
+    for site in topology.sites():
+        if not topology.may_have_served(site):
+            found[site.name] = addresses.network_of(SiteSettings(site=site.name), site.number)
+        elif site.name != homes.site:
+            sites[site.region].append(site)
+    await asyncio.gather(*map(ask, sites))
+    return found
+
+
+async def known_aggregates(
+    homes: Homes, caller: Caller | None, sites: list[str]
+) -> list[Aggregate]:
+    """Of those sites whose region answers."""
+
+    async def ask(region: str, names: list[str]) -> list[Aggregate]:
+        try:
+            return await homes.read(region, AGGREGATES, signed(caller, names), TIMEOUT_S)
+        except SkerryError:
+            return []
+
+    by_region = defaultdict(list)
+    for name in sites:
+        by_region[homes.topology.group(name).region].append(name)
+    answers = await asyncio.gather(*(ask(*each) for each in by_region.items()))
+    return [aggregate for answer in answers for aggregate in answer]
