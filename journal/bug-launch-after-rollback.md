@@ -7,6 +7,7 @@ gave a forgotten guest's address to a new server, and spent quota that it had pa
 
 **Fix.** A leader that rebooted together with others, and has seen no leader since, marks every host with the present revision before it
 serves. Launches and steps wait for up to 5 s, and then get 503, until each host that is up has listed its guests or is found down. An ordinary election marks nothing.
+At first a replica knew of the others' reboots only from their questions, which one that recovered quickly never heard. Their answers now count too.
 
 That alone left a silent host's addresses, and the quota. So each agent now keeps the latest revision that it was shown, and sends it with
 its guests. A host that has not attached since its mark, and has seen that revision, proves a loss. The leader then steps down, and the

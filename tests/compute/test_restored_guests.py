@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import IMAGE_ID
+from skerry.models.hosts import Host
 from skerry.runtime.errors import Conflict
 from skerry.store.operations import VOUCH, Vouch
 from tests.compute.sites import HOST_1, HOST_2, HOST_3
@@ -248,6 +249,16 @@ def test_a_power_cut_waits_for_a_dead_host_only_until_it_is_down(site):
     site.admin.launch().expect(503)
     site.world.run_for(20)
     site.admin.boot()
+
+
+def test_every_power_cut_is_noticed_whichever_replica_recovers_first(site):
+    site.agent.kill()
+    for _ in range(20):
+        power_cycle(site)
+        assert all(host.is_awaited for host in site.store.query(Host))
+        site.agent.start()
+        site.world.run_until(lambda: not any(host.is_awaited for host in site.store.query(Host)))
+        site.agent.kill()
 
 
 def test_a_reboot_of_the_leader_alone_waits_for_no_host(site):

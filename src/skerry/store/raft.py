@@ -243,6 +243,7 @@ class Raft:
                 self.may_have_forgotten |= self.recovery is not None
                 answer_survey(self.stable, sender, message, self.recovery is not None)
             case SurveyReply() if self.recovery:
+                self.may_have_forgotten |= message.recovering
                 self.recovery.hear(sender, message, now)
             case Fetch():
                 answer_fetch(self.stable, sender, message)
