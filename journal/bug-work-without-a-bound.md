@@ -4,8 +4,6 @@
 
 | How it shows | Cause | Test, expected to fail |
 |---|---|---|
-| A site's hosts go unlisted elsewhere, or a change to an aggregate gets 413. | Each host's record carries its aggregates' metadata, and all go in one reply or transaction. | `tests/compute/test_unbounded_records.py` |
-| A feed holds 2,048 changes of any size. | It is trimmed by count. | The same |
 | A burst of rows that do not compress passes the listings' bound. | Launches are not paced by what the links can carry. | `tests/listing/test_own_burst.py` |
 
 **Tried for the burst, and dropped.** The site's leader refused a project's launches with 429 once their compressed metadata passed an allowance. The table has the oldest rows at any index
