@@ -3,9 +3,10 @@
 import pytest
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
 @pytest.mark.parametrize("sites", [1, 3], ids=["through one site", "through three"])
-def test_tags_that_are_put_on_one_image_at_once_are_all_kept(make_fleet, sites):
-    fleet = make_fleet(sites=6, regions=2, replicas=1)
+def test_tags_that_are_put_on_one_image_at_once_are_all_kept(make_fleet, sites, seed):
+    fleet = make_fleet(seed, sites=6, regions=2, replicas=1)
     tenant = fleet.tenant
     image = tenant.post("/image/v2/images", {"name": "mine"}).expect(201).json["self"]
     tags, calls = [f"tag-{n}" for n in range(30)], []

@@ -7,7 +7,6 @@ still the version. `home.py` explains how a unique name is claimed and challenge
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
-from itertools import count
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
@@ -39,7 +38,6 @@ from skerry.runtime.errors import (
 
 R = TypeVar("R", bound=DirectoryRecord)
 
-RETRY_PAUSE_S, MOST_RETRY_PAUSE_S = 0.1, 0.5
 LAST_ATTEMPT_S = 2.0
 """With less time left, an edit that has had to wait is refused, as it could only end in doubt."""
 
@@ -91,7 +89,8 @@ class Editor:
     ) -> R | None:
         """Apply `change`, which may run several times, to the record as its home has it.
 
-        This process's edits of one record take turns, so that only other processes' can race.
+        This process's edits of one record take turns, so that only other processes' can race. A
+        loser is sent the new version, and so is back a round trip before the winner's next edit.
         """
         runtime = self._homes.runtime
         begin_by = deadline_within(runtime.clock) - LAST_ATTEMPT_S
@@ -102,18 +101,18 @@ class Editor:
         except TimeoutError:
             raise _contended(kind) from None
         try:
-            for attempt in count(1):
-                before, version = await self.fetch(kind, key)
+            before, version = await self.fetch(kind, key)
+            while True:
                 try:
                     stored = await self._commit(token, kind, key, before, change(before), version)
                     break
                 except Conflict as conflict:
                     if "stale" not in conflict.details:
                         raise
-                longest_s = min(RETRY_PAUSE_S * attempt, MOST_RETRY_PAUSE_S)
-                await asyncio.sleep(runtime.random.uniform(0, longest_s))
+                    found = conflict.details.get("found")
                 if runtime.clock.monotonic() > begin_by:
                     raise _contended(kind)
+                before, version = _read(kind, *found) if found else await self.fetch(kind, key)
         finally:
             turn.release()
         await self.make_visible(self._home(key[0]))
@@ -122,7 +121,7 @@ class Editor:
     async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
         address = Address(kind.schema.name, key)
         stored = await self._homes.read(self._home(key[0]).name, FETCH, address)
-        return None if stored.body is None else decode_record(kind, stored.body), stored.version
+        return _read(kind, stored.body, stored.version)
 
     async def fetch_named(self, kind: type[R], name: str) -> R | None:
         address = Address(kind.schema.name, (name,))
@@ -181,6 +180,10 @@ class Editor:
 def not_found(kind: type[DirectoryRecord], identifier: str) -> NotFound:
     noun = kind.schema.name.replace("_", " ").capitalize()
     return NotFound(f"{noun} {identifier[:255]} could not be found.")
+
+
+def _read(kind: type[R], body: bytes | None, version: int) -> tuple[R | None, int]:
+    return None if body is None else decode_record(kind, body), version
 
 
 def _contended(kind: type[DirectoryRecord]) -> Overloaded:

@@ -70,8 +70,11 @@ class DirectoryHome:
         before = tx.get(kind, *key)
         if change.basis is None and before is not None:
             raise Conflict(f"The {_noun(kind)} {key[-1]!r} already exists.", exists=True)
-        if change.basis is not None and change.basis != log.version(tx, self._origin, kind, key):
-            raise Conflict(f"The {_noun(kind)} was changed meanwhile. Try again.", stale=True)
+        if change.basis not in (None, version := log.version(tx, self._origin, kind, key)):
+            found = [None if before is None else encode_record(before), version]
+            raise Conflict(
+                f"The {_noun(kind)} was changed meanwhile. Try again.", stale=True, found=found
+            )
         after = None if change.body is None else _decode(kind, key, change.body, before)
         if before is None and after is None:
             raise NotFound(f"There is no such {_noun(kind)}.")
