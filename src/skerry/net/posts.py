@@ -12,7 +12,7 @@ import msgspec
 from skerry.net.channel import DOUBT_S, Method, encode
 from skerry.net.dialer import REDIAL_FOR_S, Dialer
 from skerry.net.routes import Routes
-from skerry.net.topology import group_of
+from skerry.net.topology import Identity, group_of
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded, SkerryError
 from skerry.runtime.workers import Workers
@@ -26,6 +26,8 @@ class Letter(msgspec.Struct, array_like=True, gc=False):
 
 
 POST: Method[Letter, None] = Method("post", Letter, None)
+# From a member that could do nothing with a post of that method, and was asked for no receipt.
+NOT_HERE: Method[str, None] = Method("post.not_here", str, None)
 NO_NEWS = Letter("", msgspec.Raw(encode(None)))
 
 
@@ -58,6 +60,10 @@ class Posts:
 
     def note_arrival(self, sender: str, method: str) -> None:
         self._last_sender[group_of(sender), method] = sender
+
+    def note_refusal(self, member: Identity, method: str) -> None:
+        if self._last_sender.get(key := (group_of(member.name), method)) == member.name:
+            del self._last_sender[key]
 
     def is_out_of_reach(self, group: str) -> bool:
         if group in self._wanted_at:

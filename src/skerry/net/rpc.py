@@ -22,7 +22,7 @@ from skerry.net.dialer import Dialer, Health
 from skerry.net.failure_log import FailureLog
 from skerry.net.group_call import GroupCall
 from skerry.net.link import Network
-from skerry.net.posts import POST, Letter, Posts
+from skerry.net.posts import NOT_HERE, POST, Letter, Posts
 from skerry.net.retries import retry_budget
 from skerry.net.routes import DELIVER, PASS_ON, RELAY, Delivered, Relayed, Routes, unread
 from skerry.net.server import Allow, Server
@@ -30,6 +30,7 @@ from skerry.net.topology import Identity, Topology, group_of
 from skerry.runtime import Runtime
 from skerry.runtime.errands import deadline_within, errand, outlast
 from skerry.runtime.errors import (
+    Elsewhere,
     Forbidden,
     OutcomeUnknown,
     Overloaded,
@@ -63,6 +64,11 @@ def nodes_and_operators(peer: Identity) -> bool:
     return any_node(peer) or operators(peer)
 
 
+def _is_leaderless(call: Call[None]) -> bool:
+    error = None if call.answer.cancelled() else call.answer.exception()
+    return isinstance(error, Elsewhere) and "is_leaderless" in error.details
+
+
 class Rpc(Server):
     def __init__(self, runtime: Runtime, network: Network, topology: Topology) -> None:
         super().__init__(runtime, network.identity, topology)
@@ -77,9 +83,12 @@ class Rpc(Server):
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())
         self._posts = Posts(runtime, self._dialer, self._routes, self._deliver_post)
+        # Whether a post that this member takes gets to whoever acts on it.
+        self.can_take_posts: Callable[[], bool] = lambda: True
         if any_node(self.identity):
             self.serve(POST, self._sign_for_post, any_node)
-            self.receive(POST, self._take_post, any_node)
+            self.receive(POST, self._take_unsigned_post, any_node)
+            self.receive(NOT_HERE, self._posts.note_refusal, any_node)
         if self.identity.role == "site":
             self.serve_promptly(PASS_ON, self._pass_on)
             self.serve(DELIVER, self._deliver, self._own_region)
@@ -213,7 +222,13 @@ class Rpc(Server):
         call = GroupCall(
             self.runtime, self._retries, order, attempt, self._routes.round_trip_s, after_s
         )
-        await call.run(group, 1.8 * PATIENCE_S, has_effects=False)
+        try:
+            await call.run(group, 1.8 * PATIENCE_S, has_effects=False)
+        except (OutcomeUnknown, Unavailable):
+            # A group that is electing a leader has lost the post, but is not out of reach.
+            refusers = {each.target for each in call.attempts if _is_leaderless(each)}
+            if 2 * len(refusers) <= len(order):
+                raise
 
     def _order(self, group: str, preferred: str, members: list[str] | None = None) -> list[str]:
         members = self._members_of(group) if members is None else members
@@ -268,7 +283,15 @@ class Rpc(Server):
         members = self.topology.names_in(self.group)
         if 2 * sum(map(self.is_down, members)) > len(members):
             raise Unavailable(f"{self.name} cannot reach most of {self.group}.")
+        if not self.can_take_posts():
+            raise Elsewhere(f"{self.name} knows of no leader.", is_leaderless=True)
         self._take_post(peer, letter)
+
+    def _take_unsigned_post(self, peer: Identity, letter: Letter) -> None:
+        if self.can_take_posts():
+            self._take_post(peer, letter)
+        else:
+            self.send(peer.name, NOT_HERE, letter.method)
 
     def _carry(
         self, call: Relayed, method: Method[Any, Raw], request: Any, origin: Identity | None = None

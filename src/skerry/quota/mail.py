@@ -31,12 +31,17 @@ class Mail:
         self._other: deque[tuple[str, Envelope, float]] = deque(maxlen=MAX_UNREAD)
         self._outboxes: dict[bool, dict[str, list[Envelope]]] = {True: {}, False: {}}
         self._seen: dict[int, None] = {}
+        homes.rpc.can_take_posts = lambda: homes.is_leader or bool(self._other_leader)
         homes.rpc.receive(POST, self._receive, any_node)
         homes.rpc.receive(TO_LEADER, lambda _, passed: self._accept(*passed), homes.rpc.own_group)
 
     @property
     def unread(self) -> int:
         return len(self._urgent) + len(self._other)
+
+    @property
+    def _other_leader(self) -> str | None:
+        return None if (leader := self._homes.leader) == self._homes.rpc.name else leader
 
     def lag_s(self) -> float:
         """How late this process runs or reads, and so how late every answer seems to it."""
@@ -73,7 +78,7 @@ class Mail:
         homes = self._homes
         if homes.is_leader:
             self._accept(group_of(peer.name), post)
-        elif (leader := homes.leader) and leader != homes.rpc.name:
+        elif leader := self._other_leader:
             homes.rpc.send(leader, TO_LEADER, (group_of(peer.name), post))
 
     def _accept(self, sender: str, post: Post) -> None:
