@@ -1,11 +1,11 @@
-"""A site that has spent rights is among those that its centre's next census reads."""
+"""A centre comes to know which sites have spent rights, and which have freed them."""
 
 from types import SimpleNamespace
 
 import pytest
 
 from skerry.mapper import Postponed
-from skerry.models.quota import Appointment, Era
+from skerry.models.quota import NOTHING, Appointment, Era
 from skerry.quota.holder import Holder
 from skerry.quota.notes import Envelope, Hints, Pay, Report
 from skerry.quota.picture import Picture
@@ -21,7 +21,8 @@ class Pair:
     """Site `a`, whose reports go to the picture of its centre `c`."""
 
     def __init__(self):
-        atlas, runtime = stage.atlas_of(stage.topology_of("abc")), stage.runtime_of()
+        self.is_cut, runtime = False, stage.runtime_of()
+        atlas = stage.atlas_of(stage.topology_of("abc"), lambda _: self.is_cut)
         site, centre = (Site(name, atlas, Policy(), runtime, lambda: True) for name in "ac")
         self.holder, self.store = Holder(site, lambda *_: None), stage.Store()
         self.picture = Picture(centre, PROJECT)
@@ -35,7 +36,7 @@ class Pair:
         for project_id, idle in step.resumes.items():
             self.holder.resume(project_id, idle)
         for note in (note for _, envelope, _ in step.mail for note in envelope.notes):
-            if isinstance(note, Report):
+            if isinstance(note, Report) and not self.is_cut:
                 self.picture.hear(note, at)
 
 
@@ -55,3 +56,17 @@ def test_a_site_that_spends_a_payment_before_it_has_reported_it():
     pair.launch()
     pair.hear("b", at=10.0)
     assert pair.picture.possible_holders() == ["a"]
+
+
+def test_a_site_that_empties_in_a_cut_says_so_afterwards_and_then_falls_silent():
+    pair = Pair()
+    pair.hear("b", PAYMENT)
+    pair.launch()
+    pair.hear("c", GREETING)
+    pair.is_cut = True
+    pair.holder.release(pair.store, PROJECT, ONE)
+    for second in range(60):
+        pair.is_cut = second < 30
+        pair.hear("b", at=second)
+    entry = pair.picture.entry("a")
+    assert (entry.used, entry.spare) == (NOTHING, ONE) and entry.heard_at < 40

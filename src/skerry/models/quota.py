@@ -69,6 +69,8 @@ class Rights(Record, kw_only=True, frozen=True):
     """What it need not burn in that era: any amount of the units that are within their limits."""
     kept_before: Keeps = Keeps.ALL
     """As the project's region was restored. It binds until the ledger has counted again."""
+    was_covered: bool = False
+    """Since the site's restore, the project has been within its limit with all this use counted."""
 
     @property
     def keeps(self) -> Keeps:

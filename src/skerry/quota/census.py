@@ -58,6 +58,11 @@ class _Round:
     """The tally's total at its last verdicts."""
 
 
+def _may_fit(want: Size, room: Size | None) -> bool:
+    """A project that is over its limit in one unit may still resize into the others."""
+    return room is None or room.at_least(NOTHING).covers(want)
+
+
 class Census:
     def __init__(self, picture: Picture, first_number: int) -> None:
         self._picture, self._atlas, self._number = picture, picture.atlas, first_number
@@ -144,7 +149,8 @@ class Census:
         needs = [self._askers[site].ask.need + self._askers[site].idle for site in self._uncounted]
         # A project at its limit is refused without moving any rights.
         room = picture.room()
-        has_room = self._failures or room is None or room.covers(ONE_OF_EACH)
+        least = sum(needs, NOTHING).at_most(ONE_OF_EACH) or ONE_OF_EACH
+        has_room = self._failures or _may_fit(least, room)
         wants = (want for asker in self._askers.values() for want in asker.wants)
         recall = sum(needs, NOTHING).at_least(sum(wants, NOTHING)) if has_room else NOTHING
         gap_s = max(GAP_S, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
@@ -230,7 +236,7 @@ class Census:
         tally, is_short = round_.tally, False
         for site, asker in list(self._askers.items()):
             room = tally.room(site)
-            may_fit = any(room is None or room.covers(want) for want in asker.wants)
+            may_fit = any(_may_fit(want, room) for want in asker.wants)
             is_short |= may_fit
             is_in_a_round = any(site in later.tally.tickets for later in self._rounds)
             if may_fit and asker.ticket and not (is_in_a_round or self._silent):
@@ -250,5 +256,5 @@ class Census:
         for site, asker in self._askers.items():
             if site in tally.tickets and (room := tally.room(site)) is not None:
                 before = room + taken
-                if any(before.covers(want) and not room.covers(want) for want in asker.wants):
+                if any(_may_fit(want, before) and not _may_fit(want, room) for want in asker.wants):
                     send(site, replace(tally.verdict(site, self._blamed), is_pursued=True), True)

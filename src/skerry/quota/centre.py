@@ -26,7 +26,7 @@ ORDERS_AN_ERA = 20_000
 REBALANCE_S, REBALANCE_S_PER_SITE = 0.1, 0.002
 # A node that is short of CPU has better things to do.
 STRAINED_REBALANCE_S = 2.0
-MOVE_EVERY_S = GREET_AGAIN_S = 5.0
+MOVE_EVERY_S = GREET_AGAIN_S = SHED_AGAIN_S = 5.0
 IN_TOUCH_S = 1.0
 # A project's first launches may come at many sites at once, and need what a new centre would move.
 SETTLE_S = 0.4
@@ -47,6 +47,7 @@ class Centre:
         self._atlas, self._policy = site.atlas, site.policy
         self._is_changed, self._launches_a_deal = False, 1
         self._rebalance_at = self._deal_at = self._move_at = -math.inf
+        self._shed_at = math.inf
         self._dealt_spare = self._largest_need = NOTHING
         self._recount_after = ORDERS_AN_ERA
         self._dealing: Iterator[int] | None = None
@@ -56,7 +57,8 @@ class Centre:
 
     @property
     def due(self) -> float:
-        return min(self._census.due, self._rebalance_at if self._may_rebalance else math.inf)
+        rebalance_at = self._rebalance_at if self._may_rebalance else math.inf
+        return min(self._census.due, rebalance_at, self._shed_at)
 
     @property
     def _may_rebalance(self) -> bool:
@@ -119,6 +121,8 @@ class Centre:
         self._census.wake(now, pool, send)
         if self._move_at == -math.inf:
             self._rebalance_at, self._move_at = now + SETTLE_S, now + 4 * SETTLE_S
+        if now >= self._shed_at:
+            self._is_changed, self._shed_at = True, math.inf
         if self._may_rebalance and now >= self._rebalance_at:
             picture, self._is_changed = self._picture, False
             gap_s = STRAINED_REBALANCE_S if picture.lag_s() else REBALANCE_S
@@ -220,6 +224,10 @@ class Centre:
                 # This site may be cut off, and would then pay away all that it has to live on.
                 self._called[payee.name] = now
                 send(payee.name, Hints([], wants_report=True), False)
+        own = picture.entry(picture.centre)
+        if not (own.used or picture.spare.at_least(NOTHING).part(0.5).covers(own.spare)):
+            # It may be cut off, and nobody will tell it when the others can be paid again.
+            self._shed_at = now + SHED_AGAIN_S
         if picture.orders - orders >= placement.MAX_PAYEES // 2:
             self._is_changed, self._rebalance_at = True, now + REBALANCE_S
         for _ in range(min(len(self._to_hint), NOTES_A_STEP)):

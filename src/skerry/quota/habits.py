@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING, UNLIMITED, Rights
 from skerry.models.size import Size
-from skerry.quota.notes import Ask
+from skerry.quota.notes import Ask, Report
 from skerry.quota.picture import ONE_OF_EACH
 from skerry.quota.policy import Policy
 from skerry.quota.step import Site
@@ -48,6 +48,7 @@ class Habits:
     believed: Size = NOTHING
     """The spare rights that the centre takes this site to have."""
     is_believed_used: bool = False
+    has_said_empty: bool = False
     orders: list[int] = field(default_factory=list)
     has_missed: bool = False
     report_at: float = math.inf
@@ -86,6 +87,15 @@ class Habits:
         if order:
             self.orders.append(order)
             self.believed += change
+
+    def note_report(self, report: Report, is_in_reach: bool) -> None:
+        """Nobody asks a site that has emptied, so it says so again until its centre is in reach."""
+        is_emptied = self.is_believed_used and not report.used and bool(report.spare)
+        is_heard = self.has_said_empty and is_in_reach
+        self.has_said_empty = is_emptied and not is_heard
+        self.is_believed_used = bool(report.used) or self.has_said_empty
+        self.believed, self.orders = report.spare, []
+        self.has_missed, self.report_at = False, math.inf
 
     def patience_s(self, rights: Rights, policy: Policy) -> float:
         """How long the centre may go on believing what it does."""

@@ -228,6 +228,10 @@ class Books:
             self._begin_era(self._first_drain)
 
     def set_reserve(self, site: str, reserve: Size) -> None:
+        frees_rights = not reserve.covers(self.ledger.reserves.get(site, NOTHING))
+        if frees_rights and not self._atlas.is_site(self.ledger.centre.site):
+            # Only a centre moves idle rights, and launches within a reserve never call for one.
+            self._appoint(site)
         others = {name: size for name, size in self.ledger.reserves.items() if name != site}
         self.ledger = replace(self.ledger, reserves=others | ({site: reserve} if reserve else {}))
         # A recount reminds the site until it answers.

@@ -87,7 +87,8 @@ class Purse:
 
     def inherit(self, size: Size) -> None:
         rights = self.rights
-        self.rights = replace(rights, used=rights.used + size, inherited=rights.inherited + size)
+        used, inherited = rights.used + size, rights.inherited + size
+        self.rights = replace(rights, used=used, inherited=inherited, was_covered=False)
         self.owes_statement = True
 
     def follow(self, era: Era, centre: Appointment) -> None:
@@ -95,6 +96,8 @@ class Purse:
         if centre.stamp > rights.centre.stamp:
             rights = self.rights = replace(rights, centre=centre)
         if era.number > rights.era.number:
+            if rights.incarnation and rights.keeps is Keeps.ALL and not rights.inherited:
+                rights = replace(rights, was_covered=True)
             if rights.keeps is not Keeps.ALL and self._is_outdated():
                 # The restored ledger has forgotten that the project is over its limit.
                 rights = replace(rights, kept_before=rights.keeps)

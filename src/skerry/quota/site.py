@@ -82,12 +82,14 @@ class SiteQuota:
         Its rights may have gone to another site since the backup.
         """
         rights = read_rights(reader, project_id)
-        if reader.restored_at and (rights.inherited or rights.keeps is Keeps.RESERVE):
+        if not reader.restored_at or (rights.was_covered and not rights.inherited):
+            return
+        if rights.inherited or rights.keeps is Keeps.RESERVE:
             raise Unavailable(
                 f"{self._homes.group} was restored, and the quota of project {project_id} has yet "
                 "to be counted again. Nothing was done. Try again when every site can be reached."
             )
-        if reader.restored_at and rights.keeps is not Keeps.ALL:
+        if rights.keeps is not Keeps.ALL:
             raise Conflict(
                 f"Project {project_id} is over its quota, and this server may have come back with "
                 "a backup. Nothing was done. Delete a server, or ask an admin to raise the limit."

@@ -215,16 +215,16 @@ class Turn:
         report.has_hints = habits.hints is not None
         if self._centre_name != self._ledger:
             habits.draws.clear()
-        habits.is_believed_used = bool(report.used)
-        habits.believed, habits.orders = report.spare, []
-        habits.has_missed, habits.report_at, self._owes_report = False, math.inf, False
+        habits.note_report(report, not self._atlas.is_out_of_reach(self._centre_name))
+        self._owes_report = False
         return report
 
     def _report(self) -> None:
         if self._centre() is None:
             report = self._take_report()
             if self._centre_name != self._ledger:
-                self._send(self._centre_name, report)
+                # Only an urgent note is sure to show that the centre is out of reach.
+                self._send(self._centre_name, report, self._memory.habits.has_said_empty)
 
     def _serve(self, ask: Ask, is_direct: bool) -> None:
         spare, habits = self._unneeded() if ask.is_forced else self._spare(), self._memory.habits

@@ -73,6 +73,8 @@ class Request(msgspec.Struct, eq=False):
     done: bool = False
     was_postponed: bool = False
     has_long_turn: bool = False
+    is_overtaking: bool = False
+    """It runs ahead of its owner's other heavy ones, so it must end now or go behind them."""
     timer: asyncio.TimerHandle | None = None
     waiters: list[asyncio.Future[Any]] = []
 
@@ -273,20 +275,31 @@ class Transactions:
             request.timer = self.loop.call_later(request.patience_s, request.refuse, _too_late())
         if isinstance(cause, Heavy):
             self._runtime.spawn(self._run_in_turn(request, cause.owner), "a heavy transaction")
-        else:
+        elif not request.is_overtaking:
             if not request.was_postponed:
                 request.was_postponed, request.postponed_at = True, self._now()
             cause.hold(request)
 
     async def _run_in_turn(self, request: Request, owner: str) -> None:
-        """One that is then postponed keeps its owner's others back, or all might run at once."""
-        async with self._heavy_owners.setdefault(owner, asyncio.Lock()):
-            if not request.done:
-                async with self._runtime.long_work.turn(owner, HEAVY_REST_FACTOR):
-                    request.has_long_turn = True
-                    request.retry()
-            if not request.done:
-                await asyncio.wait([request.wait()])
+        """Only one of an owner's is postponed at a time, or all might be retried at once.
+
+        The others are tried first all the same, as they may need nothing that it waits for.
+        """
+        postponing = self._heavy_owners.setdefault(owner, asyncio.Lock())
+        if postponing.locked():
+            await self._take_long_turn(request, owner, is_overtaking=True)
+        if not request.done:
+            async with postponing:
+                await self._take_long_turn(request, owner, is_overtaking=False)
+                if not request.done:
+                    await asyncio.wait([request.wait()])
+
+    async def _take_long_turn(self, request: Request, owner: str, is_overtaking: bool) -> None:
+        if not request.done:
+            async with self._runtime.long_work.turn(owner, HEAVY_REST_FACTOR):
+                request.has_long_turn, request.is_overtaking = True, is_overtaking
+                request.retry()
+                request.is_overtaking = False
 
     def _close(self, request: Request) -> None:
         request.done = True
