@@ -155,6 +155,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues) lists those that are open.
 
 - [A batch made 4 servers where 72 fitted](bug-batch-in-a-cut.md)
+- [A burst of large listings froze its node](bug-listing-burst-froze-its-node.md)
+- [A census overlooked a site that had spent all it was paid](bug-census-overlooks-a-holder.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](bug-old-copy-misses-an-agent.md)
 - [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
@@ -168,16 +170,19 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A hand-over under load often lost its election](bug-hand-over-loses-its-election.md)
 - [A host named SITE/x could act for every host of its site](bug-slashed-host-name.md)
 - [A host's name was taken as another host's number](bug-host-name-taken-as-a-number.md)
+- [A keyed launch that named no site made a twin through another site](bug-keyed-twin-through-another-site.md)
 - [A keyed repeat got 409 once its affinity group had moved](bug-keyed-repeat-after-group-moved.md)
 - [A large page hid every other site](bug-large-page-hides-sites.md)
+- [A ledger gave away a reserve whose site had not said what it holds](bug-unheard-reserve-given-away.md)
 - [A login that raced a change got a lasting token for a disabled project](bug-token-for-disabled-project.md)
 - [A lost connection to libvirt failed a step](bug-lost-daemon-failed-a-step.md)
 - [A lost disk was replaced by a blank one, and the server read ACTIVE](bug-blank-disk.md)
 - [A member removed an admin's lock](bug-member-removed-admins-lock.md)
 - [A mistaken vouch started no recount](bug-mistaken-vouch.md)
 - [A move at a cut site waited for a deleted image](bug-move-waited-for-a-deleted-image.md)
-- [A named site's servers can be missing from a listing](bug-named-sites-rows-missing.md)
+- [A named site's servers were missing from a listing](bug-named-sites-rows-missing.md)
 - [A node trusted its copy of the directory however stale it was](bug-stale-directory.md)
+- [A node with no leader signed for its site's quota notes, and dropped them](bug-leaderless-node-drops-quota-notes.md)
 - [A planted bug did not always strike](bug-planted-deadline-bug-missed.md)
 - [A poll lost a change for good](bug-polls-lose-changes.md)
 - [A rebuild accepted a host that a launch would refuse](bug-rebuild-chose-by-other-rules.md)
@@ -190,6 +195,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A restore reused the numbers of instructions](bug-restore-reuses-numbers.md)
 - [A restore that failed left its disks full](bug-failed-restore-fills-disks.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](bug-restored-ledger.md)
+- [A restored region undid what only a silent site held](bug-restore-undoes-what-a-silent-site-holds.md)
 - [A restored region undid what other groups still held](bug-restore-undoes-what-others-hold.md)
 - [A restored site trusted the fences in its backup](bug-restore-trusts-old-fences.md)
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](bug-only-copy-erased.md)
@@ -202,8 +208,11 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A site that was restored while cut took tokens that had been revoked](bug-restored-site-takes-revoked-token.md)
 - [A site whose addresses were corrected before it was built never started](bug-corrected-site-never-starts.md)
 - [A site whose leader alone lost the WAN never heard of revocations](bug-leader-without-uplink.md)
+- [A site with no server kept a project's whole quota](bug-empty-site-keeps-the-quota.md)
 - [A site's founders were told different voters](bug-founders-told-different-voters.md)
+- [A stolen operator's directory opened every later backup](bug-backups-key-never-changed.md)
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
+- [A test expected a search to work at the instant of a heal](bug-search-refused-just-after-a-heal.md)
 - [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
 - [After a restore, any action could grow a guest unchecked](bug-restored-guest-grows.md)
 - [An accepted loss skipped a restore's steps](bug-accepted-loss-skips-restore-steps.md)
@@ -211,30 +220,39 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [An application credential worked again once its user was enabled or given the role again](bug-credential-comes-back.md)
 - [An election in the only region gave an admin a token for one site](bug-local-admin-token-after-election.md)
 - [An endpoint did not show its own writes](bug-endpoint-forgets-writes.md)
+- [An index node's troubles named healthy sites](bug-index-troubles-named-healthy-sites.md)
 - [An interrupted restore could not be finished](bug-interrupted-restore.md)
 - [An inventory lost rows, or gave a host other sizes, with exit code 0](bug-inventory-misreads.md)
 - [An old operator's directory could found a group twice](bug-group-founded-twice.md)
 - [CI took an hour on 32 cores](bug-ci-length.md)
+- [Calls got 503 long after a cut had healed](bug-short-deadlines-after-a-cut.md)
 - [Connections that never began TLS locked everybody out of a node](bug-silent-connections.md)
 - [Disks that all went back let launches in before guests were compared](bug-launch-after-rollback.md)
+- [Failures on machines that were short of CPU](bug-starved-fleet.md)
 - [Faults showed tenants their host's paths](bug-faults-showed-host-paths.md)
 - [Four commands acted on a state that had passed](bug-commands-go-by-an-earlier-state.md)
 - [Guards were checked by the command, and not where its change was made](bug-guards-checked-too-early.md)
+- [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](bug-large-aggregates-and-feeds.md)
 - [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
 - [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
 - [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
-- [Open: a keyed launch that names no site makes a twin through another site](bug-keyed-twin-through-another-site.md)
 - [Open: some work has no bound](bug-work-without-a-bound.md)
 - [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
-- [Open: three answers that mislead stock clients](bug-answers-that-mislead-clients.md)
+- [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)
 - [Pages of images and flavors had no bound in bytes](bug-pages-without-a-bound.md)
 - [Parallel edits of one record got 409](bug-parallel-edits.md)
 - [Real guests took disk that no claim counted](bug-disk-that-no-claim-counted.md)
 - [Revocations arrived late, behind a tenant's images or a silent region](bug-late-revocations.md)
 - [Saved memory and cached images were trusted without a check](bug-stale-memory-and-damaged-images.md)
+- [Some polls went by a clock that nobody had checked](bug-polls-went-by-unchecked-clocks.md)
+- [Some requests took time or memory that nothing bounded](bug-work-that-nobody-paid-for.md)
+- [The checks excused what the bugs did](bug-checks-excused-bugs.md)
 - [The console said untrue things](bug-console-untruths.md)
 - [The simulator outgrew its machine, and then hung](bug-simulator-outgrew-its-machine.md)
+- [Three answers misled stock clients](bug-answers-that-mislead-clients.md)
 - [Three small breaks of the API's rules](bug-small-api-rules.md)
 - [Two pulls of one copy ended each other for ever](bug-pulls-end-each-other.md)
 - [Whether a site had enrolled was guessed](bug-enrolment-was-guessed.md)
+- [With no fault, quota refused what fits](bug-quota-refuses-what-fits.md)
 - [Withdrawing old token keys missed a node that had been replaced](bug-withdrawal-misses-replaced-node.md)
+- [`openstack role remove` exited with 0 though the access stayed](bug-role-remove-hides-refusal.md)
