@@ -1,5 +1,7 @@
 """A launch or a resize that fits is not refused, and does not wait for others that do not."""
 
+from itertools import count
+
 import pytest
 
 from simulation.fleet.client import COMPUTE
@@ -23,15 +25,32 @@ def test_a_project_over_one_limit_may_resize_into_all_of_another(fleet):
         assert [resize.result().status for resize in resizes] == [202] * len(sites)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It tries one site with room")
-def test_a_launch_with_no_site_finds_the_site_of_its_reserve(fleet):
-    tenant = fleet.new_tenant("web", cores=8)
-    reserve(tenant, FAR, 8).expect(200)
+def disable(fleet, site):
     for service in fleet.admin.get(f"{COMPUTE}/os-services").expect(200).json["services"]:
-        if service["zone"] == NEAR:
+        if service["zone"] == site:
             path = f"{COMPUTE}/os-services/{service['id']}"
             fleet.admin.put(path, {"status": "disabled"}).expect(200)
-    assert [tenant.at(NEAR).launch().status for _ in range(8)] == [202] * 8
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_a_launch_with_no_site_finds_the_site_of_its_reserve(fleet, has_key):
+    tenant, keys = fleet.new_tenant("web", cores=8), map(str, count())
+    reserve(tenant, FAR, 6).expect(200)
+    tenant.at(HUB).boot(2, HUB)
+    disable(fleet, NEAR)
+
+    def launch():
+        return tenant.at(NEAR).launch(key=next(keys) if has_key else None).status
+
+    assert [launch() for _ in range(4)] == [202] * 4
+    fleet.cut(FAR)
+    fleet.world.run_for(5)
+    assert launch() == 503
+    fleet.heal()
+    fleet.world.run_for(10)
+    disable(fleet, FAR)
+    fleet.world.run_for(SETTLE_S)
+    assert launch() == 403
 
 
 def test_cutting_the_site_of_a_deleted_reserve_blocks_no_launch(fleet):
@@ -74,16 +93,14 @@ def test_a_batch_within_a_reserve_waits_for_no_larger_one(fleet):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its answer holds every row again")
 def test_a_large_batch_is_taken_through_any_site(make_fleet):
     fleet = make_fleet(sites=2, replicas=1, hosts=16, host_vcpus=128)
     tenant = fleet.new_tenant("web", instances=-1, cores=-1, ram=-1)
     metadata = {f"{number:03}": "v" * 250 for number in range(32)}
-    replies = [
-        tenant.at(entry).launch(1, "site-002", min_count=500, metadata=metadata)
-        for entry in ("site-002", "site-001")
-    ]
-    assert [reply.status for reply in replies] == [202, 202]
+    there = tenant.at("site-001")
+    there.launch(1, "site-002", min_count=500, metadata=metadata).expect(202)
+    listed = there.get(f"{COMPUTE}/servers/detail?limit=50").expect(200).json["servers"]
+    assert [server["metadata"] for server in listed] == [metadata] * 50
 
 
 def test_a_restore_long_ago_does_not_stop_the_repeat_of_an_evacuation(make_fleet):
@@ -96,3 +113,12 @@ def test_a_restore_long_ago_does_not_stop_the_repeat_of_an_evacuation(make_fleet
     strand(site, server_id)
     fleet.world.run_for(10)
     assert site.admin.act(server_id, "evacuate", {}).status == 200
+
+
+def test_a_launch_with_no_site_that_fits_no_reserve_gets_403(fleet):
+    tenant = fleet.new_tenant("web", cores=9)
+    for site in fleet.sites:
+        if site != NEAR:
+            reserve(tenant, site, 1).expect(200)
+    disable(fleet, NEAR)
+    assert [tenant.at(NEAR).launch(2, key=key).status for key in (None, "key")] == [403, 403]

@@ -31,7 +31,7 @@ from skerry.models.servers import (
 )
 from skerry.net.rpc import any_node
 from skerry.quota import SiteQuota
-from skerry.runtime.batches import until_full
+from skerry.runtime.batches import BATCH_BYTES, until_full
 from skerry.runtime.errors import NoCapacity, OutcomeUnknown, Unavailable
 
 
@@ -181,7 +181,9 @@ class Launches:
             ]
         ids = tuple([server.id for server in servers])
         rows = () if tx.peer.site == self._site else tuple(servers)
-        return Launched(ids, servers[0].reservation_id, rows, tx.was_postponed)
+        made = Launched(ids, servers[0].reservation_id, rows, tx.was_postponed)
+        is_large = len(rows) > 1 and len(rows) * len(encode_record(rows[0])) > BATCH_BYTES
+        return made.compact() if is_large else made
 
     def _create(
         self,

@@ -1,9 +1,11 @@
 """What callers ask of the compute service, and what they get back."""
 
+from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from skerry.models.hosts import Host, Hypervisor
 from skerry.models.servers import Server, Shape
@@ -42,6 +44,21 @@ class Launched(msgspec.Struct, frozen=True, array_like=True):
     # idempotency key, only one batch of those that still exist.
     servers: tuple[Server, ...]
     waited_for_rights: bool = False
+    # The rest of a batch that would not fit twice in a log entry, without the labels that it
+    # shares with the first server.
+    unlabelled: tuple[Server, ...] = ()
+
+    def compact(self) -> "Launched":
+        first, *rest = self.servers
+        bare = tuple(replace(s, metadata={}, tags=(), security_groups=()) for s in rest)
+        return replace(self, servers=(first,), unlabelled=bare)
+
+    def rows(self) -> Iterator[Server]:
+        yield from self.servers
+        for server in self.unlabelled:
+            first = self.servers[0]
+            labelled = replace(server, metadata=first.metadata, tags=first.tags)
+            yield replace(labelled, security_groups=first.security_groups)
 
 
 class Edit(msgspec.Struct, frozen=True, kw_only=True, tag=True):

@@ -10,13 +10,15 @@ from skerry.compute import canvass
 from skerry.compute.canvass import PATIENCE_S, Canvass, Question, Room
 from skerry.mapper import Homes
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import NoCapacity, Refused, Unavailable
+from skerry.runtime.errors import NoCapacity, OverQuota, Refused, Unavailable
 
 NEAR_SITES = 6
 NEAR_REGIONS = 3
 # When regions do not speak for their sites, the nearest so many of those are asked directly.
 MOST_ASKED_DIRECTLY = 32
 SITES_NAMED = 5
+# Each costs a census, and a project may have a reserve that is too small at every site.
+MOST_RESERVES_TRIED = 4
 
 
 class Search:
@@ -28,10 +30,21 @@ class Search:
         self._asked: list[asyncio.Future[Room]] = []
         self._room: Room = {}
         self._refusals: dict[str, Refused] = {}
+        self._over_quota: list[OverQuota] = []
 
     def rule_out(self, site: str, refusal: Refused) -> None:
-        """Anything but NoCapacity leaves open whether that site could have taken the launch."""
+        """Anything but NoCapacity leaves open whether that site could have taken the launch.
+
+        After OverQuota, only the sites whose reserves it names are left.
+        """
         self._refusals[site] = refusal
+        if isinstance(refusal, OverQuota):
+            self._over_quota.append(refusal)
+            goes_on = len(self._over_quota) <= MOST_RESERVES_TRIED
+            reserves = refusal.details.get("reserves", ()) if goes_on else ()
+            self._ranked = [name for name in self._ranked if name in reserves]
+            self._refusals = {s: r for s, r in self._refusals.items() if s in self._ranked}
+            self._rings = self._ask_directly([])
 
     async def site_with_room(self, spare_s: float) -> str | None:
         """One that is not ruled out, drawn by its room. After None, `refusal` says why.
@@ -43,9 +56,11 @@ class Search:
             for answer in self._asked:
                 self._room |= answer.result() if answer.done() else {}
             self._asked = [answer for answer in self._asked if not answer.done()]
-            if fit := {s: n for s, n in self._room.items() if n and s not in self._refusals}:
+            left = self._undecided()
+            sites = left if self._over_quota else self._room
+            if fit := {s: n for s in sites if (n := self._room.get(s)) and s not in self._refusals}:
                 return runtime.random.choices(list(fit), list(fit.values()))[0]
-            if not self._undecided():
+            if not left:
                 break
             ring = next(self._rings, None)
             self._asked += ring or []
@@ -65,6 +80,8 @@ class Search:
                 f"No site that answered in time has room, but {', '.join(unknown[:SITES_NAMED])}"
                 f"{more} might. Nothing was created."
             )
+        if self._over_quota:
+            return self._over_quota[0]
         nearest = next(iter(self._refusals.values()), "No valid host was found.")
         return NoCapacity(f"{nearest} No site in the fleet can take this launch.")
 
@@ -81,5 +98,8 @@ class Search:
             yield [self._regions.ask(region, question) for region in ring]
         for _ in range(round(canvass.SITE_TIMEOUT_S / PATIENCE_S)):
             yield []
-        left_out = [site for site in self._undecided() if site not in near]
-        yield [self._sites.ask(site, question) for site in left_out[:MOST_ASKED_DIRECTLY]]
+        yield from self._ask_directly(near)
+
+    def _ask_directly(self, asked: list[str]) -> Iterator[list[asyncio.Future[Room]]]:
+        left_out = [site for site in self._undecided() if site not in asked]
+        yield [self._sites.ask(site, self._question) for site in left_out[:MOST_ASKED_DIRECTLY]]

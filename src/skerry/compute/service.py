@@ -95,7 +95,7 @@ class Compute:
             launched = await self._send(caller, launch)
         else:
             launched = await self._launch_keyed(caller, order, request_id)
-        for server in launched.servers:
+        for server in launched.rows():
             if server.site != self._homes.site:
                 self._listing.note_write(server)
         return launched

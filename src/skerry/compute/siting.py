@@ -12,7 +12,7 @@ from skerry.compute.orders import Launched
 from skerry.compute.search import Search
 from skerry.mapper import Homes
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import NoCapacity, Overloaded, Unavailable
+from skerry.runtime.errors import NoCapacity, Overloaded, OverQuota, Unavailable
 
 # An attempt with less time than this would only end as unknown.
 MIN_ATTEMPT_S = 1.0
@@ -37,7 +37,7 @@ class Siting:
         while site := await search.site_with_room(MIN_ATTEMPT_S):
             try:
                 return await self.launch_at(site, launch)
-            except (NoCapacity, Unavailable, Overloaded) as refusal:
+            except (NoCapacity, OverQuota, Unavailable, Overloaded) as refusal:
                 search.rule_out(site, refusal)
         raise search.refusal()
 
@@ -80,7 +80,19 @@ class Siting:
     async def _launch_keyed(self, launch: Launch, project_id: str) -> Launched:
         here, attempts = self._homes.site, await self._attempts(launch, project_id)
         search, is_full_here = None, False
-        while not isinstance(outcome := await attempts.send(), Launched):
+        while True:
+            site = attempts.site
+            try:
+                outcome = await attempts.send()
+            except OverQuota as refusal:
+                # It goes on to a reserve's site only if that attempt has been withdrawn.
+                if site in (here, attempts.site) or not refusal.details.get("reserves"):
+                    raise
+                search = search or self.search(launch, project_id)
+                search.rule_out(site, refusal)
+                continue
+            if isinstance(outcome, Launched):
+                return outcome
             search = search or self.search(launch, project_id)
             if outcome != DECLINED_BEFORE:
                 search.rule_out(attempts.site, NoCapacity(outcome))
@@ -93,7 +105,6 @@ class Siting:
                 await attempts.give_up()
                 if attempts.site == here:
                     raise search.refusal()
-        return outcome
 
 
 def _question(launch: Launch, project_id: str) -> canvass.Question:

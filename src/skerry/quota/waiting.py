@@ -124,6 +124,7 @@ def _over_quota(asked: Size, taken: Size, limit: Size, reserves: list[str]) -> R
         f"Quota exceeded for {'; '.join(text for _, text in short)}.{reserved} Nothing was done. "
         "Delete or shrink a server, or ask an admin to raise the limit.",
         units=[unit for unit, _ in short],
+        reserves=reserves,
     )
 
 
