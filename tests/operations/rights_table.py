@@ -27,6 +27,7 @@ RIGHTS = {
     "monitoring.books": OPERATOR,
     "directory.give_word": OPERATOR,
     "store.snapshot_piece": OPERATOR | PEER,
+    "net.revoked": PEER | REGIONS,
     # Inside one group.
     "directory.change_again": PEER,
     "quota.set_again": PEER,

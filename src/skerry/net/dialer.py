@@ -30,6 +30,7 @@ from skerry.net.channel import (
     encode,
 )
 from skerry.net.link import Link, Network
+from skerry.net.revocation import turn_away
 from skerry.net.topology import Group, Identity, Topology
 from skerry.runtime import Runtime
 from skerry.runtime.backoff import Backoff
@@ -153,7 +154,7 @@ class Dialer:
     def adopt(self, link: Link, is_own: bool = False) -> None:
         if not self._topology.admits(link.peer):
             log.warning("refusing %r, which is not in the fleet map", link.peer.name)
-            return link.close()
+            return turn_away(link, self._topology)
         channel = Channel(link, self._runtime.clock, self._on_request, self._note_change)
         channel.is_own, self._channels[channel] = is_own, None
         self._runtime.counts["connections_opened"] += 1
@@ -254,7 +255,7 @@ class Dialer:
         async with asyncio.timeout(SET_ASIDE_FOR_S):
             link = await self._network.connect(member.lan if is_near else member.wan)
         if link.peer.name != target or not self._topology.admits(link.peer):
-            link.close()
+            turn_away(link, self._topology)
             raise ConnectionError(f"{link.peer.name} answered at its address")
         return link
 

@@ -36,6 +36,7 @@ from skerry.node.care.caretaker import Caretaker, NodeCaretaker
 from skerry.node.care.fleet_map import load_topology
 from skerry.node.care.https import HttpsKeys
 from skerry.node.care.restoring import restore_if_released, why_held
+from skerry.node.care.revoked import remember_revocation
 from skerry.node.config import (
     AgentConfig,
     Api,
@@ -176,6 +177,7 @@ async def _node(
         *(runtime, network, disk, boot_memory, topology, signing_key, config.listen),
         withdrawn=why_held(config.data_dir),
         before_leading=briefings.store,
+        on_revoked=partial(remember_revocation, config, topology, network),
     )
     node.monitoring.trail.keep_in(config.data_dir / "audit")
     caretaker = NodeCaretaker(node, network, config, path, https, briefings)

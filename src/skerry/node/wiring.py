@@ -29,6 +29,7 @@ from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology
+from skerry.node.care.revoked import stop_when_revoked
 from skerry.quota import RegionQuota, SiteQuota
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, Disk
@@ -71,6 +72,7 @@ async def start_node(
     password_cost: int = 14,
     withdrawn: str | None = None,
     before_leading: Callable[[Homes, Transaction], None] | None = None,
+    on_revoked: Callable[[], None] = lambda: None,
 ) -> SiteNode | RegionNode:
     """Start the member that the network's certificate names, listening on its `lan` address.
 
@@ -84,6 +86,7 @@ async def start_node(
     homes = Homes(rpc, store)
     if withdrawn:
         homes.replica.withdraw(withdrawn)
+    stop_when_revoked(homes, network, on_revoked)
     if before_leading:
         homes.before_leading(partial(before_leading, homes))
     tokens = Tokens(homes, signing_key)

@@ -1,0 +1,62 @@
+"""Nodes that were revoked while they were away do not take their return for a cut."""
+
+import pytest
+
+from simulation.fleet.fleet import PASSWORD
+from skerry.net.revocation import REVOKED
+from tests.lab.waiting import eventually
+
+SITE = "site-004"
+PAIR = (f"{SITE}/node-2", f"{SITE}/node-3")
+
+
+@pytest.mark.parametrize("teller", ["its group", "a region"])
+def test_a_revoked_majority_that_returns_acknowledges_nothing(make_office, teller):
+    office = make_office(sites=4)
+    fleet, tenant = office.fleet, office.fleet.new_tenant("returning")
+    server = tenant.at(SITE).boot(1, SITE)
+    for name in PAIR:
+        fleet[name].kill()
+
+    async def revoke(crew):
+        for name in PAIR:
+            crew.save(crew.group(SITE).revoking(name))
+        await crew.brief(SITE)
+        await crew.publish()
+
+    office.run(revoke)
+    office.world.run_for(5)
+    if teller == "its group":
+        fleet.cut(SITE)
+    else:
+        fleet[f"{SITE}/node-1"].kill()
+    for name in PAIR:
+        fleet[name].start()
+    office.world.run_for(10)
+    for name in PAIR:
+        tenant.at(name).destroy(server).expect(503)
+        fleet.anonymous.at(name).try_login("returning", PASSWORD, "returning").expect(503)
+
+
+@pytest.mark.parametrize(("sender", "generation"), [("site-001", 0), ("region-01", -1)])
+def test_another_sites_word_or_one_of_an_earlier_certificate_stops_nobody(
+    make_fleet, sender, generation
+):
+    fleet = make_fleet(sites=4)
+    teller = fleet.leader(sender)
+    for node in fleet.nodes(SITE):
+        teller.call(teller.program.homes.rpc.send, node.name, REVOKED, generation)
+    fleet.world.run_for(5)
+    fleet.tenant.at(SITE).boot(1, SITE)
+
+
+@pytest.mark.slow
+def test_a_node_that_was_told_starts_again_only_once_it_has_rejoined(desk):
+    name = "site-002/node-3"
+    config = desk.folder.config(name)
+    desk.lab.kill(name)
+    desk.run("revoke", name, "--yes")
+    desk.lab.start(name)
+    eventually(lambda: "is revoked" in desk.attempt("node", "run", config, "--check").stderr)
+    desk.rejoin(name)
+    desk.until_well("site-002")
