@@ -20,7 +20,15 @@ from skerry.quota.region import SET_LIMITS, LimitChange
 from skerry.quota.rights import read_rights
 from skerry.quota.runner import Runner
 from skerry.quota.step import Site
-from skerry.quota.usage import CHECK_EVERY_S, READ_SITE, Inquirer, Limits, site_view, watch
+from skerry.quota.usage import (
+    CHECK_EVERY_S,
+    READ_SITE,
+    SITE_TIMEOUT_S,
+    Inquirer,
+    Limits,
+    site_view,
+    watch,
+)
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, SkerryError, Unavailable
 
 ROWS_A_TURN = 100
@@ -123,9 +131,16 @@ class SiteQuota:
         change.applied_to(DEFAULT_LIMIT)
         region = self._atlas.ledger_of(project_id)
         limits = recorded = await self._homes.write(region, SET_LIMITS, change)
+        clock = self._homes.runtime.clock
+        recorded_at = heard_at = clock.monotonic()
+
+        async def read() -> Limits:
+            nonlocal heard_at
+            found = await self.limits(caller, project_id)
+            heard_at = clock.monotonic()
+            return found
+
         if limits.is_pending:
-            read = partial(self.limits, caller, project_id)
-            clock = self._homes.runtime.clock
             limits = await watch(clock, read, lambda found: not found.is_pending) or limits
         if limits.restored_at != recorded.restored_at and limits.requested != recorded.requested:
             raise OutcomeUnknown(
@@ -134,7 +149,9 @@ class SiteQuota:
                 sites=[region],
             )
         if limits.is_pending:
-            sites = limits.blocked_by or (region,)
+            # A region that was slow, or fell silent, has not given the sites time to answer.
+            had_time = heard_at - recorded_at >= SITE_TIMEOUT_S
+            sites = limits.blocked_by if had_time and limits.blocked_by else (region,)
             raise OutcomeUnknown(
                 f"The new limits of project {project_id} are recorded but not enforced yet, as "
                 f"{', '.join(sites)} did not answer. They stay pending, and take effect once "

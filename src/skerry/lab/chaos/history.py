@@ -212,7 +212,7 @@ class Run(Struct, kw_only=True):
     load_late_p99_ms: float = 0.0
     # So is a relay that has no descriptor left.
     turned_away: int = 0
-    # Of this machine's CPU, for each IDLE_SPAN_S under the load.
+    # Of the run's cores, for each IDLE_SPAN_S under the load.
     idle_percents: list[float] = []
 
     def found_no_room(self, launch: Launch) -> bool:

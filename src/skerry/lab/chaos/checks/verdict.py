@@ -85,8 +85,8 @@ class Verdict:
             yield f"{run.turned_away:,} connections found a relay full. Give the lab more --relays."
         if run.idle_percents:
             yield (
-                f"This machine's CPU was {statistics.fmean(run.idle_percents):.0f}% idle under the "
-                f"load, and {min(run.idle_percents):.0f}% in its busiest {IDLE_SPAN_S:g} s."
+                f"The run's cores were {statistics.fmean(run.idle_percents):.0f}% idle under the "
+                f"load, and {min(run.idle_percents):.0f}% in their busiest {IDLE_SPAN_S:g} s."
             )
         if not self.run.knows_faults:
             yield "Faults came from outside, so failed and slow calls are counted but not judged."
