@@ -48,4 +48,4 @@ def test_rights_that_a_site_makes_up_launch_nothing_elsewhere(wide):
     wide.leader(STOLEN).run(homes.write(STOLEN, forge, None))
     tenant.at(STOLEN).boot(1, STOLEN)
     wide.world.run_for(10)
-    tenant.at("site-001").launch(8, "site-001").expect(403)
+    tenant.at("site-001").launch(2, "site-001").expect(403)
