@@ -54,6 +54,7 @@ RIGHTS = {
     "store.read": EVERYONE,
     "store.write": EVERYONE,
     "post": NODES,
+    "post.not_here": NODES,
     "relay": SITES,
     "pass_on": PEER,
     "deliver": OWN_REGION,
