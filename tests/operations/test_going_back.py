@@ -18,7 +18,7 @@ from skerry.monitoring.doctor import diagnose
 from skerry.net.topology import Topology
 from skerry.node.care.orders import CheckUpload, Hold, Upload
 from skerry.node.install.inventory import Machine
-from skerry.node.repair import backups, going_back
+from skerry.node.repair import backups, going_back, removal
 from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown
 from skerry.store.interface import Status
 from tests.operations.simulated import by_restore, either_way
@@ -239,11 +239,14 @@ def test_a_later_restore_is_later_although_the_clocks_have_gone_back(make_office
 
 
 @either_way
-def test_a_site_waits_for_a_host_that_enrolled_in_the_lost_time(make_office, prepare):
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_a_site_waits_for_a_host_that_enrolled_in_the_lost_time(make_office, prepare, is_revoked):
     office = make_office()
     lose = prepare(office, SITE)
     host = HostSpec("newer", 8, 8192, 100)
-    office.desk.enrolled(Machine("newer", "agent", SITE, hosts=(host,)))
+    office.desk.enrolled(machine := Machine("newer", "agent", SITE, hosts=(host,)))
+    if is_revoked:
+        office.run(lambda crew: removal.revoke(crew, [machine]))
     office.run(lose())
     office.world.run_for(15)
     assert "newer" in office.fleet.tenant.launch(1, SITE).expect(503).body.decode()
