@@ -3,10 +3,13 @@
 import pytest
 
 from simulation.fleet.client import IMAGE_ID
+from skerry.compute import claims
+from skerry.mapper import replace
 from skerry.models.hosts import Host
+from skerry.models.servers import Shape
 from skerry.runtime.errors import Conflict
 from skerry.store.operations import VOUCH, Vouch
-from tests.compute.sites import HOST_1, HOST_2, HOST_3
+from tests.compute.sites import HOST_1, HOST_2, HOST_3, new_flavor
 from tests.compute.test_real_hosts import SOUND, set_drivers
 from tests.compute.test_restore import back_up, kinds, restore
 
@@ -217,6 +220,118 @@ def test_a_real_disk_that_grew_after_the_backup_stays_counted_and_shown(site):
     assert (flavor["vcpus"], flavor["disk"], site.host(HOST_1).used.disk_gb) == (1, 20, 20)
     migrate(site, server_id, HOST_2)
     assert site.guests_of(server_id)[HOST_2].shape.disk_gb == 20
+
+
+def restore_without(site, backup, *silent):
+    """They are fenced, as the restored site asks."""
+    for host in silent:
+        site.switch_off(host)
+    restore(site, backup)
+    for host in silent:
+        site.change(host, fenced=True)
+    site.world.run_for(10)
+
+
+def bring_back(site, host):
+    site.switch_on(host)
+    site.change(host, fenced=False)
+    site.world.run_for(10)
+
+
+@pytest.mark.parametrize("confirmed_by", ["timer", "tenant"])
+def test_no_confirmation_erases_the_live_disk_on_an_unheard_host(site, server_id, confirmed_by):
+    migrate(site, server_id, HOST_2)
+    backup = back_up(site)
+    evacuate_from(site, server_id, HOST_2)
+    live = site.guests_of(server_id)[HOST_1]
+
+    site.switch_off(HOST_1)
+    restore(site, backup)
+    site.change(HOST_1, fenced=True)
+    bring_back(site, HOST_2)
+    if confirmed_by == "tenant":
+        do(site, server_id, "confirmResize")
+    else:
+        site.configure(confirm_resize_after_s=5)
+        site.world.run_for(40)
+        assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
+    bring_back(site, HOST_1)
+    assert (site.host_of(server_id), site.guests_of(server_id)[HOST_1]) == (HOST_1, live)
+    assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
+
+
+@pytest.mark.parametrize("is_fenced", [False, True])
+def test_removing_a_copy_on_an_unheard_host_does_not_erase_a_newer_one(site, server_id, is_fenced):
+    backup = back_up(site)
+    migrate(site, server_id, HOST_2), do(site, server_id, "confirmResize")
+    migrate(site, server_id, HOST_1)
+
+    restore_without(site, backup, HOST_1)
+    (finding,) = (each for each in site.findings() if each.subject == server_id)
+    assert "may hold the newest copy" in finding.message
+    site.change(HOST_1, fenced=is_fenced)
+    site.run(site.hosts.remove_unknown_guest(None, site.host(HOST_1), server_id))
+    bring_back(site, HOST_1)
+    assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
+    assert site.host_of(server_id) == HOST_1
+
+
+def test_a_revert_after_a_restore_keeps_the_disk_on_an_unheard_host(site, server_id):
+    migrate(site, server_id, HOST_2)
+    backup = back_up(site)
+    site.switch_off(HOST_1), site.change(HOST_1, fenced=True)
+    do(site, server_id, "confirmResize"), do(site, server_id, "reboot", {"type": "HARD"})
+
+    site.switch_off(HOST_2), restore(site, backup), site.switch_on(HOST_1)
+    site.change(HOST_2, fenced=True)
+    site.world.run_for(10)
+    do(site, server_id, "revertResize")
+    bring_back(site, HOST_2)
+    assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
+
+
+def test_a_step_that_built_nothing_does_not_disown_the_only_disk(site, server_id):
+    backup = back_up(site)
+    migrate(site, server_id, HOST_2), do(site, server_id, "confirmResize")
+
+    restore_without(site, backup, HOST_2)
+    site.admin.act(server_id, "os-stop").expect(202)
+    site.world.run_for(2)
+    bring_back(site, HOST_2)
+    assert (site.host_of(server_id), site.powers_of(server_id)) == (HOST_2, {HOST_2: "running"})
+    site.assert_books_balance()
+
+
+def test_a_disk_that_0_5_0_evacuated_after_a_restore_is_not_followed(site, server_id, monkeypatch):
+    backup = back_up(site)
+    for _ in range(3):
+        do(site, server_id, "reboot", {"type": "HARD"})
+    restore_without(site, backup, HOST_1)
+    with monkeypatch.context() as old:
+        old.setattr(claims, "next_generation", lambda reader, last: last + 1)
+        do(site, server_id, "evacuate", {"host": HOST_2})
+
+    site.switch_on(HOST_1)
+    for _ in range(2):
+        site.world.run_for(10)
+        site.findings()
+        assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
+
+
+@pytest.mark.parametrize("action", ["migrate", "resize"])
+def test_a_move_of_0_5_0_with_no_disk_can_be_reverted_once_its_guest_is_measured(site, action):
+    small, large = (new_flavor(site.fleet, f"r{ram}", 1, ram, 0) for ram in (512, 1024))
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", flavorRef=small)
+    argument = {"flavorRef": large} if action == "resize" else {"host": HOST_2}
+    do(site, server_id, action, argument, "VERIFY_RESIZE")
+    for host, guest in site.guests_of(server_id).items():
+        site.hypervisor._place(host, replace(guest, shape=replace(guest.shape, disk_gb=1)))
+    set_drivers(site, SOUND, SOUND, SOUND)
+    site.world.run_for(5)
+
+    do(site, server_id, "revertResize")
+    assert site.guests_of(server_id)[HOST_1].shape == Shape(1, 512, 1)
+    site.assert_books_balance()
 
 
 def power_cycle(site, between=lambda node: None):

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from skerry.compute.claims import claims_of
+from skerry.compute.claims import claims_of, is_unheard
 from skerry.compute.orders import Finding
 from skerry.compute.stages import is_awaited
 from skerry.mapper import Reader
@@ -111,6 +111,11 @@ def _claim(reader: Reader, claim: Claim) -> Iterator[Finding]:
             message = (
                 f"{claim.host} keeps an older copy of its disk, stopped. The server itself is on "
                 f"{server.host or 'no host'}. The copy's room and quota stay held."
+            )
+        if is_unheard(reader, claim.host):
+            message = (
+                f"{claim.host} had it at the backup, and has not been heard since the restore. It "
+                "may hold the newest copy. Its room and quota stay held."
             )
         yield Finding("unknown_guest", claim.server_id, message)
         yield from _unclaimed(reader, claim.guest.address if claim.guest else None, claim.server_id)
