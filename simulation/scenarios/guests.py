@@ -44,6 +44,12 @@ VERBS = {
     "VERIFY_RESIZE": ("confirmResize", "revertResize"),
     "ERROR": ("hard", "hard", "rebuild", "os-resetState", "os-stop"),
 }
+MOVES_AROUND_A_BACKUP = (
+    ("backup", "migrate", "confirmResize"),
+    ("backup", "migrate", "confirmResize", "migrate"),
+    ("migrate", "backup", "confirmResize", "migrate"),
+    ("migrate", "backup", "lose host", "evacuate"),
+)
 
 
 class GuestsScenario:
@@ -88,6 +94,7 @@ class GuestsScenario:
             self._delete: 1,
             self._back_up: 4,
             self._restore: 4,
+            self._restore_without_the_live_host: 2,
             self._switch_power: 5,
             self._fence: 3,
             self._lose_host_in_a_step: 3,
@@ -133,6 +140,8 @@ class GuestsScenario:
             guest = self._disks.copies(server.id).get(server.host or "")
             if (guest.power if guest else "absent") != server.power:
                 raise Violation("guests match their servers", f"{server} has {guest}")
+            if guest is None and not server.left_on and self._disks.live_host(server.id):
+                raise Violation("no live disk is disowned", str(server))
 
     def _lose_host_in_a_step(self) -> object:
         """It dies before or after the step takes effect, and is soon given up or wiped."""
@@ -154,7 +163,7 @@ class GuestsScenario:
         self._hypervisor.faults = replace(PACE, boot_fails_on=failing)
         return host, "fenced", failing, self._run(self._hosts.evacuate(None, self._host(host)))
 
-    def _act(self, server_id: str | None = None) -> object:
+    def _act(self, server_id: str | None = None, verb: str | None = None) -> object:
         chance, disks, admin = self._chance, self._disks, self._fleet.admin
         server_id = server_id or chance.choice(self._servers)
         if (reply := admin.show(server_id)).status != 200:
@@ -162,7 +171,7 @@ class GuestsScenario:
         shown, host = reply.server, reply.server["OS-EXT-SRV-ATTR:host"]
         if shown["status"] == "ACTIVE":
             disks.seen_built(server_id)
-        verb = chance.choice(VERBS.get(shown["status"], ("hard",)))
+        verb = verb or chance.choice(VERBS.get(shown["status"], ("hard",)))
         if host and self._host(host).fenced and chance.random() < 0.8:
             verb = "evacuate"
         action = {
@@ -215,6 +224,38 @@ class GuestsScenario:
         self._disks.restored()
         self._run(backups.restore(self._crew, SITE, self._backup, even_if_serving=True))
         return "done"
+
+    def _restore_without_the_live_host(self) -> object:
+        """A server moves on after a backup, and its host is fenced unheard."""
+        chance, server_id = self._chance, self._chance.choice(self._servers)
+        if self._disks.off:
+            return None
+        for step in chance.choice(MOVES_AROUND_A_BACKUP):
+            if step == "backup":
+                self._backup = None
+                self._back_up()
+            elif step == "lose host":
+                if lost := self._disks.live_host(server_id):
+                    self._switch(lost)
+                    self._fence()
+            else:
+                log.info("TURN _act: %s", self._act(server_id, step))
+            self._wait(4)
+        earlier, host = sorted(self._disks.off), self._disks.live_host(server_id)
+        if host is None or host in earlier:
+            return None
+        self._switch(host)
+        self._restore()
+        for returning in earlier:
+            self._switch(returning)
+        self._fence()
+        self._wait(4)
+        log.info("TURN _act: %s", self._act(server_id, chance.choice((None, "confirmResize"))))
+        self._wait(chance.choice(PAUSES_S))
+        # With a server that has a guest elsewhere, this looks like an older copy.
+        if chance.random() < 0.5 and self._fleet.admin.show(server_id).status == 200:
+            self._run(self._hosts.remove_unknown_guest(None, self._host(host), server_id))
+        return server_id, host
 
     def _switch_power(self) -> object:
         off = self._disks.off
