@@ -3,6 +3,7 @@
 import pytest
 
 from tests.listing.test_absence import CUT, NODES, found, open_shop, open_till, outgrow_the_bound
+from tests.listing.test_changes import Poller, come_and_go
 from tests.listing.test_faults import reboot_every_index_node
 
 
@@ -45,3 +46,16 @@ def test_a_marker_that_has_changed_skips_nothing_at_another_node(fleet):
     tenant.act(first, "lock").expect(202)
     reply = tenant.at("site-001/node-2").list(f"{order}&marker={first}")
     assert reply.status == 400 or second.encode() in reply.body
+
+
+@open_bug("a cut site cannot know that its clocks are all far behind those of a poller's last site")
+def test_a_poller_can_move_to_a_cut_site_whose_clocks_are_a_minute_slow(fleet):
+    come_and_go(fleet.tenant, CUT)  # Which leaves rights there for another.
+    for node in fleet.nodes(CUT):
+        node.wall_skew_s = -60
+    fleet.world.run_for(100)
+    poller = Poller(fleet, fleet.tenant.at("site-001"), f"availability_zone={CUT}")
+    fleet.cut(CUT)
+    gone = come_and_go(fleet.tenant, CUT)
+    poller.client = fleet.tenant.at(CUT)
+    assert poller.poll(after_s=15).status != 200 or gone in poller.seen

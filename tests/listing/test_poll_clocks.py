@@ -45,6 +45,18 @@ def test_a_site_whose_clocks_were_ahead_in_a_cut_hides_no_change_once_they_are_m
     assert poller.seen == {gone: "DELETED"}
 
 
+def test_a_poller_can_move_to_a_cut_site_whose_clocks_are_as_slow_as_witnesses_allow(fleet):
+    set_clocks(fleet, -11)
+    fleet.world.run_for(30)
+    poller = Poller(fleet, fleet.tenant.at("site-001"), ZONE)
+    poller.poll().expect(200)
+    fleet.cut(SITE)
+    gone = come_and_go(fleet.tenant, SITE)
+    poller.client = fleet.tenant.at(SITE)
+    poller.poll(after_s=15).expect(200)
+    assert poller.seen == {gone: "DELETED"}
+
+
 def test_a_polls_date_is_the_time_that_was_checked(fleet):
     node = fleet[f"{SITE}/node-1"]
     began = node.runtime.clock.wall()

@@ -17,7 +17,7 @@ from typing import NamedTuple
 from skerry.listing import deletions, files
 from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
 from skerry.listing.rounds import BOUND_S
-from skerry.listing.witness import MAX_AHEAD_S
+from skerry.listing.witness import MAX_AHEAD_S, MAX_BEHIND_S
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import HEDGE_AFTER_S, Method
@@ -63,6 +63,8 @@ class Dates:
             homes.runtime.spawn(self._keep(disk), "date this site's changes")
 
     async def floors(self, time: float, since: float) -> Floors:
+        # The time may be from another site's clock, and witnesses let this one be that far behind.
+        time, since = time - MAX_BEHIND_S, since - MAX_BEHIND_S
         members = self._homes.topology.group(self._homes.site).members
         names = [member.name for member in members if member.token_keys]
         replies = await asyncio.gather(*(self._ask(name, time, since) for name in names))
