@@ -122,6 +122,8 @@ class Answer(_Message):
 class Handled(_Message):
     number: int
     response: Response
+    # By the monotonic clock that a node and its workers share.
+    made_at: float
 
 
 class Mapped(_Message):

@@ -106,8 +106,11 @@ class Seat:
             self._on_note(self, message.note)
         elif isinstance(message, messages.Handle):
             handled = partial(messages.Handled, message.number)
+            now = self._node.homes.runtime.clock.monotonic
             self._node.api.serve(
-                Request(*message.request), lambda r: self.line.send(handled(r)), message.began_at
+                Request(*message.request),
+                lambda r: self.line.send(handled(r, now())),
+                message.began_at,
             )
         else:
             self._take_report(message)

@@ -37,6 +37,8 @@ WORKERS_PATHS = ("/compute/", "/image/", "/network/")
 # The least time between batches. Each costs the node about as much as one status call would.
 PACE_S = 0.002
 REPORT_EVERY_S = 0.25
+# Up to this, holding an answer is no different from the time that it takes to reach its client.
+MAX_HELD_S = 0.02
 # By then every request has had its answer, and the clients are better off at another node.
 NODE_SILENT_S = TIMEOUT_S + 2 * GRACE_S
 LOAD_TIMEOUT_S = 60.0
@@ -148,6 +150,23 @@ class Worker:
         sent = r.method, r.path, r.query, r.headers, r.body, r.base_url, r.id
         self._line.send(messages.Handle(self._passed_count, began_at, sent))
 
+    def _pass_back(
+        self,
+        deadline: float,
+        request: Request,
+        respond: Respond,
+        response: Response,
+        made_at: float,
+    ) -> None:
+        """An answer that has waited here is older than it says, so it is asked for again."""
+        now, is_aged = self._now(), response.headers.get("Skerry-Age-Ms", "0") != "0"
+        if not (is_aged and request.method in ("GET", "HEAD") and now - made_at > MAX_HELD_S):
+            respond(response)
+        elif now < deadline - TIMEOUT_S / 2:
+            self._pass_on(request, respond, deadline - TIMEOUT_S - GRACE_S)
+        else:
+            respond(_refusal(out_of_time(request), request))
+
     def _share_note(self, note: Note) -> None:
         self._line.send(messages.Noted(note))
         if request_id := errand.get().request_id:
@@ -175,9 +194,9 @@ class Worker:
 
     def _obey(self, message: messages.ToWorker, door: Door) -> None:
         match message:
-            case messages.Handled(number, response):
+            case messages.Handled(number, response, made_at):
                 if waiting := self._passed_on.pop(number, None):
-                    waiting[2](response)
+                    self._pass_back(*waiting, response, made_at)
             case messages.Noted(note):
                 self.services.listing.forwarded.put(note)
             case messages.Mapped(group):

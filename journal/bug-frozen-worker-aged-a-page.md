@@ -1,0 +1,13 @@
+# A frozen worker gave a page that was older than it said
+
+**Found by** the simulator, at `fleet` seed 251.
+
+**How it showed.** A listing said that a row was 168 ms old, and lacked a resize that was older than that.
+
+**Cause.** A worker passes every request to its node while that may not answer from its own copy of the directory. The node dated the page, and the worker was frozen for 0.4 s before it sent it on.
+
+**Fix.** The node says when it made an answer. A worker that has held one with an age for over 20 ms asks again, or gives 503 once the request is 5 s old.
+
+**Cost.** A worker that is short of CPU can ask its node several times, but only while it passes on every request.
+
+**Test.** `tests/listing/test_held_pages.py`.
