@@ -84,13 +84,14 @@ class SiteQuota:
         """Record use that exists already, such as a guest found after a restore. Never refuses."""
         self._runner.party.charge(tx, project_id, size)
 
-    def require_covered(self, reader: Reader, project_id: str) -> None:
+    def require_covered(self, reader: Reader, project_id: str, grows: bool = False) -> None:
         """Before giving a guest to a server that a restore may have brought back without one.
 
-        Its rights may have gone to another site since the backup.
+        Its rights may have gone to another site since the backup. A guest that `grows` back to its
+        record is a resize, so the project must be within its limit now, and not only once.
         """
         rights = read_rights(reader, project_id)
-        if not reader.restored_at or (rights.was_covered and not rights.inherited):
+        if not reader.restored_at or (rights.was_covered and not (rights.inherited or grows)):
             return
         if rights.inherited or rights.keeps is Keeps.RESERVE:
             raise Unavailable(
