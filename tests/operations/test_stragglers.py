@@ -1,17 +1,22 @@
 """What only a silent site held when its region was restored comes back when that site does."""
 
+import shutil
+
 import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory.taking_back import Word
 from skerry.models.directory import Project, User
+from skerry.models.quota import Ledger
 from skerry.models.restores import SetAside, SetAsideEntry, Stragglers, Touched
 from skerry.monitoring.doctor import diagnose
+from skerry.node.config import NodeConfig, load_config
 from skerry.node.repair import going_back
 from skerry.runtime import batches
 from skerry.runtime.errors import Conflict
 from tests.api.identity.test_keystone import make_credential, use_credential
+from tests.lab.waiting import eventually
 from tests.operations.simulated import by_restore, either_way
 from tests.operations.test_going_back import (
     PLAIN,
@@ -152,6 +157,29 @@ def test_what_was_changed_since_the_restore_stays(make_office):
     admin.get(f"{USERS}/{newcomer['id']}").expect(200)
 
 
+def test_tags_extra_specs_and_reserves_are_merged_one_by_one(make_office):
+    office = make_office()
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("merged", cores=8)
+    body = {"name": "mine", "tags": ["first", "second"]}
+    image = "/image" + tenant.post("/image/v2/images", body).expect(201).json["self"]
+    specs, quota = f"{FLAVORS}/c1/os-extra_specs", f"/fleet/v1/quotas/{tenant.project_id}"
+    reserve = {"reserve": {"instances": 1, "cores": 1, "ram": 512}}
+
+    def change(word, tag, site):
+        tenant.at(site).put(f"{image}/tags/{word}", None).expect(204)
+        tenant.at(site).delete(f"{image}/tags/{tag}").expect(204)
+        admin.at(site).post(specs, {"extra_specs": {word: "yes", "both": word}}).expect(200)
+        admin.at(site).put(f"{quota}/reserves/{site}", reserve).expect(200, 504)
+
+    lose_with(office, SITE, lambda: change("lost", "first", SITE))
+    change("since", "second", OTHER)
+    bring_back(office, SITE)
+    assert sorted(tenant.get(image).json["tags"]) == ["lost", "since"]
+    assert admin.get(specs).json["extra_specs"] == {"lost": "yes", "since": "yes", "both": "since"}
+    ledger = office.fleet.leader(REGION).program.homes.local.get(Ledger, tenant.project_id)
+    assert set(ledger.reserves) == {SITE, OTHER}
+
+
 def test_a_record_whose_name_was_given_away_comes_back_under_another(make_office):
     office = make_office(sites=6, regions=2, hosts=1)
     name = lose_with(office, SITE, lambda: make_project(office))
@@ -227,6 +255,31 @@ def test_it_goes_on_when_the_regions_leader_dies_part_way(make_office):
     assert holders_of(office, names[-1]) == set(fleet.groups)
     held = fleet.leader(OTHER).program.homes.local.query(Project)
     assert {project.name for project in held if project.name.startswith("lost")} == set(names)
+
+
+@pytest.mark.slow
+def test_the_operator_takes_a_real_sites_changes_back(make_desk, tmp_path):
+    desk = make_desk(sites=4, hosts=1)
+    lab, fleet = desk.lab, desk.fleet
+    housing = sorted(node["site"] for node in lab.cluster["regions"][0]["nodes"])
+    (plain,) = {site["name"] for site in lab.cluster["sites"]} - {*housing}
+    admin, there = (fleet.admin.at(fleet.api(site)) for site in (housing[0], plain))
+    others = [f"{site}/node-{node}" for site in housing for node in (1, 2, 3)]
+    own, region = ([f"{group}/node-{node}" for node in (1, 2, 3)] for group in (plain, REGION))
+    file = desk.run("group", "backup", REGION, "--to", tmp_path / "backups")["files"][REGION]
+    lab.kill(*others)
+    made = there.send("POST", PROJECTS, {"project": {"name": "late"}}).expect(201).json["project"]
+    lab.kill(*own, *region)
+    for name in region:
+        shutil.rmtree(load_config(desk.folder.config(name), NodeConfig).data_dir)
+    lab.start(*others, *region)
+    assert desk.run("group", "restore", REGION, file, "--yes")["unheard"] == [plain]
+    lab.start(*own)
+
+    eventually(lambda: "take-back" in desk.attempt("doctor").stdout)
+    admin.get(f"{PROJECTS}/{made['id']}").expect(404)
+    assert desk.run("group", "take-back", REGION, "--trust", plain)["awaited"] == []
+    eventually(lambda: admin.get(f"{PROJECTS}/{made['id']}").status == 200)
 
 
 @pytest.mark.xfail(
