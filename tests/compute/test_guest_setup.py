@@ -1,5 +1,6 @@
 """What a hypervisor is told about a guest, and who can read an admin password meanwhile."""
 
+import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
@@ -49,6 +50,14 @@ def test_a_key_tells_passwords_apart_though_its_fingerprint_does_not(site):
     assert site.tenant.launch(key="k", adminPass="one").id == server_id
     site.tenant.launch(key="k", adminPass="two").expect(409)
     site.tenant.launch(key="k").expect(409)
+
+
+@pytest.mark.xfail(strict=True, reason="After a rotation, a key's password cannot be compared")
+def test_a_key_tells_passwords_apart_after_the_token_keys_are_replaced(site):
+    server_id = site.tenant.boot(key="k", adminPass="one")
+    replace_token_keys(site, site.fleet.nodes(site.name))
+    assert site.tenant.launch(key="k", adminPass="one").expect(202).id == server_id
+    site.tenant.launch(key="k", adminPass="two").expect(409)
 
 
 def test_a_password_outlives_the_leader_that_took_it(site):
