@@ -99,13 +99,17 @@ def test_a_launch_at_a_cut_site_is_known_elsewhere_once_it_heals(wide):
     assert stored(wide, UntoldKey) == 0
 
 
-def test_a_silent_region_refuses_only_new_keys_that_name_no_site(wide):
+def test_a_silent_region_refuses_only_new_keys_with_no_site_outside_a_reserve(wide):
     first = through(wide, 4).launch(key="k").expect(202).id
+    launch_and_delete(wide.tenant, "site-001")
     for node in wide.nodes(wide.groups["site-004"].region):
         node.kill()
-    through(wide, 5).launch(key="k").expect(503)
-    through(wide, 5).launch(1, "site-005", key="named").expect(202)
-    assert through(wide, 4).launch(key="k").expect(202).id == first
+    through(wide, 1).launch(key="new").expect(503)
+    through(wide, 1).launch(1, "site-001", key="named").expect(202)
+    reserved = through(wide, 5).launch(key="new").expect(202).id
+    for number in (1, 4, 5):
+        assert through(wide, number).launch(key="k").expect(202).id == first
+        assert through(wide, number).launch(key="new").expect(202).id == reserved
 
 
 def test_a_region_that_stands_at_one_cut_site_stops_no_launch(make_fleet):
@@ -119,7 +123,7 @@ def test_a_region_of_the_release_before_stops_no_launch(wide):
     nodes = wide.nodes(wide.groups["site-004"].region)
     for node in nodes:
         del node.program.store._writes[key_claims.CLAIM.name]
-    first = through(wide, 4).launch(key="k").expect(202).id
+    first = through(wide, 1).launch(key="k").expect(202).id
     for node in nodes:
         key_claims.serve_key_claims(node.program.homes)
     wide.world.run_for(3)

@@ -3,25 +3,30 @@
 The project's region holds a claim for the one attempt that may land. Another attempt takes its
 place only after that one's site has committed that it never will.
 
-A cut site cannot ask, and must still launch. It notes the launch as untold, and claims it later.
+A cut site cannot ask, and must still launch, as must one that has a reserve. It notes the launch as
+untold, and claims it later.
 """
 
 import asyncio
 from collections import Counter
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 
 import msgspec
 
-from skerry.compute.reach import hears_another_site
 from skerry.directory.placement import project_region
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.directory import Project
 from skerry.models.servers import KeyClaim, LaunchKey, UntoldKey
+from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError, Unavailable
 
 FIRST_TIMEOUT_S, SECOND_TIMEOUT_S = 2.0, 3.0
 WITHDRAW_TIMEOUT_S = 1.5
+# While the region is silent, so many of the nearest sites are asked in its place.
+NEIGHBOURS, NEIGHBOUR_TIMEOUT_S = 4, 1.5
 TOLD_AT_ONCE, RETRY_S = 32, 0.5
 
 
@@ -39,6 +44,7 @@ CLAIM: Procedure[Claiming, KeyClaim | None] = Procedure(
 )
 # That attempt, and its entry site's earlier ones, never land.
 RELEASE: Procedure[KeyClaim, None] = Procedure("compute.release_key", KeyClaim, None)
+# A site answers with a claim of its own making, if that request has landed there.
 FIND: Procedure[Request, KeyClaim | None] = Procedure("compute.find_key", Request, KeyClaim | None)
 # Whether that attempt has not landed at its site. If so, it now never will.
 WITHDRAW: Procedure[KeyClaim, bool] = Procedure("compute.withdraw_key", KeyClaim, bool)
@@ -48,7 +54,7 @@ def serve_key_claims(homes: Homes) -> None:
     """For region nodes."""
     homes.serve_write(CLAIM, _claim, _is_site)
     homes.serve_write(RELEASE, _release, _is_site)
-    homes.serve_read(FIND, lambda reader, request: reader.get(KeyClaim, *request), _is_site)
+    homes.serve_read(FIND, lambda reader, request: reader.get(KeyClaim, *request), any_node)
 
 
 def _is_site(peer: Identity) -> bool:
@@ -97,6 +103,7 @@ class KeyClaims:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._has_untold = homes, asyncio.Event()
         homes.serve_write(WITHDRAW, _withdraw, _is_site)
+        homes.serve_read(FIND, self._find_landed, any_node)
         homes.while_leading(self._keep_telling)
         if not homes.is_worker:
             homes.watch(UntoldKey, lambda _: self._has_untold.set())
@@ -104,19 +111,23 @@ class KeyClaims:
     async def claim(self, wanted: KeyClaim, ended: int) -> KeyClaim | None:
         """The claim that stands in its way, if any."""
         homes, region = self._homes, self._region(wanted.project_id)
-        for timeout_s in (FIRST_TIMEOUT_S, SECOND_TIMEOUT_S):
-            try:
-                return await homes.write(region, CLAIM, Claiming(wanted, ended), timeout_s)
-            except (Unavailable, OutcomeUnknown) as error:
-                failure = error
-            if OTHER_VERSION in failure.message or (
-                timeout_s == FIRST_TIMEOUT_S and await self._may_be_for_a_cut(region)
-            ):
-                raise NobodyToAsk
-        raise Unavailable(
-            f"Cannot ask {region} whether this key was used through another site: "
-            f"{failure} Nothing was created. Try again, or name an availability_zone."
-        )
+        ask = Claiming(wanted, ended)
+        with suppress(Unavailable, OutcomeUnknown):
+            return await homes.write(region, CLAIM, ask, FIRST_TIMEOUT_S)
+        answers = await self._ask_neighbours(wanted)
+        if landed := next(filter(None, answers), None):
+            return landed
+        if not answers or self._must_not_wait_for(region, wanted.project_id):
+            raise NobodyToAsk
+        try:
+            return await homes.write(region, CLAIM, ask, SECOND_TIMEOUT_S)
+        except (Unavailable, OutcomeUnknown) as error:
+            if OTHER_VERSION in error.message:
+                raise NobodyToAsk from None
+            raise Unavailable(
+                f"Cannot ask {region} whether this key was used through another site: {error} "
+                "Nothing was created. Try again, or name an availability_zone."
+            ) from None
 
     async def release(self, ended: KeyClaim) -> None:
         await self._homes.write(self._region(ended.project_id), RELEASE, ended, WITHDRAW_TIMEOUT_S)
@@ -140,11 +151,48 @@ class KeyClaims:
     def _region(self, project_id: str) -> str:
         return project_region(self._homes.topology, project_id)
 
-    async def _may_be_for_a_cut(self, region: str) -> bool:
-        """Whether one site's cut explains the region's silence. That must stop no launch."""
-        members = self._homes.topology.group(region).members
+    def _must_not_wait_for(self, region: str, project_id: str) -> bool:
+        """A reserve needs no other site, and one site's cut must not stop the rest."""
+        homes = self._homes
+        project, members = (
+            homes.local.get(Project, project_id),
+            homes.topology.group(region).members,
+        )
+        has_reserve = project is not None and homes.site in dict(project.reserves)
         most_at_one_site = max(Counter(member.site for member in members).values())
-        return 2 * most_at_one_site >= len(members) or not await hears_another_site(self._homes)
+        return has_reserve or 2 * most_at_one_site >= len(members)
+
+    async def _ask_neighbours(self, wanted: KeyClaim) -> list[KeyClaim | None]:
+        """An item for each that answers. With none, this site is taken to be cut."""
+        homes, request = self._homes, (wanted.project_id, wanted.key, wanted.fingerprint)
+
+        async def ask(site: str) -> list[KeyClaim | None]:
+            try:
+                return [await homes.read(site, FIND, request, NEIGHBOUR_TIMEOUT_S)]
+            except SkerryError as error:
+                is_silent = isinstance(error, Unavailable) and OTHER_VERSION not in error.message
+                return [] if is_silent else [None]
+
+        others = [site for site in homes.topology.served_sites() if site.name != homes.site]
+        near = homes.topology.nearest(homes.site, others)[:NEIGHBOURS]
+        return list(chain.from_iterable(await asyncio.gather(*(ask(site.name) for site in near))))
+
+    def _find_landed(self, reader: Reader, request: Request) -> KeyClaim | None:
+        project_id, key, fingerprint = request
+        seen = reader.get(LaunchKey, project_id, key)
+        if seen is None or seen.fingerprint != fingerprint:
+            return None
+        return self._claim_for(seen, self._homes.site, 0)
+
+    def _claim_for(self, seen: LaunchKey, entry: str, attempt: int) -> KeyClaim:
+        return KeyClaim(
+            project_id=seen.project_id,
+            key=seen.key,
+            fingerprint=seen.fingerprint,
+            entry=entry,
+            sent_to=self._homes.site,
+            attempt=attempt,
+        )
 
     async def _keep_telling(self) -> None:
         local = self._homes.local
@@ -166,16 +214,7 @@ class KeyClaims:
         if seen := homes.local.get(LaunchKey, row.project_id, row.key):
             if region in silent:
                 return
-            wanted = KeyClaim(
-                project_id=row.project_id,
-                key=row.key,
-                fingerprint=seen.fingerprint,
-                entry=row.entry,
-                sent_to=homes.site,
-                attempt=row.attempt,
-            )
-            ask = Claiming(wanted)
-            asked = region
+            ask, asked = Claiming(self._claim_for(seen, row.entry, row.attempt)), region
             try:
                 while rival := await homes.write(region, CLAIM, ask, FIRST_TIMEOUT_S):
                     if (asked := rival.sent_to) in silent:
