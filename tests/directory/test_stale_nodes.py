@@ -12,6 +12,7 @@ from skerry.directory import standing
 from skerry.store import leadership
 from skerry.store.replica import Replica
 from tests.api.things import PUBLIC_KEY
+from tests.directory.test_late_changes import disable, tenants_of
 
 SITE, USERS, TOKENS = "site-004", "/identity/v3/users", "/identity/v3/auth/tokens"
 
@@ -238,3 +239,21 @@ def test_a_launch_at_a_slow_site_waits_for_one_confirmation(scene, monkeypatch):
     launch = fleet.tenant.at(SITE).begin_launch(site=SITE)
     launch.result().expect(202)
     assert 1.5 < launch.ended_at - launch.began_at < 2
+
+
+def test_a_region_that_missed_a_change_does_not_speak_for_a_site_that_had_it(make_fleet):
+    fleet = make_fleet(sites=8, regions=2, hosts=1)
+    (leaver,) = tenants_of(fleet, "region-02", 1)
+    name = fleet.admin.get(f"{USERS}/{leaver.user_id}").json["user"]["name"]
+    server_id = leaver.boot(1, "site-001")
+    behind, *others = fleet.nodes(SITE)
+    for node in (behind, *fleet.nodes("region-01")):
+        node.kill()
+    disable(fleet.admin.at(others[0].name), leaver)
+    for node in (*others, *fleet.nodes("region-02")):
+        node.kill()
+    for node in (behind, *fleet.nodes("region-01")):
+        node.start()
+    fleet.world.run_for(10)
+    leaver.at(behind.name).show(server_id).expect(401, 503)
+    fleet.anonymous.at(behind.name).try_login(name, PASSWORD, name).expect(401, 503)

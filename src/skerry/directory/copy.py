@@ -55,18 +55,29 @@ class Copy:
         body = await self.standing.ask(_FIND_NAMED, Address(kind.schema.name, (name,)))
         return None if body is None else decode_record(kind, body)
 
-    async def _find_for(self, _peer: Identity, address: Address) -> bytes | None:
+    async def prepare_to_witness(self, peer: Identity, *ids: str) -> None:
+        """A region that is level may yet have missed what another told the asker's own group."""
+        homes = self._homes
+        if self._group.kind == "region" and not homes.rpc.own_group(peer):
+            others = {home_of(homes.topology, each).name for each in ids} - {self._group.name}
+            for name in sorted(others):
+                await self.catch_up(homes.topology.group(name))
+
+    async def _find_for(self, peer: Identity, address: Address) -> bytes | None:
         kind = log.KINDS.get(address.kind)
         if kind is None or len(address.key) != len(kind.schema.primary.fields):
             raise Invalid(f"The directory has no such record as {address.kind[:50]!r}.")
+        await self.prepare_to_witness(peer, address.key[0])
         record = await self._find_here(kind, *address.key)
         return None if record is None else encode_record(record)
 
-    async def _find_named_for(self, _peer: Identity, address: Address) -> bytes | None:
+    async def _find_named_for(self, peer: Identity, address: Address) -> bytes | None:
         kind = log.KINDS.get(address.kind)
         if kind not in (User, Project) or kind is None or len(address.key) != 1:
             raise Invalid("Only a user or a project can be found by its name.")
-        record = await self._find_named_here(kind, *address.key)
+        if record := await self._find_named_here(kind, *address.key):
+            await self.prepare_to_witness(peer, log.key_of(record)[0])
+            record = await self._find_named_here(kind, *address.key)
         return None if record is None else encode_record(record)
 
     async def _find_here(self, kind: type[R], *key: str) -> R | None:

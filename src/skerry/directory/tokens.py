@@ -175,7 +175,9 @@ class Tokens:
         return any(key in sealed for key in self._group_keys())
 
     async def _check_for(self, peer: Identity, token: str) -> None:
-        await self.authenticate(token, group_of(peer.name))
+        claims = (await self.authenticate(token, group_of(peer.name))).claims
+        await self.copy.prepare_to_witness(peer, *filter(None, (claims.user_id, claims.project_id)))
+        self.check(token, group_of(peer.name))
 
     def _require_remembered(self, claims: Claims) -> None:
         local, site = self._homes.local, self._homes.group
