@@ -77,6 +77,7 @@ Most first failures were the simulator's. Each was traced to its cause before a 
 | fleet 1002725, 1009619 | an empty fleet after deleting everything | A launch with an unknown outcome was still waiting for quota, and landed during the audit |
 | failover 88746 | writes within 1 s of a kill | The kill came during a handshake, and the simulated kernel sent no reset, so the client waited 1 s |
 | failover 1055, 1248, 1438 | writes within 1 s of a kill | A second replica's disk was still stalled from the fault before |
+| fleet 91610409 | that a fence can be lifted as soon as its last affinity member's delete is accepted | The fence was older than a restore, so the delete waited a few milliseconds for the host. The audit now waits for it to finish |
 
 ## A snapshot that never got its turn
 

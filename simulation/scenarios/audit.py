@@ -144,11 +144,15 @@ class Audit:
         unfence = partial(admin.put, url, {"forced_down": False})
         if self._insist(unfence, 200, 409).status == 200:
             return
-        for server in list(self._records.living.values()):
+        living, deleted = self._records.living, []
+        for server in list(living.values()):
             hosts = (server.move.source, server.move.target) if server.move else (server.host,)
             if host.name in hosts and server.group and server.group.policy == "affinity":
                 effects.delete_sent(server.id)
                 self._insist(partial(admin.destroy, server.id), 204, 404)
+                deleted.append(server.id)
+        # Under a fence that is older than its site's restore, a delete waits for the host.
+        self.eventually("deletes finish", lambda: [living[i] for i in deleted if i in living])
         self._insist(unfence, 200)
 
     def _launch(self, tenant: Client, site: str, count: int, status: int) -> None:
