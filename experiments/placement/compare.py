@@ -6,7 +6,7 @@ from collections import Counter
 from statistics import pstdev
 
 from skerry.compute import claims
-from skerry.compute.placement import Need, Scheduler, suits
+from skerry.compute.placement import Need, Scheduler
 from skerry.mapper import Record, Transaction, model
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import ServerFlavor, Shape
@@ -80,7 +80,7 @@ class EmptiestByIndex:
     def choose(self, tx, flavor):
         for room in self.rooms(tx, flavor):
             host = tx.get(Host, room.host)
-            if suits(host, flavor) and host.free.covers(flavor.shape):
+            if host.takes_guests and host.free.covers(flavor.shape):
                 return host
         raise NoCapacity("full")
 
