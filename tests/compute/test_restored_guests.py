@@ -2,7 +2,7 @@
 
 import pytest
 
-from simulation.fleet.client import IMAGE_ID
+from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.compute import claims
 from skerry.mapper import replace
 from skerry.models.hosts import Host
@@ -204,6 +204,53 @@ def test_a_fence_in_the_backup_frees_nothing_and_gives_up_no_disk(site, server_i
     site.world.run_for(10)
     do(site, server_id, "evacuate", {})
     assert site.powers_of(server_id) == {HOST_1: "running"}
+
+
+def test_a_fence_in_the_backup_does_not_give_up_the_new_end_of_a_move(site, server_id):
+    migrate(site, server_id, HOST_2)
+    site.change(HOST_2, fenced=True)
+    backup = back_up(site)
+    site.change(HOST_2, fenced=False)
+    site.world.run_for(10)
+    do(site, server_id, "confirmResize")
+
+    site.switch_off(HOST_1), restore(site, backup), site.change(HOST_1, fenced=True)
+    site.world.run_for(10)
+    site.run(site.hosts.evacuate(None, site.host(HOST_1)))
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {HOST_2: "running"}
+    assert site.host_of(server_id) == HOST_2
+
+
+def test_a_fence_in_the_backup_frees_no_unknown_guest(site):
+    site.change(HOST_1, fenced=True)
+    backup = back_up(site)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(10)
+    unknown = site.admin.boot(1, f"{site.name}:{HOST_1}")
+
+    restore(site, backup)
+    site.world.run_for(10)
+    site.misbehave(remove_ms=5000)
+    site.run(site.hosts.remove_unknown_guest(None, site.host(HOST_1), unknown))
+    assert site.host(HOST_1).used == site.hypervisor.used(HOST_1) != Shape()
+    site.world.run_for(10)
+    site.assert_books_balance()
+
+
+def test_a_fence_in_the_backup_lets_no_affinity_group_part(site):
+    body = {"server_group": {"name": "together", "policy": "affinity"}}
+    group = site.admin.post(f"{COMPUTE}/os-server-groups", body).json["server_group"]["id"]
+    member = site.admin.boot(1, f"{site.name}:{HOST_1}", group=group)
+    site.admin.boot(1, site.name, group=group)
+    site.change(HOST_1, fenced=True)
+    do(site, member, "evacuate", {"host": HOST_2})
+    site.change(HOST_2, fenced=True)
+    backup = back_up(site)
+
+    restore(site, backup), site.change(HOST_1, fenced=True)
+    site.world.run_for(30)
+    assert site.run(site.hosts.evacuate(None, site.host(HOST_1))).moving == ()
 
 
 def test_a_real_disk_that_grew_after_the_backup_stays_counted_and_shown(site):

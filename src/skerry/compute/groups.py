@@ -7,7 +7,7 @@ member be evacuated before the others, so it cannot be lifted while any of them 
 from collections.abc import Iterator
 from itertools import chain
 
-from skerry.compute.claims import host_named
+from skerry.compute.claims import host_named, is_declared_off
 from skerry.directory import log
 from skerry.mapper import Reader
 from skerry.models.directory import ServerGroup
@@ -47,8 +47,8 @@ class Members:
 
     def binding_hosts(self) -> list[str]:
         """Those on fenced hosts bind only a new member that has no others to join."""
-        hosts = list(self.hosts())
-        working = [name for name in hosts if not host_named(self._reader, name).fenced]
+        reader, hosts = self._reader, list(self.hosts())
+        working = [name for name in hosts if not is_declared_off(reader, host_named(reader, name))]
         return working if working or self._server_id else hosts
 
 
