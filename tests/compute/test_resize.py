@@ -163,3 +163,14 @@ def test_a_forgotten_resize_is_confirmed_after_the_window_and_not_before(site):
     site.tenant.wait_for(server_id, "ACTIVE", within_s=3 * ROUND_S)
     assert vcpus(site.tenant, server_id) == 8
     site.assert_books_balance()
+
+
+def test_a_refusal_during_a_revert_names_the_task_that_a_read_shows(site):
+    server_id = site.admin.boot(1, site.name)
+    site.admin.act(server_id, "migrate").expect(202)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    site.misbehave(change_ms=5000)
+    site.admin.act(server_id, "revertResize").expect(202)
+    refusal = site.admin.act(server_id, "confirmResize").expect(409)
+    assert site.admin.show(server_id).server["OS-EXT-STS:task_state"] == "resize_reverting"
+    assert "task_state resize_reverting" in str(refusal.json)
