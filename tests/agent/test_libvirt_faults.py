@@ -58,8 +58,10 @@ def test_a_step_goes_on_when_its_daemon_is_back(real_host, monkeypatch):
         step = asyncio.ensure_future(host.applying(resize))
         while not (step.done() or host.driver.hosts[0].hypervisor.trouble):
             await asyncio.sleep(0.05)
+        unfinished = host.driver.unfinished("h")
         death.__exit__(None, None, None)
         await step
+        assert (unfinished, host.driver.unfinished("h")) == ([guest.server_id], [])
 
     monkeypatch.setattr(GuestFiles, "grow_disk", grow_and_kill)
     host.run(within(60, resize_through_it()))

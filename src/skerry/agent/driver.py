@@ -26,6 +26,9 @@ class Driver(Protocol):
 
     def guest(self, host: str, server_id: str) -> Guest | None: ...
 
+    def unfinished(self, host: str) -> list[str]:
+        """The servers whose guests may yet appear or grow, even if their calls were cancelled."""
+
     def allow_overcommit(self, ratios: Ratios) -> None: ...
 
     async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:

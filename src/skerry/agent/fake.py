@@ -62,6 +62,9 @@ class FakeHypervisor:
     def guest(self, host: str, server_id: str) -> Guest | None:
         return self._guests[host].get(server_id)
 
+    def unfinished(self, host: str) -> list[str]:
+        return []
+
     def used(self, host: str) -> Shape:
         return self._used[host]
 

@@ -36,6 +36,8 @@ class Inventory(msgspec.Struct, frozen=True):
     guests: list[Guest]
     # The latest revision that an earlier session showed the host, as far as it remembers.
     seen: int = 0
+    # Servers with a step under way, whose guests may yet appear or grow.
+    unfinished: tuple[str, ...] = ()
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -132,6 +132,10 @@ class LibvirtHypervisor:
     def guest(self, host: str, server_id: str) -> Guest | None:
         return self._guests.get((host, server_id))
 
+    def unfinished(self, host: str) -> list[str]:
+        jobs = self._jobs.items()
+        return [key[1] for key, (room, _) in jobs if key[0] == host and room != Shape()]
+
     def allow_overcommit(self, ratios: Ratios) -> None:
         self._ratios = ratios
 
