@@ -1,5 +1,6 @@
 """An index node: a copy of every site's rows, from which it answers one page at a time."""
 
+import asyncio
 import math
 from hashlib import blake2b
 from typing import NamedTuple
@@ -8,7 +9,7 @@ from skerry.directory import Tokens
 from skerry.listing import rows, use
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.collection import Collection
-from skerry.listing.hearings import Debt, Hearings
+from skerry.listing.hearings import GAP_S, Debt, Hearings
 from skerry.listing.index import Index
 from skerry.listing.lateness import LAGGING_S, PATIENCE_S, State
 from skerry.listing.merge import site_in
@@ -97,7 +98,7 @@ class RegionListing:
         await self._admit(request)
         if request.since_s is None or query.updated_at__gte is None:
             return (await self._page(peer, request, arrived_at))[0]
-        self._require_in_touch(peer, query)
+        await self._get_in_touch(peer, query, arrived_at)
         sites, time = self._lateness.live_sites, query.updated_at__gte / 1000
         if query.site is not None:
             sites = {number: name for number, name in sites.items() if name == query.site}
@@ -128,15 +129,20 @@ class RegionListing:
             news = poll.news(query.updated_at__gte or 0)
             answer, standing = await self._page(peer, request, arrived_at, news)
             if standing.state >= State.BEHIND:
-                raise self._behind()
-            if len(self._polls.older_than(BOUND_S, named, query.project)) == len(named):
+                await self._get_in_touch(peer, query, arrived_at)
+            elif len(self._polls.older_than(BOUND_S, named, query.project)) == len(named):
                 return answer, poll
 
-    def _require_in_touch(self, peer: Identity, query: ListQuery) -> None:
-        """What this node leaves out of a poll, every other has to list again for all of them."""
-        state = self._lateness.state(query.project or None, peer.site)
-        if state >= State.BEHIND or self._lateness.is_in_minority():
-            raise self._behind()
+    async def _get_in_touch(self, peer: Identity, query: ListQuery, arrived_at: float) -> None:
+        """What this node leaves out of a poll, every other has to list again for all of them.
+
+        It waits for rows that a peer has offered, as at a heal every node may be pulling some.
+        """
+        lateness, project = self._lateness, query.project or None
+        while lateness.state(project, peer.site) >= State.BEHIND or lateness.is_in_minority():
+            if not lateness.owed(project) or self._clock.monotonic() > arrived_at + DOUBTED_S:
+                raise self._behind()
+            await asyncio.sleep(GAP_S)
 
     async def _admit(self, request: PageRequest) -> None:
         self._require_ready()

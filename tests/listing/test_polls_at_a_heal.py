@@ -1,0 +1,61 @@
+"""When a cut between two index nodes ends, each is behind the other. Polls wait that out."""
+
+import asyncio
+from datetime import UTC, datetime
+
+import pytest
+
+from skerry.listing.upstream import Upstream
+from tests.listing.test_changes import Poller, come_and_go
+
+GAP_S = 0.025
+HERE, CUT = "site-001", "site-002"
+
+
+def polls(fleet, client, for_s):
+    since = datetime.fromtimestamp(fleet.endpoint(client.endpoint).runtime.clock.wall() - 60, UTC)
+    path = f"/compute/v2.1/servers/detail?changes-since={since:%Y-%m-%dT%H:%M:%SZ}"
+    calls = []
+    for _ in range(round(for_s / GAP_S)):
+        calls.append(client.begin("GET", path))
+        fleet.world.run_for(GAP_S)
+    return [call.result() for call in calls]
+
+
+def cut_and_change(fleet, for_s):
+    """Returns a server that has come and gone at the cut site."""
+    members = fleet[f"{HERE}/node-1"].program.homes.topology.group("region-01").members
+    assert {node.site for node in members if node.keeps_index} == {HERE, CUT}
+    come_and_go(fleet.tenant, CUT)  # Which leaves rights there for another.
+    fleet.world.run_for(70)
+    fleet.cut(CUT)
+    gone = come_and_go(fleet.tenant, CUT)
+    fleet.tenant.at("site-004").boot(site="site-004")
+    Poller(fleet, fleet.tenant.at(f"{HERE}/node-1")).poll(after_s=for_s).expect(200)
+    return gone
+
+
+@pytest.mark.parametrize("cut_for_s", [7, 8, 9, 10, 11, 12])
+def test_no_poll_at_a_healthy_site_is_refused_as_another_sites_cut_ends(make_fleet, cut_for_s):
+    fleet = make_fleet(sites=4)
+    gone = cut_and_change(fleet, cut_for_s)
+    fleet.heal()
+    replies = [reply.expect(200) for reply in polls(fleet, fleet.tenant.at(f"{HERE}/node-1"), 3)]
+    whole = [reply for reply in replies if reply.headers["skerry-unavailable-sites"] == "0"]
+    assert whole
+    for reply in whole:
+        assert {row["id"]: row["status"] for row in reply.json["servers"]}[gone] == "DELETED"
+
+
+@pytest.mark.parametrize(("pull_s", "statuses"), [(2, {200}), (30, {200, 503})])
+def test_a_poll_waits_for_a_slow_pull_but_not_for_ever(make_fleet, monkeypatch, pull_s, statuses):
+    async def slowly(upstream, key, since, pull=Upstream._pull):
+        await asyncio.sleep(pull_s)
+        return await pull(upstream, key, since)
+
+    fleet = make_fleet(sites=4)
+    cut_and_change(fleet, 12)
+    monkeypatch.setattr(Upstream, "_pull", slowly)
+    fleet.heal()
+    replies = polls(fleet, fleet.tenant.at(f"{HERE}/node-1"), 4)
+    assert max(statuses) in {reply.status for reply in replies} <= statuses
