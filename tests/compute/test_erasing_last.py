@@ -4,6 +4,8 @@ import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.compute import claims, left_copies
+from skerry.mapper import replace
+from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
 
 # A dead host reads as up for the first of these, and as down after the second.
@@ -42,6 +44,24 @@ def test_a_revert_to_a_dead_host_keeps_the_guest(site, server_id, dead_for_s):
     site.change(HOST_1, fenced=True)
     site.world.run_for(5)
     assert (site.powers_of(server_id), site.host_of(server_id)) == ({HOST_2: "running"}, HOST_2)
+
+
+def test_a_revert_that_an_older_leader_has_rewritten_is_still_one(site, server_id):
+    def rewrite_as_0_5_0(tx):
+        server = tx.get(Server, server_id)
+        tx.put(replace(server, move=replace(server.move, goes_back=False)))
+
+    async def write():
+        await leader.program.homes.write_now(rewrite_as_0_5_0)
+
+    leader = site.fleet.leader(site.name)
+    migrate(site, server_id)
+    site.misbehave(change_ms=1000, change_fails_on=(HOST_1,))
+    site.admin.act(server_id, "revertResize").expect(202)
+    leader.run(write())
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
+    assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
 
 
 def test_a_revert_whose_guest_does_not_start_keeps_both_copies(site, server_id):

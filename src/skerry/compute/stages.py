@@ -124,6 +124,14 @@ def going_back(server: Server) -> Server:
     return replace(reverting, move=server.move.reversed(), host_was_named=True)
 
 
+def with_its_direction(server: Server) -> Server:
+    """A leader of 0.5.0 drops `goes_back`. Its own reverts have neither of these tasks."""
+    move = server.move
+    if move and server.status == STEPS["revert"].status and server.task in (LEAVING, ARRIVING):
+        return replace(server, move=replace(move, goes_back=True))
+    return server
+
+
 def awaiting_confirmation(tx: Transaction, server: Server, move: Move) -> Server:
     tx.put(UnconfirmedResize(server_id=server.id))
     server = replace(server, host=move.target, flavor=move.new_flavor, task=None)
