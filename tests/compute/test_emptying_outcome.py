@@ -3,6 +3,7 @@
 import pytest
 
 from tests.compute.sites import HOST_1, HOST_2
+from tests.compute.test_restore import back_up, restore
 
 
 @pytest.fixture
@@ -41,3 +42,16 @@ def test_a_move_counts_until_its_new_host_is_down(site, server_id):
     site.switch_off(HOST_2)
     site.world.run_for(30)
     assert f"{HOST_2}, which is down" in outcome(site, server_id).failed[server_id]
+
+
+def test_a_host_that_runs_an_unknown_guest_is_not_drained(site):
+    backup = back_up(site)
+    running, stopped = (site.admin.boot(1, f"{site.name}:{HOST_1}") for _ in range(2))
+    site.admin.act(stopped, "os-stop").expect(202)
+    site.admin.wait_for(stopped, "SHUTOFF")
+    restore(site, backup)
+    site.world.run_for(10)
+    site.run(site.hosts.drain(None, site.host(HOST_1)))
+    assert list(outcome(site).failed) == [running]
+    site.change(HOST_1, fenced=True)
+    assert outcome(site).failed == {}
