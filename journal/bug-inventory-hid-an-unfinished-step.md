@@ -11,11 +11,15 @@ and cleared its tombstone or freed its quota. A real host's job is never cancell
 
 **Fix.** An inventory also names the servers with a step under way. The site keeps their tombstones and charges, and sends
 any removal, which follows the step. If no report will tell how the step ended, the agent lists its guests again then.
+A restored site counts the host as heard only then, as a step that it has forgotten may take an address.
 Holding the inventory back until every job had ended was not tried: one frozen guest would silence its host.
+A first version also named removals and stops of superseded copies. Each comparison orders such a stop anew, so a slow one
+was called off for ever.
 
 **What remains.** The written-off guest may run for a moment before it is removed, as on any host that was fenced while
 running. A node of 0.5.0 ignores the new field.
 
-**Cost.** One optional field in the inventory, and one more session after such a step.
+**Cost.** One optional field in the inventory, and one more session after such a step. A restored site waits for
+that session, or for a fence.
 
 **Tests.** `tests/compute/test_unfinished_steps.py`, and `test_a_step_goes_on_when_its_daemon_is_back` for the driver.

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.compute.sites import HOST_1, HOST_2, cores_used
+from tests.compute.test_restore import back_up, restore
 
 
 class Stall:
@@ -90,3 +91,29 @@ def test_a_resize_that_is_called_off_is_charged_no_longer(site):
     fence_and_compare(site)
     site.world.run_for(15)
     assert cores_used(site.tenant) == site.guests_of(server_id)[HOST_1].shape.vcpus == 1
+
+
+def test_a_restored_site_waits_for_a_boot_that_it_has_forgotten(site):
+    backup, stall = back_up(site), Stall(site)
+    forgotten = site.admin.launch(1, f"{site.name}:{HOST_1}", networks="auto").expect(202).id
+    site.world.run_for(1)
+    restore(site, backup)
+    site.world.run_for(20)
+    site.admin.launch(networks="auto").expect(503)
+
+    stall.is_on = False
+    site.world.run_for(15)
+    (new,) = site.guests_of(site.admin.boot(networks="auto")).values()
+    old = site.guests_of(forgotten)[HOST_1]
+    assert old.is_on and old.address != new.address
+
+
+def test_a_slow_stop_of_a_superseded_copy_is_not_begun_again_and_again(site):
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    site.change(HOST_1, fenced=True)
+    site.misbehave(boot_ms=600_000, change_ms=8000)
+    site.admin.act(server_id, "evacuate", {}).expect(200)
+    site.world.run_for(1)
+    site.findings()
+    site.world.run_for(30)
+    assert site.powers_of(server_id) == {HOST_1: "stopped"}
