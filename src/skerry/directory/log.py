@@ -288,7 +288,7 @@ def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
             room_entries -= 1
             room_bytes -= len(entry.key) + len(entry.body or b"")
         survivors = None
-        if 0 < floor <= held.settled:
+        if 0 < floor <= held.settled and cursor.sequence != _END:
             survivors = [tag_of(e.kind, e.key) for e in whole if e.body or e.kind not in KINDS]
             room_bytes -= (1 + TAG_BYTES) * len(survivors)
         batches.append(
@@ -313,6 +313,17 @@ def news(reader: Reader, batch: LogBatch) -> list[LogEntry | EarlyEntry]:
 
     entries: list[LogEntry | EarlyEntry] = [*batch.entries, *batch.early]
     return list(filter(is_new, entries)) if batch.after <= held.sequence else []
+
+
+def holds(reader: Reader, end: LogBatch, or_previews: bool = False) -> bool:
+    """Whether this copy has got as far as a source that answered `Cursor.past_the_end`.
+
+    Previews count only once no deletion that was trimmed can be missing.
+    """
+    held = position(reader, end.origin)
+    if or_previews and max(end.floor, trimmed_to(reader, end.origin)) <= held.settled:
+        return max(held.sequence, held.previewed) >= (end.settled or 0)
+    return held.settled >= (end.settled or 0)
 
 
 def was_deleted_early(reader: Reader, kind: type[DirectoryRecord], key: Key, after: int) -> bool:

@@ -35,6 +35,29 @@ async def first_region(
     return await first_answer([partial(ask, region) for region in regions], timeout_s)
 
 
+async def every_home(homes: Homes, origins: list[int]) -> tuple[list[LogBatch], bool]:
+    """Where any region is ahead of this copy, and whether each of those logs' homes answered.
+
+    Only its home knows where a log ends: another region may have just woken too, or be cut from
+    it. So the others' word is all that is left of a home that is silent, and ends no wait for it.
+    """
+    ends = [Cursor.past_the_end(homes.local, origin) for origin in origins]
+    asked = {
+        region: asyncio.ensure_future(homes.read(region, READ_LOG, ends, LOOK_TIMEOUT_S))
+        for region in other_regions(homes)
+    }
+    of_homes = [
+        read for name, read in asked.items() if homes.topology.group(name).number in origins
+    ]
+    try:
+        await asyncio.wait(of_homes)
+        if not (is_sure := all(map(_has_answered, of_homes))):
+            await asyncio.wait(asked.values())
+        return [b for read in asked.values() if _has_answered(read) for b in read.result()], is_sure
+    finally:
+        _abandon(asked.values())
+
+
 async def first_answer(
     attempts: Iterable[Callable[[], Awaitable[Reply]]], timeout_s: float
 ) -> Reply:
@@ -57,6 +80,14 @@ async def first_answer(
         failure = begun[0].exception() if begun and begun[0].done() else None
         raise Unavailable(str(failure or "Nobody could answer for the directory in time."))
     finally:
-        for attempt in begun:
-            if not attempt.cancel() and not attempt.cancelled():
-                attempt.exception()
+        _abandon(begun)
+
+
+def _has_answered(attempt: asyncio.Future[Reply]) -> bool:
+    return attempt.done() and not isinstance(attempt.exception(), SkerryError)
+
+
+def _abandon(attempts: Iterable[asyncio.Future[Reply]]) -> None:
+    for attempt in attempts:
+        if not attempt.cancel() and not attempt.cancelled():
+            attempt.exception()

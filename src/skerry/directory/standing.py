@@ -2,7 +2,8 @@
 
 The copy is level while two things hold. A quorum confirmed the replica a moment ago: a heartbeat
 would not do, as a woken process reads old ones. And since the group last began to work after a
-break, the copy has caught up with a region, or has found that it is cut off from them.
+break, the copy has caught up with the regions, or has found that it is cut off from them. Behind a
+backlog, it has caught up once it has the previews, which hold all that ends access.
 
 Otherwise a question goes to a witness: another member of the group, or a region's, that is level.
 """
@@ -18,8 +19,8 @@ from skerry.directory import log
 from skerry.directory.nearby import (
     LOOK_TIMEOUT_S,
     NEXT_AFTER_S,
+    every_home,
     first_answer,
-    first_region,
     other_regions,
 )
 from skerry.mapper import Homes, Procedure, Reader, Transaction
@@ -38,6 +39,8 @@ PATIENCE_S = 5.0
 """How long a request waits for the copy to be level: an election, and then a look at a region."""
 REGIONS_TO_ASK = 3
 NO_HEADWAY_S = 5.0
+BACKLOG_AFTER_S = 3.0
+"""How long a look waits for every entry, before previews will do."""
 POLL_S = 0.02
 RETRY_S = 1.0
 
@@ -55,7 +58,7 @@ class Standing:
         if not homes.is_worker:
             self._replica.on_resuming(self._must_look.set)
             homes.watch(Rollback, self._look_afresh)
-            homes.runtime.spawn(self._look_when_due(), "catch up with a region")
+            homes.runtime.spawn(self._look_when_due(), "catch up with the regions")
         if homes.rpc.identity.role == "site":
             homes.before_leading(_note_rollback)
             homes.serve_write(_CAUGHT_UP, _end_rollback, homes.rpc.own_group)
@@ -138,33 +141,33 @@ class Standing:
         while await self._must_look.wait():
             self._must_look.clear()
             began_at, restored_at = self._now(), homes.local.restored_at
-            with suppress(Unavailable):
-                await self._await_feed()
-                if is_rolled_back(homes.local):
-                    with suppress(SkerryError):
-                        await homes.write(homes.group, _CAUGHT_UP, restored_at, LOOK_TIMEOUT_S)
-                        await homes.sync(LOOK_TIMEOUT_S)
+            if await self._await_feed() and is_rolled_back(homes.local):
+                with suppress(SkerryError):
+                    await homes.write(homes.group, _CAUGHT_UP, restored_at, LOOK_TIMEOUT_S)
+                    await homes.sync(LOOK_TIMEOUT_S)
             self._looked_from = began_at
             if is_rolled_back(homes.local):
                 asyncio.get_running_loop().call_later(RETRY_S, self._must_look.set)
 
-    async def _await_feed(self) -> None:
-        """Return once the copy has all that a region has now. Unavailable means a cut."""
-        homes = self._homes
-        origins = [r.number for r in homes.topology.regions() if r.founding]
-        own = homes.topology.group(homes.group)
-        if own.kind == "region":
-            origins = [origin for origin in origins if origin != own.number]
+    async def _await_feed(self) -> bool:
+        """Wait for all that any region in reach has now. False if more may exist, as in a cut."""
+        homes, backlog_at = self._homes, self._now() + BACKLOG_AFTER_S
+        origins = [
+            r.number for r in homes.topology.regions() if r.founding and r.name != homes.group
+        ]
         if not origins:
-            return
-        _, ahead = await first_region(homes, other_regions(homes), origins)
+            return True
+        ahead, is_sure = await every_home(homes, origins)
         held, give_up_at = None, math.inf
-        while any(log.position(homes.local, b.origin).settled < (b.settled or 0) for b in ahead):
-            if (now_held := [log.position(homes.local, origin) for origin in origins]) != held:
+        while ahead := [
+            b for b in ahead if not log.holds(homes.local, b, self._now() > backlog_at)
+        ]:
+            if (now_held := [log.position(homes.local, b.origin) for b in ahead]) != held:
                 held, give_up_at = now_held, self._now() + NO_HEADWAY_S
             elif self._now() > give_up_at:
-                raise Unavailable("The feed has stopped.")
+                return False
             await asyncio.sleep(POLL_S)
+        return is_sure
 
 
 def is_rolled_back(reader: Reader) -> bool:
