@@ -18,8 +18,8 @@ def tofu(lab, environment, tmp_path):
     (tmp_path / "shop.tf").write_text(plan.replace("PROVIDER", str(provider.relative_to(plugins))))
     image = next(lab.connect("demo", "site-001").image.images()).name
 
-    def run(*arguments, flavor="", site="site-001", exits=0):
-        variables = {"OS_CLOUD": f"demo@{site}", "TF_VAR_image": image, "TF_VAR_flavor": flavor}
+    def run(*arguments, flavor="", site="site-001", user="demo", exits=0):
+        variables = {"OS_CLOUD": f"{user}@{site}", "TF_VAR_image": image, "TF_VAR_flavor": flavor}
         done = subprocess.run(
             ["tofu", *arguments, "-no-color"],
             cwd=tmp_path,
@@ -51,6 +51,42 @@ def test_a_server_is_created_resized_and_destroyed_with_no_drift(lab, tofu, two_
     (server_id,) = ids
     tofu("destroy", "-auto-approve", flavor=flavor.name)
     assert compute.find_server(server_id) is None
+
+
+@pytest.mark.parametrize("user", ["demo", "admin"])
+def test_a_server_outlasts_its_flavor(lab, tofu, tmp_path, two_flavors, user):
+    admin, plan = lab.connect("admin", "site-001").compute, tmp_path / "shop.tf"
+    old = admin.create_flavor(name="old", id="old", vcpus=1, ram=512, disk=two_flavors[0].disk)
+    image = next(lab.connect("demo", "site-001").image.images())
+    head = plan.read_text().partition("resource ")[0]
+
+    def write(flavor):
+        fields = f'name = "survivor"\nimage_id = "{image.id}"\nflavor_id = "{flavor.id}"'
+        plan.write_text(f'{head}resource "openstack_compute_instance_v2" "it" {{\n{fields}\n}}\n')
+
+    run = partial(tofu, user=user)
+    write(old)
+    run("apply", "-auto-approve")
+    admin.delete_flavor(old)
+    namesake = admin.create_flavor(name="old", vcpus=2, ram=1024, disk=old.disk)
+    assert lab.connect(user, "site-001").compute.find_flavor("old").id == namesake.id
+    run("plan", "-detailed-exitcode", exits=NO_CHANGES)
+    write(namesake)
+    run("apply", "-auto-approve")
+    admin.delete_flavor(namesake)
+    run("destroy", "-auto-approve")
+
+
+def test_a_flavor_that_was_deleted_by_hand_is_made_again(lab, tofu, tmp_path):
+    admin, plan = lab.connect("admin", "site-001").compute, tmp_path / "shop.tf"
+    fields = 'name = "managed"\nvcpus = 1\nram = 512\ndisk = 1\nis_public = true'
+    head = plan.read_text().partition("resource ")[0]
+    plan.write_text(f'{head}resource "openstack_compute_flavor_v2" "it" {{\n{fields}\n}}\n')
+    tofu("apply", "-auto-approve", user="admin")
+    admin.delete_flavor(admin.find_flavor("managed"))
+    tofu("apply", "-auto-approve", user="admin")
+    assert admin.find_flavor("managed")
+    tofu("destroy", "-auto-approve", user="admin")
 
 
 def test_application_credentials_outlast_the_next_apply(tofu, tmp_path):

@@ -14,6 +14,31 @@ def test_a_deleted_flavor_is_not_found(fleet, part):
     fleet.tenant.get(f"{COMPUTE}/flavors/c2{part}").expect(404)
 
 
+@pytest.mark.parametrize("who", ["tenant", "admin"])
+def test_a_deleted_flavor_is_shown_only_while_a_server_names_it_by_id_alone(make_fleet, who):
+    fleet, path = make_fleet(sites=4, replicas=1), f"{COMPUTE}/flavors/c2"
+    owner, other = (fleet.tenant, fleet.admin)[:: 1 if who == "tenant" else -1]
+    owner, other = owner.using("2.46"), other.using("2.46")
+    server_id = owner.boot(2, "site-004")
+    owner.boot(1)
+    fleet.admin.delete(path).expect(202)
+    fleet.world.run_for(5)
+    assert owner.get(path).expect(200).json["flavor"]["vcpus"] == 2
+    owner.using("2.47").get(path).expect(404)
+    other.get(path).expect(404)
+    owner.launch(2).expect(400)
+
+    fleet.cut("site-004")
+    fleet.world.run_for(20)
+    for site in ("site-001", "site-004"):
+        owner.at(site).get(path).expect(200)
+    fleet.heal()
+    fleet.world.run_for(10)
+    owner.destroy(server_id).expect(204)
+    fleet.world.run_for(10)
+    owner.get(path).expect(404)
+
+
 def test_making_sure_of_an_aggregate_during_a_cut_leaves_one(make_fleet):
     fleet = make_fleet(sites=4, replicas=1)
 

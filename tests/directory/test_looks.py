@@ -1,4 +1,4 @@
-"""After a break, a copy is level by the word of each log's home, and no backlog keeps it waiting."""
+"""After a break, a copy is level by the word of each log's home, whatever the backlog."""
 
 import pytest
 

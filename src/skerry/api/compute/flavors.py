@@ -30,11 +30,13 @@ from skerry.api.routing import Access
 from skerry.directory.editor import not_found
 from skerry.mapper import replace
 from skerry.models.directory import MAX_PROPERTIES, Flavor, LongText, Project
+from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 _FlavorId = Annotated[str, Meta(max_length=255, pattern=r"\A(?! )[a-zA-Z0-9. _-]*(?<! )\Z")]
 _Specs = Annotated[dict[Key, Text | int | float], Meta(max_length=MAX_PROPERTIES)]
 _Factor = Annotated[float, Meta(gt=0, le=1e38)]
+_SERVERS_EMBED_FLAVORS_SINCE = 47
 _SORT_KEYS = {
     "flavorid": "id",
     "id": "id",
@@ -229,9 +231,19 @@ async def _list(call: Call, render: Callable[[Call, Flavor], dict[str, Any]]) ->
 async def _fetch(call: Call) -> Flavor:
     request = call.request
     flavor = await call.services.directory.flavors.show(request.caller, request.params["flavor"])
-    if flavor.deleted:
+    if flavor.deleted and not await _is_still_named(call, flavor):
         raise not_found(Flavor, flavor.id)
     return flavor
+
+
+async def _is_still_named(call: Call, flavor: Flavor) -> bool:
+    """Whether a server of the caller's shows only this id, which OpenTofu then has to look up."""
+    if call.version >= _SERVERS_EMBED_FLAVORS_SINCE:
+        return False
+    caller = call.request.caller
+    servers = call.services.listing.fleet(caller).query(Server)
+    page = await servers.where(project_id=caller.project_id, flavor__id=flavor.id).page(1)
+    return bool(page.rows)
 
 
 async def _change(call: Call, change: Callable[[Flavor], Flavor]) -> Flavor:
