@@ -1,5 +1,7 @@
 """Answers on which a stock client would act wrongly."""
 
+from urllib.parse import quote
+
 import pytest
 
 from simulation.fleet.client import COMPUTE
@@ -126,6 +128,18 @@ def test_a_name_that_is_no_valid_pattern_finds_its_server(fleet):
     server_id = fleet.tenant.boot(name="c++-builder")
     found = fleet.tenant.list("name=c%2B%2B-builder").expect(200).json["servers"]
     assert [server["id"] for server in found] == [server_id]
+
+
+@pytest.mark.parametrize("name", ["*.example.com", "web[prod-1]", "DOM\\user", "build (é old"])
+def test_an_invalid_pattern_finds_the_servers_so_named_or_is_refused(fleet, name):
+    fleet.tenant.boot(name="other")
+    fleet.tenant.list(f"name={quote(name)}").expect(400)
+    wanted = {fleet.tenant.boot(name=name) for _ in range(2)}
+    found, marker = [], ""
+    while page := fleet.tenant.list(f"name={quote(name)}&limit=1{marker}").json["servers"]:
+        found.append(page[0]["id"])
+        marker = f"&marker={found[-1]}"
+    assert sorted(found) == sorted(wanted)
 
 
 @pytest.mark.parametrize("control", ["\x7f", "\x9b"])

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import click
 from msgspec.structs import asdict
@@ -26,7 +27,7 @@ from skerry.cli.repairs import (
 )
 from skerry.monitoring.health import health_of
 from skerry.net.topology import group_of
-from skerry.node.install.inventory import Machine
+from skerry.node.install.inventory import Machine, endpoint
 from skerry.node.install.spreadsheet import default_api
 from skerry.node.repair import going_back, replicas
 from skerry.node.repair.crew import Crew, listed
@@ -166,7 +167,8 @@ def hand_over(fleet_dir: Path, as_json: bool, name: str, to: str | None) -> None
 def replace(fleet_dir: Path, as_json: bool, yes: bool, name: str, **place: str | None) -> None:
     """Give a dead replica's name and vote to a new machine, and revoke the old one.
 
-    Without --address, the new machine takes the old one's addresses. Tokens that the old one
+    Without --address, the new machine takes the old one's addresses. With it, also give
+    --wan-address and --api if the old one had those on another host. Tokens that the old one
     signed stay good until they expire, so if it was stolen, run `skerry revoke` as well.
 
     \b
@@ -175,16 +177,19 @@ def replace(fleet_dir: Path, as_json: bool, yes: bool, name: str, **place: str |
       skerry fleet token oslo/node-2    # then enrol and start the new machine
     """
 
-    async def work(crew: Crew) -> None:
+    async def work(crew: Crew) -> Machine:
         old = replicas.node_named(crew, name)
-        kept = ("site", "keeps_index") if place["address"] else tuple(asdict(old))
-        machine = _machine(crew, name, {key: getattr(old, key) for key in kept}, place)
+        machine = _machine(crew, name, _carried_over(old, place), place)
         confirm(yes, f"Revoke the machine that is {name} now?")
         await replicas.replace_machine(crew, machine)
+        return machine
 
-    with_crew(fleet_dir, work)
-    next_steps = f"{_enrol(name)} It copies the data by itself."
-    finish(as_json, f"The old {name} is revoked. {next_steps}", awaiting_enrolment=name)
+    new = with_crew(fleet_dir, work)
+    wan = new.wan_address or new.address
+    text = f"The old {name} is revoked. Other sites will reach the new one at {wan}"
+    text += f", and clients at {new.api}" * bool(new.api)
+    text += f". {_enrol(name)} It copies the data by itself."
+    finish(as_json, text, awaiting_enrolment=name, wan_address=wan, api=new.api or None)
 
 
 @group.command()
@@ -256,6 +261,23 @@ def refresh(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
 
 group.add_command(backup)
 group.add_command(restore)
+
+
+def _carried_over(old: Machine, given: dict[str, str | None]) -> dict[str, Any]:
+    """Whether an address on another host, such as a gateway's, moves with a node is not known."""
+    if not (address := given["address"]):
+        return asdict(old)
+    api = urlsplit(old.api)
+    for field, outer in (("wan_address", old.wan_address), ("api", api.netloc)):
+        if outer and not given[field] and endpoint(outer)[0] != endpoint(old.address)[0]:
+            raise Invalid(
+                f"{old.name} was also reached at {getattr(old, field)}. Nothing was changed. "
+                f"Say with --{field.replace('_', '-')} what the new machine has for that."
+            )
+    kept: dict[str, Any] = {"site": old.site, "keeps_index": old.keeps_index}
+    if old.api:
+        kept["api"] = api._replace(netloc=f"{address.rpartition(':')[0]}:{api.port}").geturl()
+    return kept
 
 
 def _machine(crew: Crew, name: str, known: dict[str, Any], given: dict[str, str | None]) -> Machine:

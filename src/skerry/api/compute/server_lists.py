@@ -1,5 +1,6 @@
 """GET /servers and /servers/detail: Nova's filters, sorting and paging as a mapper query."""
 
+import re
 from email.utils import formatdate
 from functools import lru_cache
 from typing import Any, NamedTuple, get_args
@@ -23,6 +24,7 @@ from skerry.api.messages import Request, Response, json_response
 from skerry.api.network.selection import next_link, values_of
 from skerry.api.routing import Access
 from skerry.listing.query import Showing
+from skerry.mapper.conditions import Pattern
 from skerry.mapper.selection import MAX_PAGE_ROWS
 from skerry.models.servers import Server, Status
 from skerry.runtime.errors import Forbidden, Invalid
@@ -59,6 +61,8 @@ class _Asked(NamedTuple):
     wants_plan: bool
     limit: int
     marker: str | None
+    # Why the name that is sought is no pattern. An empty list for it would read as absence.
+    flaw: str | None
 
 
 class _Filters(Fields):
@@ -122,6 +126,8 @@ async def _list(call: Call, is_detailed: bool) -> Response:
         statuses, page = await host_statuses.beside(call, reading, asked.conditions.get("site"))
     else:
         statuses, page = None, await reading
+    if asked.flaw and not (page.rows or page.cursor or asked.marker):
+        raise Invalid(asked.flaw)
     members: dict[str, object] = {}
     rows, cursor = server_rows.rows_of(page, style, asked.wants_ages, statuses)
     if cursor:
@@ -153,9 +159,10 @@ def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
     if (host or "host" in order or "-host" in order) and not is_admin:
         raise Forbidden("Only an admin may filter or sort servers by host.")
     since_ms, before_ms = time_window_ms(sent.changes_since, sent.changes_before, shown_to_ms=1000)
+    name_pattern, flaw = _as_pattern(sent.name or "")
     conditions = {
         "site": sent.availability_zone or None,
-        "name__matches": sent.name or None,
+        "name__matches": name_pattern or None,
         "address__matches": sent.ip or None,
         "status__in": _statuses(request, version),
         "flavor__id": reference(sent.flavor) if sent.flavor else None,
@@ -189,10 +196,20 @@ def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
         # A host is its own only node.
         min(sent.limit, MAX_PAGE_ROWS) if host == (sent.node or host) else 0,
         sent.marker,
+        flaw,
     )
 
 
 _parse_usual = lru_cache(MAX_UNDERSTOOD)(_parse)
+
+
+def _as_pattern(name: str) -> tuple[str, str | None]:
+    """Clients send a server's name unescaped, so one like "*.example.com" is sought as text."""
+    try:
+        Pattern(name, "name")
+    except Invalid as error:
+        return re.escape(name), error.message
+    return name, None
 
 
 def _order(request: Request) -> list[str]:

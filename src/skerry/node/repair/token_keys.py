@@ -9,13 +9,15 @@ import time
 from collections.abc import Callable
 
 from skerry.net.topology import Group, Identity, Member, group_of
-from skerry.node.care.orders import Inspect, MakeTokenKey, Report, UseTokenKey
+from skerry.node.care.orders import Inspect, Learn, MakeTokenKey, Report, UseTokenKey
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with, signing_with, still_lapsing
 from skerry.node.repair.crew import Crew, Failures, listed
 
 # A forged token is tried against each of its signer's keys, so rotations must not pile them up.
 MAX_LAPSING_KEYS = 8
+SEND_MAP_AFTER_S = 6.0
+"""By then the directory has reached every node that is not cut from the regions."""
 
 
 async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Failures:
@@ -87,11 +89,14 @@ async def _publish_keys(
 async def _until_fleet_knows(crew: Crew) -> None:
     wanted = sum(group.version for group in crew.register.groups())
     behind = [machine for machine in crew.machines(crew.groups()) if machine.group]
+    now = crew.rpc.runtime.clock.monotonic
+    send_at = now() + SEND_MAP_AFTER_S
 
     async def obstacle() -> str | None:
-        reports, _ = await crew.order_all(behind, Inspect())
+        order = Learn(crew.register.groups()) if now() > send_at else Inspect()
+        reports, _ = await crew.order_all(behind, order)
         late = [name for name, report in reports.items() if report.map_version < wanted]
         behind[:] = [node for node in behind if node.name in late]
-        return f"{listed(late)} has an older map; see `skerry group refresh`." if late else None
+        return f"{listed(late)} has an older map." if late else None
 
     await crew.until("the new keys to spread", obstacle)
