@@ -184,8 +184,9 @@ class Tokens:
         is_since = group_of(claims.signer) == site and claims.restored_at == local.restored_at
         if not is_since and is_rolled_back(local):
             raise InDoubt(
-                f"{site} was restored from a backup and has not reached a region since, so it "
-                "cannot tell whether this token was revoked. Nothing was done. Log in again there."
+                f"{site} was restored from a backup and has not reached every region since, so "
+                "it cannot tell whether this token was revoked. Nothing was done. Log in again "
+                "there."
             )
 
     def _group_keys(self) -> list[bytes]:
