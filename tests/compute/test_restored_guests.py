@@ -307,8 +307,11 @@ def test_no_confirmation_erases_the_live_disk_on_an_unheard_host(site, server_id
     assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
 
 
+@pytest.mark.parametrize("restores_again", [False, True])
 @pytest.mark.parametrize("is_fenced", [False, True])
-def test_removing_a_copy_on_an_unheard_host_does_not_erase_a_newer_one(site, server_id, is_fenced):
+def test_removing_a_copy_on_an_unheard_host_does_not_erase_a_newer_one(
+    site, server_id, is_fenced, restores_again
+):
     backup = back_up(site)
     migrate(site, server_id, HOST_2), do(site, server_id, "confirmResize")
     migrate(site, server_id, HOST_1)
@@ -318,6 +321,8 @@ def test_removing_a_copy_on_an_unheard_host_does_not_erase_a_newer_one(site, ser
     assert "may hold the newest copy" in finding.message
     site.change(HOST_1, fenced=is_fenced)
     site.run(site.hosts.remove_unknown_guest(None, site.host(HOST_1), server_id))
+    if restores_again:
+        restore(site, back_up(site))
     bring_back(site, HOST_1)
     assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
     assert site.host_of(server_id) == HOST_1
