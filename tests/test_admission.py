@@ -192,6 +192,20 @@ def test_a_change_of_leader_is_a_pause_and_refuses_nothing(world):
     assert all(fate.is_served for fate in site.serve(steady(300, 3, "launch")))
 
 
+@pytest.mark.parametrize(("per_s", "election_s"), [(700, 0.6), (800, 0.4), (900, 0.4), (800, 1.5)])
+def test_a_busy_site_works_off_what_an_election_held_up(world, per_s, election_s):
+    site = Site(world)
+    site.leaderless_until = world.now + election_s
+    assert all(fate.is_served for fate in site.serve(steady(per_s, 9, "launch", "abcd")))
+
+
+def test_an_overload_that_follows_an_election_is_still_refused_quickly(world):
+    site = Site(world)
+    site.leaderless_until = world.now + 0.4
+    fates = site.serve(steady(2000, 5, "launch", "abcdefghij"))
+    assert max(fate.took_s for fate in fates if fate.sent >= 3) < 3 * limits.SHORT_WAIT_S
+
+
 def test_a_node_that_is_short_of_cpu_refuses_its_share_at_once_but_no_delete_or_health_check(world):
     site = Site(world)
     site.process.runtime.strain.shed_share = 0.75

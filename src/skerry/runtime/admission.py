@@ -13,7 +13,8 @@ here: it has fewer turns, and keeps each until its answer. So a flood is refused
 and not by the one leader behind all entrances.
 
 A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
-longer than SHORT_WAIT_S is then refused, until nothing has been for as long again.
+longer than SHORT_WAIT_S is then refused, until nothing has been for as long again. What an election
+held up remains a burst for as long as it shrinks.
 """
 
 import asyncio
@@ -71,6 +72,8 @@ class Admission:
         self._waiting: dict[str, _Queue] = {}
         self._waiting_count = 0
         self._busy_since, self._shed_at = math.inf, -math.inf
+        # What waited at `_busy_since` because of an election. Infinite until that is over.
+        self._backlog = 0.0
         self._is_marking = self._has_timer = False
 
     def lets_pass(self, project_id: str) -> bool:
@@ -147,14 +150,22 @@ class Admission:
         except Unavailable:
             # Clients should see a change of leader as a pause, so its backlog counts as a burst.
             if self._waiting and (now := self._now()) - began >= STALL_S:
-                self._busy_since = now
+                self._busy_since, self._backlog = now, math.inf
                 for queue in self._waiting.values():
                     queue.since = now
         except SkerryError:
             pass
+        else:
+            if self._backlog == math.inf:
+                self._busy_since, self._backlog = self._now(), self._waiting_count
 
     def _shed(self) -> None:
         now = self._now()
+        if now - self._busy_since > STANDING_S:
+            if self._waiting_count < self._backlog:
+                self._busy_since, self._backlog = now, self._waiting_count
+            else:
+                self._backlog = 0
         # Shedding can empty the queue, which must not pass for the end of the overload.
         is_overloaded = now - self._busy_since > STANDING_S or now - self._shed_at < STANDING_S
         for project_id, queue in list(self._waiting.items()):
@@ -190,7 +201,7 @@ class Admission:
             if queue:
                 self._waiting[project_id] = queue
         if all(map(self._is_held_back, self._waiting)):
-            self._busy_since = math.inf
+            self._busy_since, self._backlog = math.inf, 0
 
     def _is_held_back(self, project_id: str) -> bool:
         """Such a project's queue stands by design, and says nothing of the node."""
