@@ -187,6 +187,11 @@ class Audit:
             kept = held.pop((server.move.source, server.id), None) if server.move else None
             if kept and kept.power != "stopped":
                 return server, kept
+            # So does the host that a revert left, until the guest that it returned to has started.
+            for host in server.left_on if server.power == "stopped" else ():
+                left, claim = held.get((host, server.id)), self._records.claims[host].get(server.id)
+                if left and left.power == "stopped" and claim and not claim.evacuated_at:
+                    del held[host, server.id]
         return held
 
     def _stale_listings(self) -> object:

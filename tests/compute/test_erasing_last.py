@@ -99,6 +99,36 @@ def test_a_revert_from_a_fenced_host_keeps_that_copy_stopped_until_the_other_run
     site.assert_books_balance()
 
 
+@pytest.mark.parametrize("fails_by", ["hypervisor", "fence"])
+def test_a_revert_from_a_fenced_host_keeps_that_copy_if_the_other_never_starts(
+    site, server_id, fails_by
+):
+    migrate(site, server_id)
+    site.switch_off(HOST_2)
+    site.change(HOST_2, fenced=True)
+    site.misbehave(change_fails_on=(HOST_1,))
+    if fails_by == "fence":
+        site.switch_off(HOST_1)
+    site.admin.act(server_id, "evacuate", {}).expect(200)
+    if fails_by == "fence":
+        site.change(HOST_1, fenced=True)
+        site.switch_on(HOST_1)
+        site.change(HOST_1, fenced=False)
+    site.admin.wait_for(server_id, "ERROR")
+    site.switch_on(HOST_2)
+    site.change(HOST_2, fenced=False)
+    site.world.run_for(30)
+    site.admin.act(server_id, "os-resetState", {"state": "active"}).expect(202)
+    site.world.run_for(30)
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "stopped"}
+
+    site.misbehave()
+    site.admin.act(server_id, "reboot", {"type": "HARD"}).expect(202)
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {HOST_1: "running"}
+    site.assert_books_balance()
+
+
 def test_a_revert_that_starts_neither_copy_goes_on_awaiting_confirmation(site):
     server_id = site.admin.boot(2, f"{site.name}:{HOST_3}")
     migrate(site, server_id)

@@ -33,6 +33,14 @@ def erase(tx: Transaction, server: Server) -> Server:
     return replace(server, left_on=())
 
 
+def are_replaced(reader: Reader, server: Server) -> bool:
+    """Whether its guest is the newer. A revert's is the older copy until it has started."""
+    if server.power != "stopped":
+        return server.power != "absent"
+    left = (reader.get(Claim, host, server.id) for host in server.left_on)
+    return all(claim.evacuated_at for claim in left if claim and claim.is_left_copy)
+
+
 def to_return_to(reader: Reader, server: Server) -> Claim | None:
     """The newest copy that a server with no guest left, if its host can take the server back."""
     if not server.left_on or server.power != "absent":
