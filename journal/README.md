@@ -154,20 +154,25 @@ failed. An entry describes the product as it was then, and says at its top if a 
 
 One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues) lists those that are open.
 
+- [A 409 named a stage of a revert that no read shows](bug-refusal-named-a-reverts-stage.md)
 - [A batch made 4 servers where 72 fitted](bug-batch-in-a-cut.md)
 - [A burst of large listings froze its node](bug-listing-burst-froze-its-node.md)
+- [A busy site refused the launches that an election had held up](bug-election-backlog-taken-for-overload.md)
 - [A census overlooked a site that had spent all it was paid](bug-census-overlooks-a-holder.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](bug-old-copy-misses-an-agent.md)
 - [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
+- [A drain ended well while unknown guests ran on its host](bug-drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](bug-drain-counts-unmoved-servers.md)
 - [A failed evacuation split an affinity group over two sites](bug-affinity-split-by-evacuation.md)
 - [A failed rebuild showed a key, user data or image that the guest did not have](bug-failed-rebuild-shows-new-setup.md)
 - [A fence freed the quota of a resize that had happened](bug-fence-frees-quota.md)
 - [A follower failed the reads that met its disk filling up](bug-reads-at-a-filling-disk.md)
 - [A frozen QEMU hung its stop, and five hung their host](bug-frozen-guests-hung-their-host.md)
+- [A frozen worker gave a page that was older than it said](bug-frozen-worker-aged-a-page.md)
 - [A guest that panics without saying so stays ACTIVE](bug-unreported-panic.md)
 - [A hand-over under load often lost its election](bug-hand-over-loses-its-election.md)
+- [A healthy site's poll was refused as another site's cut ended](bug-polls-refused-at-a-heal.md)
 - [A host named SITE/x could act for every host of its site](bug-slashed-host-name.md)
 - [A host's name was taken as another host's number](bug-host-name-taken-as-a-number.md)
 - [A keyed launch that named no site made a twin through another site](bug-keyed-twin-through-another-site.md)
@@ -183,14 +188,18 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A named site's servers were missing from a listing](bug-named-sites-rows-missing.md)
 - [A node trusted its copy of the directory however stale it was](bug-stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](bug-leaderless-node-drops-quota-notes.md)
+- [A pending limit blamed healthy sites](bug-pending-limit-blames-healthy-sites.md)
 - [A planted bug did not always strike](bug-planted-deadline-bug-missed.md)
 - [A poll lost a change for good](bug-polls-lose-changes.md)
 - [A rebuild accepted a host that a launch would refuse](bug-rebuild-chose-by-other-rules.md)
 - [A refused launch left its key's route or its group's pin behind](bug-refused-launch-binds.md)
+- [A region that had missed a revocation spoke for a site that had stored it](bug-region-witness-behind-the-site.md)
 - [A removed host came back with guests that had been deleted](bug-removed-host-returns.md)
+- [A replacement lost its outer addresses, and a cut site stopped a rotation](bug-replacement-and-rotation-stumble.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](bug-strange-and-unreadable-files.md)
 - [A restart left waiting requests unanswered](bug-restart-left-requests-unanswered.md)
 - [A restarted node of a cut site refused a poll of its own zone](bug-cut-site-refuses-own-poll.md)
+- [A restore did not wait for a revoked host](bug-restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](bug-restore-discards-a-group-that-came-back.md)
 - [A restore reused the numbers of instructions](bug-restore-reuses-numbers.md)
 - [A restore that failed left its disks full](bug-failed-restore-fills-disks.md)
@@ -198,6 +207,8 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A restored region undid what only a silent site held](bug-restore-undoes-what-a-silent-site-holds.md)
 - [A restored region undid what other groups still held](bug-restore-undoes-what-others-hold.md)
 - [A restored site trusted the fences in its backup](bug-restore-trusts-old-fences.md)
+- [A revert that crossed a leader of 0.5.0 went on as a migration](bug-revert-lost-its-direction.md)
+- [A revert that had failed still cost the server its newer disk](bug-newer-disk-erased-after-a-failed-revert.md)
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](bug-only-copy-erased.md)
 - [A revoked token could be exchanged for one that was good everywhere](bug-exchange-outlives-revocation.md)
 - [A rotation of token keys gave a revoked node its key back](bug-rotation-unrevokes-tokens.md)
@@ -205,6 +216,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A search said that a name was free](bug-name-wrongly-free.md)
 - [A second evacuation started a stopped server](bug-evacuation-starts-stopped-server.md)
 - [A server that moved since the backup ran twice, or gave its address away](bug-moved-server-runs-twice.md)
+- [A site caught up with a region that was itself behind, or never caught up](bug-woken-region-levels-its-sites.md)
 - [A site that was restored while cut took tokens that had been revoked](bug-restored-site-takes-revoked-token.md)
 - [A site whose addresses were corrected before it was built never started](bug-corrected-site-never-starts.md)
 - [A site whose leader alone lost the WAN never heard of revocations](bug-leader-without-uplink.md)
@@ -214,16 +226,20 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
 - [A test expected a search to work at the instant of a heal](bug-search-refused-just-after-a-heal.md)
 - [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
+- [After a restore, an order outranked a guest that the site had never seen](bug-orders-outrank-unheard-guests.md)
 - [After a restore, any action could grow a guest unchecked](bug-restored-guest-grows.md)
 - [An accepted loss skipped a restore's steps](bug-accepted-loss-skips-restore-steps.md)
 - [An affinity batch tried one host, and an empty group ignored where a launch entered](bug-affinity-launches.md)
 - [An application credential worked again once its user was enabled or given the role again](bug-credential-comes-back.md)
 - [An election in the only region gave an admin a token for one site](bug-local-admin-token-after-election.md)
 - [An endpoint did not show its own writes](bug-endpoint-forgets-writes.md)
+- [An evacuation trusted a fence that came with a backup](bug-evacuation-trusted-the-backups-fence.md)
 - [An index node's troubles named healthy sites](bug-index-troubles-named-healthy-sites.md)
 - [An interrupted restore could not be finished](bug-interrupted-restore.md)
+- [An inventory hid a step that was still under way](bug-inventory-hid-an-unfinished-step.md)
 - [An inventory lost rows, or gave a host other sizes, with exit code 0](bug-inventory-misreads.md)
 - [An old operator's directory could found a group twice](bug-group-founded-twice.md)
+- [An upgrade broke the moves of guests whose flavor has no disk](bug-upgrade-breaks-zero-disk-revert.md)
 - [CI took an hour on 32 cores](bug-ci-length.md)
 - [Calls got 503 long after a cut had healed](bug-short-deadlines-after-a-cut.md)
 - [Connections that never began TLS locked everybody out of a node](bug-silent-connections.md)
@@ -236,6 +252,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
 - [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
 - [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
+- [Open: after a rotation, a key no longer tells two passwords apart](bug-keyed-password-after-rotation.md)
 - [Open: some work has no bound](bug-work-without-a-bound.md)
 - [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
 - [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)
@@ -244,14 +261,16 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Real guests took disk that no claim counted](bug-disk-that-no-claim-counted.md)
 - [Revocations arrived late, behind a tenant's images or a silent region](bug-late-revocations.md)
 - [Saved memory and cached images were trusted without a check](bug-stale-memory-and-damaged-images.md)
+- [Small breaks of the API's rules](bug-small-api-rules.md)
 - [Some polls went by a clock that nobody had checked](bug-polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](bug-work-that-nobody-paid-for.md)
 - [The checks excused what the bugs did](bug-checks-excused-bugs.md)
 - [The console said untrue things](bug-console-untruths.md)
 - [The simulator outgrew its machine, and then hung](bug-simulator-outgrew-its-machine.md)
+- [The test for leaks weighed a cache](bug-leak-test-weighed-a-cache.md)
 - [Three answers misled stock clients](bug-answers-that-mislead-clients.md)
-- [Three small breaks of the API's rules](bug-small-api-rules.md)
 - [Two pulls of one copy ended each other for ever](bug-pulls-end-each-other.md)
+- [Two replaced nodes came back and served as their site](bug-replaced-nodes-return-and-serve.md)
 - [Whether a site had enrolled was guessed](bug-enrolment-was-guessed.md)
 - [With no fault, quota refused what fits](bug-quota-refuses-what-fits.md)
 - [Withdrawing old token keys missed a node that had been replaced](bug-withdrawal-misses-replaced-node.md)
