@@ -19,8 +19,10 @@ from tests.directory.test_late_changes import (
 )
 
 
-@pytest.mark.parametrize("regions_meet_after_s", [0.0, 1.0])
-def test_a_site_that_wakes_with_its_region_does_not_take_its_word(wide, regions_meet_after_s):
+@pytest.mark.parametrize(
+    ("parted", "for_s"), [("region-01", 0.0), ("region-01", 1.0), ("site-004", 60.0)]
+)
+def test_a_site_that_wakes_with_its_region_does_not_take_its_word(wide, parted, for_s):
     (leaver,) = tenants_of(wide, "region-02", 1)
     wide.world.run_for(3)
     asleep = [*wide.nodes("site-004"), *wide.nodes("region-01")]
@@ -30,8 +32,8 @@ def test_a_site_that_wakes_with_its_region_does_not_take_its_word(wide, regions_
     wide.world.run_for(HOLD_S + 1)
     disable(wide.admin.at("site-008"), leaver)
     wide.world.run_for(15)
-    wide.world.internet.partition(*([n.name for n in wide.nodes(r)] for r in wide.regions))
-    wide.world.after(regions_meet_after_s, wide.heal)
+    wide.world.internet.partition(*([n.name for n in wide.nodes(r)] for r in (parted, "region-02")))
+    wide.world.after(for_s, wide.heal)
     for node in asleep:
         node.resume()
     pending = []
