@@ -65,6 +65,9 @@ class Levers:
     async def strike_worker(self, name: str, how: Literal["kill", "pause"]) -> None:
         """Its node must be rid of a frozen one by itself."""
         (node,) = await asyncio.to_thread(self._lab.processes, name)
+        if node.pid and not workers_of(node.pid):
+            # Crowded together, a site's nodes need a core each to be busy enough.
+            await self.crowd([name])
         for worker in workers_of(node.pid)[:1] if node.pid else ():
             self.outages.append(outage := Outage(workers_name(name), how, self._now()))
             with contextlib.suppress(psutil.NoSuchProcess):
