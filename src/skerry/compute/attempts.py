@@ -107,6 +107,8 @@ class Attempts:
         ask = Advance(route.project_id, route.key, route.attempt, site)
         try:
             later = await homes.write(homes.site, ADVANCE, ask, self._time_left())
+        except Overloaded:
+            raise
         except SkerryError as error:
             # Whether or not the route was written, no launch was sent along it.
             raise Unavailable(f"Cannot choose a site: {error} Nothing was created.") from None

@@ -10,7 +10,7 @@ from skerry.compute import canvass
 from skerry.compute.canvass import PATIENCE_S, Canvass, Question, Room
 from skerry.mapper import Homes
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import NoCapacity, OverQuota, Refused, Unavailable
+from skerry.runtime.errors import NoCapacity, Overloaded, OverQuota, Refused, Unavailable
 
 NEAR_SITES = 6
 NEAR_REGIONS = 3
@@ -73,7 +73,8 @@ class Search:
     def refusal(self) -> Refused:
         for site, refusal in self._refusals.items():
             if not isinstance(refusal, NoCapacity):
-                return Unavailable(f"{site} has room, but could not take the launch: {refusal}")
+                kind = Overloaded if isinstance(refusal, Overloaded) else Unavailable
+                return kind(f"{site} has room, but could not take the launch: {refusal}")
         if unknown := self._undecided():
             more = f" and {len(unknown) - SITES_NAMED} more" * (len(unknown) > SITES_NAMED)
             return Unavailable(
