@@ -12,6 +12,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,7 @@ from skerry.lab.client import SERVERS
 from skerry.net.rpc import Rpc
 from skerry.node.install.register import Register
 from skerry.node.repair.backup_files import decrypt
+from skerry.node.repair.crew import ORDER_TIMEOUT_S
 from tests.lab.waiting import eventually
 from tests.operations.desk import free_address
 
@@ -192,6 +194,17 @@ def test_a_killed_rotation_of_the_authority_goes_on(desk, step):
     )
     (after,) = {row["authority"] for row in json.loads(done.stdout)}
     assert after != before
+
+
+def test_a_rotation_of_the_authority_waits_for_an_agent_that_is_slow_to_come_back(desk):
+    agent = f"{SITE}/agent"
+    comeback = threading.Timer(ORDER_TIMEOUT_S + 3, desk.lab.resume, [agent])
+    # It is publishing the revocations, which close every connection.
+    with held_after(desk, "store.write", "rotate", "authority") as command:
+        desk.lab.pause(agent)
+        comeback.start()
+    comeback.join()
+    assert command.returncode == 0
 
 
 def log_in(desk, where):

@@ -118,7 +118,10 @@ async def rotate_authority(crew: Crew, *, abandon: bool) -> Failures:
     due = [machine for machine in machines if reports[machine.name].issuer != new_name]
     go_on_without(await renew(crew, due), "take a new certificate")
 
-    go_on_without((await crew.order_all(machines, Trust(new)))[1], "drop the old authority")
+    # Every connection is closing by now, and an agent is reached only once its site has a leader.
+    _, missed = await crew.order_all(machines, Trust(new))
+    again = [machine for machine in machines if machine.name in missed]
+    go_on_without((await crew.order_all(again, Trust(new)))[1], "drop the old authority")
     with register.between_enrolments():
         if late := listed(machine.name for machine in newcomers()):
             raise Unavailable(
