@@ -20,7 +20,8 @@ was the newest, and which a removal meant, though they said nothing of what any 
 The timer confirms no move with an unheard end, and the doctor no longer guesses what such a host holds.
 
 **Failed try.** Knowing such a removal by its number, which is above the restore's. A second restore is above that too, as seeds 162 and 337 of
-`guests` showed, so the claim now records it.
+`guests` showed, so the claim now records it. And the removal that a host's return revived passed for one of 0.5.0, which disowned a live disk there,
+so it now keeps its age.
 
 **Not taken.** Giving such a removal the backup's number. A step that fails at a fence overwrites that number. Refusing every
 confirmation there would leave a server in VERIFY_RESIZE for as long as its old host is dead.

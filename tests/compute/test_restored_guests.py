@@ -342,6 +342,19 @@ def test_a_revert_after_a_restore_keeps_the_disk_on_an_unheard_host(site, server
     assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
 
 
+def test_a_server_is_followed_to_a_host_that_was_removed_and_added_again(site, server_id):
+    evacuate_from(site, server_id, HOST_1)
+    site.run(site.hosts.remove(None, site.host(HOST_1)))
+    backup = back_up(site)
+    site.switch_on(HOST_1, is_wiped=True)
+    site.world.run_for(5)
+    migrate(site, server_id, HOST_1), do(site, server_id, "confirmResize")
+
+    restore(site, backup)
+    site.world.run_for(10)
+    assert (site.host_of(server_id), site.powers_of(server_id)) == (HOST_1, {HOST_1: "running"})
+
+
 def test_a_step_that_built_nothing_does_not_disown_the_only_disk(site, server_id):
     backup = back_up(site)
     migrate(site, server_id, HOST_2), do(site, server_id, "confirmResize")

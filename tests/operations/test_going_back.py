@@ -13,6 +13,7 @@ from skerry.directory import log
 from skerry.directory.membership import Memberships
 from skerry.directory.placement import home_of
 from skerry.directory.taking_back import Word
+from skerry.mapper import replace
 from skerry.models.directory import Project
 from skerry.monitoring.doctor import diagnose
 from skerry.net.topology import Topology
@@ -239,14 +240,17 @@ def test_a_later_restore_is_later_although_the_clocks_have_gone_back(make_office
 
 
 @either_way
-@pytest.mark.parametrize("is_revoked", [False, True])
-def test_a_site_waits_for_a_host_that_enrolled_in_the_lost_time(make_office, prepare, is_revoked):
+@pytest.mark.parametrize("since", ["", "revoked", "revoked and rotated"])
+def test_a_site_waits_for_a_host_that_enrolled_in_the_lost_time(make_office, prepare, since):
     office = make_office()
     lose = prepare(office, SITE)
     host = HostSpec("newer", 8, 8192, 100)
     office.desk.enrolled(machine := Machine("newer", "agent", SITE, hosts=(host,)))
-    if is_revoked:
+    if "revoked" in since:
         office.run(lambda crew: removal.revoke(crew, [machine]))
+    if "rotated" in since:
+        # As a rotation leaves it. Simulated nodes keep their certificates of generation 0.
+        office.crew.save(replace(office.crew.group(SITE), revoked=(), valid_from=-1))
     office.run(lose())
     office.world.run_for(15)
     assert "newer" in office.fleet.tenant.launch(1, SITE).expect(503).body.decode()

@@ -48,9 +48,15 @@ async def check_versions(crew: Crew, group: Group, word: Word) -> None:
 async def brief(crew: Crew, group: Group, nodes: list[Machine], revision: int, word: Word) -> None:
     """The group's own state may name members and keys that are long gone, and lack hosts."""
     logbook.write(crew.register, group.name, Unfinished())
-    # A revoked host is not enrolled until it rejoins, but its guests run on.
-    revoked = dict(crew.register.group(group.name).revoked)
-    away = [m for m in crew.register.machines(unenrolled=True) if m.name in revoked]
+    # A revoked host is not enrolled until it rejoins, but its guests run on. Once a rotation has
+    # revoked every older certificate, nothing says which of the unenrolled hosts had one.
+    mapped = crew.register.group(group.name)
+    away = [
+        machine
+        for machine in crew.register.machines(unenrolled=True)
+        if machine.home == group.name
+        and (mapped.valid_from or machine.name in dict(mapped.revoked))
+    ]
     hosts = [host for machine in crew.machines([group]) + away for host in machine.hosts]
     for order in (Learn(crew.register.groups()), Brief(revision, hosts, word)):
         require_all((await crew.order_all(nodes, order))[1])
