@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.compute.orders import Launched
 from tests.listing.test_absence import CUT, NODES, found, open_shop, open_till, outgrow_the_bound
 from tests.listing.test_changes import Poller, come_and_go
 from tests.listing.test_faults import reboot_every_index_node
@@ -59,3 +60,16 @@ def test_a_poller_can_move_to_a_cut_site_whose_clocks_are_a_minute_slow(fleet):
     gone = come_and_go(fleet.tenant, CUT)
     poller.client = fleet.tenant.at(CUT)
     assert poller.poll(after_s=15).status != 200 or gone in poller.seen
+
+
+@pytest.mark.slow
+@open_bug("an endpoint of 0.5.0 lists only the first of a large batch that it has just forwarded")
+def test_an_endpoint_that_reads_answers_as_the_last_release_did_lists_its_batch(
+    make_fleet, monkeypatch
+):
+    monkeypatch.setattr(Launched, "rows", lambda launched: iter(launched.servers))
+    fleet = make_fleet(sites=2, replicas=1, hosts=16, host_vcpus=128)
+    tenant = fleet.new_tenant("web", instances=-1, cores=-1, ram=-1).at("site-001")
+    metadata = {f"{number:03}": "v" * 250 for number in range(32)}
+    tenant.launch(1, "site-002", min_count=300, metadata=metadata).expect(202)
+    assert len(found(tenant.list())) == 300
