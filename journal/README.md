@@ -178,6 +178,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A keyed launch that named no site made a twin through another site](bug-keyed-twin-through-another-site.md)
 - [A keyed repeat got 409 once its affinity group had moved](bug-keyed-repeat-after-group-moved.md)
 - [A large page hid every other site](bug-large-page-hides-sites.md)
+- [A launch that was shed on its way to a site got 503](bug-shed-launch-got-503.md)
 - [A ledger gave away a reserve whose site had not said what it holds](bug-unheard-reserve-given-away.md)
 - [A login that raced a change got a lasting token for a disabled project](bug-token-for-disabled-project.md)
 - [A lost connection to libvirt failed a step](bug-lost-daemon-failed-a-step.md)
@@ -211,6 +212,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A revert that had failed still cost the server its newer disk](bug-newer-disk-erased-after-a-failed-revert.md)
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](bug-only-copy-erased.md)
 - [A revoked token could be exchanged for one that was good everywhere](bug-exchange-outlives-revocation.md)
+- [A rotation of the authority gave up on an agent that it had itself cut off](bug-rotation-gave-up-on-an-agent.md)
 - [A rotation of token keys gave a revoked node its key back](bug-rotation-unrevokes-tokens.md)
 - [A row of the table of waits passed by luck](bug-recount-row-counted-handshakes.md)
 - [A search said that a name was free](bug-name-wrongly-free.md)
