@@ -14,10 +14,17 @@
 | A new kind of record in the directory | A site of 0.5.0 skips such a record, and would still lack it after its upgrade. |
 | A field of the site's membership | A site that has no such record would get one, and it would override the fleet map. |
 
+A model that tested these fixes found two faults in them.
+
+- A restored region gave a healthy site's old network and aggregates for up to ten minutes, as a site told it only of changes.
+  A site now stores a row when a region's log tells of a restore, and tells its region again at once.
+- A keyed launch that named its security group by id got 400 when it was repeated after the group's deletion, as the group was checked
+  before the key was looked up. A deleted group is now refused only if the key has no answer.
+
 **What remains.** The list lacks an aggregate that its site made during a cut or a moment before it, and those of a silent site whose region is silent too,
 as all are from a cut site. `Skerry-Unavailable-Sites` still counts them.
 
 **Cost.** A list of subnets waits for the regions, for at most 2 s, where it waited for nobody. A list of aggregates waits as much more if a site
 is silent, and a new aggregate with no zone waits for its region. A site tells its region of each change, and again every ten minutes.
 
-**Tests.** `tests/api/test_stock_client_traps.py`.
+**Tests.** `tests/api/test_stock_client_traps.py`, and one in `tests/operations/test_stragglers.py`.

@@ -19,13 +19,21 @@ lost changes had come first. The usual rules then end tokens, settle names and d
 | The later version of a whole record wins | A new email address would undo a lost disabling. |
 | Compare with the record as it was restored | A role that was given and taken away since would come back. |
 
+A model that tested this fix found three faults in it, the last by reading.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A new project that had taken a renamed one's name came back as `NAME-ID`. | Records come in the order of their last changes, so the taker could come first. | A record whose name is taken lets go of any that another needs, and tries again after the rest. That also settles a swap. |
+| A lost enabling was dropped after an edit of the user's description. | Any edit of a disabled account counted as disabling it. | A change says whether its request disabled. One from a node of 0.5.0 cannot, and still counts. |
+| A lost limit was dropped if the backup's project had no copy of its limit, as in 0.5.0. | Filling in the copy counted as a change, and a merge into an absent limit gave none. | Filling in leaves no note, and the merge takes the lost limit's parts. |
+
 **What cannot be fixed.** Until the site returns, the fleet answers as if the change had not been made. The region cannot tell a
 silent site that holds a change from one that holds none, so its only other choice is to refuse until every site answers, and one
 cut site would then stop all the others' changes.
 
-**What remains.**
+**What remains.** Each has a test that is expected to fail.
 
-- A second restore while the site is still silent loses its changes, with a test that is expected to fail. The notes of what was
+- A second restore while the site is still silent loses its changes. The notes of what was
   changed between the two are lost with the region's disks, and without them a merge could undo a later revocation.
 - A request since the restore that changed nothing, as it set a field to the value that it had, leaves no note, so the lost value
   wins. Disabling a user or a project is the exception.

@@ -80,6 +80,19 @@ def test_a_deleted_security_group_has_a_successor_that_its_servers_are_in(fleet)
         seen.append(group["id"])
 
 
+@pytest.mark.parametrize("site", [None, "site-002"])
+def test_a_keyed_launch_is_repeated_after_its_security_group_is_deleted(fleet, site):
+    tenant, url = fleet.tenant, f"{NETWORK}/security-groups"
+    (group,) = tenant.get(url).json["security_groups"]
+    named = [{"name": group["id"]}]
+    first = tenant.launch(1, site, "key", name="vm", security_groups=named).expect(202)
+    fleet.admin.delete(f"{url}/{group['id']}").expect(204)
+    again = tenant.launch(1, site, "key", name="vm", security_groups=named).expect(202)
+    assert again.id == first.id
+    tenant.launch(1, site, "other", name="vm", security_groups=named).expect(400)
+    tenant.launch(1, site, "key", name="vm", security_groups=[{"name": "web"}]).expect(400)
+
+
 def test_every_listed_network_has_its_subnet_listed(fleet):
     networks = fleet.tenant.get(f"{NETWORK}/networks").json["networks"]
     subnets = fleet.tenant.get(f"{NETWORK}/subnets").expect(200).json["subnets"]

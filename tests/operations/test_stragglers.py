@@ -6,16 +6,20 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
+from skerry.directory import log, merging, set_aside
 from skerry.directory.taking_back import Word
+from skerry.mapper import replace
 from skerry.models.directory import Project, User
 from skerry.models.quota import Ledger
 from skerry.models.restores import SetAside, SetAsideEntry, Stragglers, Touched
+from skerry.models.size import Size
 from skerry.monitoring.doctor import diagnose
 from skerry.node.config import NodeConfig, load_config
 from skerry.node.repair import going_back
 from skerry.runtime import batches
 from skerry.runtime.errors import Conflict
 from tests.api.identity.test_keystone import make_credential, use_credential
+from tests.compute.sites import Site
 from tests.lab.waiting import eventually
 from tests.operations.simulated import by_restore, either_way
 from tests.operations.test_going_back import (
@@ -193,6 +197,87 @@ def test_a_record_whose_name_was_given_away_comes_back_under_another(make_office
     assert renamed == f"{name}-{lost_id}"
 
 
+@pytest.mark.parametrize("kind", ["project", "user"])
+def test_names_that_changed_hands_in_the_lost_time_come_back_as_they_were(make_office, kind):
+    office = make_office()
+    admin, url = office.fleet.admin, PROJECTS if kind == "project" else USERS
+
+    def make(name):
+        return admin.post(url, {kind: {"name": name}}).expect(201).json[kind]["id"]
+
+    def edit(account_id, **fields):
+        admin.request("PATCH", f"{url}/{account_id}", {kind: fields}).expect(200)
+
+    old, left, right = map(make, ("web", "left", "right"))
+
+    def changes():
+        edit(old, name="web-old")
+        new = make("web")
+        edit(old, enabled=False)
+        for account_id, name in ((left, "spare"), (right, "left"), (left, "right")):
+            edit(account_id, name=name)
+        return new
+
+    new = lose_with(office, SITE, changes)
+    bring_back(office, SITE)
+    names = [admin.get(f"{url}/{each}").json[kind]["name"] for each in (old, new, left, right)]
+    assert names == ["web-old", "web", "right", "left"]
+
+
+@pytest.mark.parametrize("also", [{}, {"enabled": False}])
+def test_a_lost_enabling_gives_way_only_to_a_later_disabling(make_office, also):
+    office = make_office()
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("barred")
+    edit_user(admin, tenant, enabled=False)
+    lose_with(office, SITE, lambda: edit_user(admin, tenant, enabled=True))
+    edit_user(admin.at(OTHER), tenant, description="since", **also)
+    bring_back(office, SITE)
+    user = admin.get(f"{USERS}/{tenant.user_id}").json["user"]
+    assert (user["enabled"], user["description"]) == (not also, "since")
+
+
+def test_a_lost_limit_comes_back_to_a_project_that_was_backed_up_with_no_copy_of_one(make_office):
+    office = make_office()
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("old", cores=8)
+    homes = office.fleet.leader(REGION).program.homes
+    origin = homes.topology.group(REGION).number
+
+    def as_an_earlier_version_left_it(tx):
+        project = replace(tx.get(Project, tenant.project_id), limit=None)
+        log.append(tx, origin, Project, (project.id,), project)
+
+    async def write():
+        await homes.write_now(as_an_earlier_version_left_it)
+
+    office.fleet.leader(REGION).run(write())
+    lose_with(office, SITE, lambda: admin.set_limits(tenant.project_id, cores=2).expect(200))
+    bring_back(office, SITE)
+    assert limits_of(admin, tenant)[1] == 2
+
+
+def test_a_lost_limit_is_merged_into_a_project_that_has_no_copy_of_one(monkeypatch):
+    monkeypatch.setattr(merging, "touched", lambda *_: {"description"})
+    ours = Project(id="old", name="old", description="since")
+    lost = Project(id="old", name="old", limit=Size(1, 2, 3))
+    assert merging.merged(None, Project, ("old",), ours, lost) == replace(ours, limit=lost.limit)
+
+
+@either_way
+def test_a_region_that_went_back_hears_again_of_networks_and_aggregates(make_office, prepare):
+    office = make_office()
+    fleet, aggregates = office.fleet, f"{COMPUTE}/os-aggregates"
+    lose = prepare(office, REGION)
+    Site(fleet, OTHER).configure(network="192.0.2.0/24")
+    fleet.admin.at(OTHER).post(aggregates, {"aggregate": {"name": "ssd"}}).expect(200)
+    office.world.run_for(3)
+    office.run(lose())
+    office.world.run_for(10)
+    office.stop(OTHER)
+    subnets = fleet.admin.get("/network/v2.0/subnets").expect(200).json["subnets"]
+    assert [each["cidr"] for each in subnets if each["name"] == OTHER] == ["192.0.2.0/24"]
+    assert [each["name"] for each in fleet.admin.get(aggregates).json["aggregates"]] == ["ssd"]
+
+
 @pytest.mark.parametrize("is_trusted", [True, False])
 def test_a_site_with_no_regions_node_waits_for_the_operators_word(make_office, is_trusted):
     office = make_office(sites=4)
@@ -289,5 +374,47 @@ def test_a_site_that_is_silent_through_two_restores_keeps_its_change(make_office
     office = make_office()
     made = lose_with(office, SITE, lambda: make_project(office))
     office.run(by_restore(office, REGION)())
+    bring_back(office, SITE)
+    assert holders_of(office, made) == set(office.fleet.groups)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A request that changes nothing leaves no note."
+)
+def test_a_field_that_was_set_since_to_the_value_that_it_had_stays(make_office):
+    office = make_office()
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("edited")
+    edit_user(admin, tenant, email="first")
+    lose_with(office, SITE, lambda: edit_user(admin, tenant, email="lost"))
+    edit_user(admin.at(OTHER), tenant, email="first")
+    bring_back(office, SITE)
+    assert admin.get(f"{USERS}/{tenant.user_id}").json["user"]["email"] == "first"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Taking back a role's loss ends later credentials."
+)
+def test_a_credential_that_was_made_after_a_lost_demotion_comes_back(make_office):
+    office = make_office()
+    fleet, admin, tenant = office.fleet, office.fleet.admin, office.fleet.new_tenant("demoted")
+    admin.put(f"{roles_path(tenant)}/admin", None).expect(204)
+
+    def changes():
+        admin.delete(f"{roles_path(tenant)}/admin").expect(204)
+        again = fleet.anonymous.login("demoted", PASSWORD, "demoted")
+        return make_credential(again, name="robot")
+
+    credential = lose_with(office, SITE, changes)
+    bring_back(office, SITE)
+    assert use_credential(fleet.anonymous, credential).status == 201
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A site that runs 0.5.0 sets nothing aside."
+)
+def test_a_site_that_returns_knowing_nothing_of_gaps_keeps_its_change(make_office, monkeypatch):
+    office = make_office()
+    made = lose_with(office, SITE, lambda: make_project(office))
+    monkeypatch.setattr(set_aside, "prepare_for", lambda *_: True)
     bring_back(office, SITE)
     assert holders_of(office, made) == set(office.fleet.groups)

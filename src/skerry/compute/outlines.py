@@ -16,6 +16,7 @@ from skerry.compute.settings import settings_of
 from skerry.directory import Caller, Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record
 from skerry.models.hosts import Aggregate, KnownAggregate, KnownNetwork, SiteSettings
+from skerry.models.restores import HeardRestore
 from skerry.net.rpc import any_node
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.batches import until_full
@@ -23,7 +24,7 @@ from skerry.runtime.errors import SkerryError
 
 TIMEOUT_S = 2.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
-# In case the region was restored meanwhile.
+# In case this site was cut off for so long that it missed the word of a restore.
 REPEAT_S = 600.0
 
 
@@ -83,10 +84,16 @@ class Outliner:
 
     def __init__(self, homes: Homes) -> None:
         self._homes, self._changed = homes, asyncio.Event()
+        self._is_in_doubt = False
         homes.while_leading(self._run)
         if not homes.is_worker:
             homes.watch(Aggregate, lambda _: self._changed.set())
             homes.watch(SiteSettings, lambda _: self._changed.set())
+            homes.watch(HeardRestore, lambda _: self._hear_of_restore())
+
+    def _hear_of_restore(self) -> None:
+        self._is_in_doubt = True
+        self._changed.set()
 
     async def _run(self) -> None:
         homes = self._homes
@@ -94,6 +101,8 @@ class Outliner:
         told, held = None, dict[int, int]()
         while True:
             self._changed.clear()
+            if self._is_in_doubt:
+                told, self._is_in_doubt = None, False
             site, aggregates = homes.topology.group(homes.site), homes.local.query(Aggregate).all()
             network = addresses.network_of(settings_of(homes.local, site.name), site.number)
             revisions = {aggregate.id: aggregate.revision for aggregate in aggregates}

@@ -100,6 +100,13 @@ class Compute:
                 self._listing.note_write(server)
         return launched
 
+    async def first_answer(self, caller: Caller, order: LaunchOrder) -> Launched | None:
+        """For an order that cannot be accepted today, in case it repeats one that was."""
+        if order.idempotency_key is None:
+            return None
+        check_order(order)
+        return await self._recall(caller, order, asks_region=True)
+
     def may_be_here(self, server_id: str) -> bool:
         """Whether this site is its home. Raises NotFound if this replica applied its deletion.
 
@@ -183,7 +190,7 @@ class Compute:
         try:
             launch = await self._resolve(caller, order, request_id)
         except (Invalid, Forbidden, Conflict, Unavailable):
-            if first := await self._recall(caller, order, asks_region=True):
+            if first := await self.first_answer(caller, order):
                 return first
             raise
         return await self._send(caller, launch)

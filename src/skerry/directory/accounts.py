@@ -50,8 +50,9 @@ class Accounts:
         kind: type[Account],
         account_id: str,
         change: Callable[[Account], Account],
+        disables: bool = False,
     ) -> Account:
-        return await self._editor.update(caller.token, kind, (account_id,), change)
+        return await self._editor.update(caller.token, kind, (account_id,), change, disables)
 
     async def delete(self, caller: Caller, kind: type[Account], account_id: str) -> None:
         await self._editor.delete(caller.token, kind, (account_id,))

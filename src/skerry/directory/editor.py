@@ -66,9 +66,16 @@ class Editor:
         return created
 
     async def update(
-        self, token: str | None, kind: type[R], key: Key, change: Callable[[R], R]
+        self,
+        token: str | None,
+        kind: type[R],
+        key: Key,
+        change: Callable[[R], R],
+        disables: bool = False,
     ) -> R:
-        updated = await self.edit(token, kind, key, lambda old: change(_present(old, kind, key)))
+        updated = await self.edit(
+            token, kind, key, lambda old: change(_present(old, kind, key)), disables
+        )
         assert updated is not None
         return updated
 
@@ -85,7 +92,12 @@ class Editor:
         await self.edit(token, kind, key, remove)
 
     async def edit(
-        self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
+        self,
+        token: str | None,
+        kind: type[R],
+        key: Key,
+        change: Callable[[R | None], R | None],
+        disables: bool = False,
     ) -> R | None:
         """Apply `change`, which may run several times, to the record as its home has it.
 
@@ -104,7 +116,8 @@ class Editor:
             before, version = await self.fetch(kind, key)
             while True:
                 try:
-                    stored = await self._commit(token, kind, key, before, change(before), version)
+                    after = change(before)
+                    stored = await self._commit(token, kind, key, before, after, version, disables)
                     break
                 except Conflict as conflict:
                     if "stale" not in conflict.details:
@@ -147,6 +160,7 @@ class Editor:
         before: R | None,
         after: R | None,
         basis: int | None,
+        disables: bool = False,
     ) -> R | None:
         homes, home, label = self._homes, self._home(key[0]), kind.schema.name
         body = None if after is None else encode_record(after)
@@ -158,7 +172,7 @@ class Editor:
                 claim = Claim(token, label, name, Holder(key[0], basis or 0), lapsed)
                 with _harmless():
                     await homes.write(self._home(name).name, CLAIM, claim)
-            change = Change(token, Address(label, key), body, basis, lapsed)
+            change = Change(token, Address(label, key), body, basis, lapsed, disables)
             return await homes.write(home.name, self._procedure, change)
 
         try:

@@ -88,6 +88,8 @@ class DirectoryHome:
                 holder = Holder(key[0], context.sequence)
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
         body = log.append(tx, self._origin, kind, key, after)
+        if change.may_disable:
+            merging.note_disabling(tx, kind, key, after)
         for record in rules.casualties(context, before, after):
             if self._is_home(log.key_of(record)[0]):
                 log.append(tx, self._origin, type(record), log.key_of(record), None)

@@ -28,8 +28,7 @@ _BOOKKEEPING = {"revision", "sequence", "tokens_from", "restored_at", "reserves_
 
 def note_change(tx: Transaction, kind: type[R], key: Key, after: R | None) -> None:
     """Before it is stored, for as long as a lost change may still turn up."""
-    waiting = tx.get(Stragglers, tx.restored_at)
-    if waiting is None or not waiting.sites:
+    if not _may_turn_up(tx):
         return
     before = tx.get(kind, *key)
     old, new = _parts(before), _parts(after)
@@ -37,9 +36,21 @@ def note_change(tx: Transaction, kind: type[R], key: Key, after: R | None) -> No
         parts = {WHOLE}
     else:
         parts = {name for name in old | new if old.get(name, ()) != new.get(name, ())}
-    # Disabling what the restore had left disabled changes nothing here, but must hold.
-    if isinstance(after, User | Project) and not after.enabled:
-        parts.add("enabled")
+    _note(tx, kind, key, parts)
+
+
+def note_disabling(tx: Transaction, kind: type[R], key: Key, after: R | None) -> None:
+    """Disabling what the restore had left disabled changes nothing here, but must hold."""
+    if isinstance(after, User | Project) and not after.enabled and _may_turn_up(tx):
+        _note(tx, kind, key, {"enabled"})
+
+
+def _may_turn_up(reader: Reader) -> bool:
+    waiting = reader.get(Stragglers, reader.restored_at)
+    return waiting is not None and bool(waiting.sites)
+
+
+def _note(tx: Transaction, kind: type[R], key: Key, parts: set[str]) -> None:
     if not parts <= (known := touched(tx, kind, key)):
         parts = {WHOLE} if len(parts | known) > MAX_PARTS else parts | known
         tx.put(_row(tx, kind, key, parts))
@@ -47,7 +58,7 @@ def note_change(tx: Transaction, kind: type[R], key: Key, after: R | None) -> No
 
 @contextmanager
 def unnoted(tx: Transaction, kind: type[R], key: Key) -> Iterator[None]:
-    """For taking a lost change back, as another site may hold a later one."""
+    """For what is no new change, such as a lost one: another site may hold a later one."""
     parts = touched(tx, kind, key)
     yield
     if parts:
@@ -75,8 +86,8 @@ def merged(reader: Reader, kind: type[R], key: Key, ours: R | None, lost: R | No
     if isinstance(either, Grant):
         roles = tuple(role for role in ROLES if f"roles.{role}" in parts)
         return replace(either, roles=roles) if roles else None
-    fields = {name: _field(name, value, parts) for name, value in _fields(either)}
-    return replace(either, **fields)
+    likes = {name: getattr(lost, name) if it is None else it for name, it in _fields(either)}
+    return replace(either, **{name: _field(name, like, parts) for name, like in likes.items()})
 
 
 def is_same(one: DirectoryRecord | None, other: DirectoryRecord | None) -> bool:

@@ -35,6 +35,8 @@ class Change(msgspec.Struct, frozen=True, array_like=True):
     """The version that the change was made from; None if the record must not exist."""
     lapsed: Holder | None = None
     """A claim on the record's new name that was found to be void."""
+    may_disable: bool = True
+    """False if an account that it leaves disabled was only found so. Older senders do not say."""
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True):

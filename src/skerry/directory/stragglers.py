@@ -6,6 +6,7 @@ as a new change, under whatever has been done since (`merging.py`). Making one t
 
 import asyncio
 import logging
+from collections.abc import Container
 from contextlib import suppress
 
 from skerry.directory import log, merging, set_aside
@@ -101,8 +102,17 @@ class Latecomers:
                 if log.tag_of_record(record) not in survivors:
                     await self._make_again(type(record), log.key_of(record), None)
         owners_first = list(log.KINDS.values())
-        for record in sorted(records, key=lambda each: owners_first.index(type(each))):
-            await self._make_again(type(record), log.key_of(record), record)
+        names = {(type(record), record.unique_name) for record in records}
+        misnamed = [
+            record
+            for record in sorted(records, key=lambda each: owners_first.index(type(each)))
+            if not await self._make_again(type(record), log.key_of(record), record, names)
+        ]
+        # By now each has let go of any name that another of them is to have.
+        for record in misnamed:
+            kind, key = type(record), log.key_of(record)
+            if not await self._make_again(kind, key, record):
+                logger.warning("the name of %s %s was given away", kind.schema.name, key[0])
         logger.info("took back the changes that only %s held", site)
 
     async def _fetch(self, site: str, inquiry: Inquiry) -> tuple[list[DirectoryRecord], SetAside]:
@@ -114,11 +124,16 @@ class Latecomers:
         return records, page.last
 
     async def _make_again(
-        self, kind: type[DirectoryRecord], key: log.Key, lost: DirectoryRecord | None
-    ) -> None:
-        homes = self._homes
+        self,
+        kind: type[DirectoryRecord],
+        key: log.Key,
+        lost: DirectoryRecord | None,
+        names_to_free: Container[tuple[type[DirectoryRecord], str | None]] = (),
+    ) -> bool:
+        """False if its name was taken, so that it has another."""
+        homes, has_its_name = self._homes, True
         if kind is Membership:
-            return  # The operator has told the region the whole map.
+            return True  # The operator has told the region the whole map.
 
         def wanted(ours: DirectoryRecord | None) -> DirectoryRecord | None:
             record = merging.merged(homes.local, kind, key, ours, lost)
@@ -132,7 +147,9 @@ class Latecomers:
         def renamed(ours: DirectoryRecord | None) -> DirectoryRecord | None:
             record = wanted(ours)
             name = f"{getattr(record, 'name', '')}-{key[0]}"[-MAX_NAME:]
-            return record and replace(record, name=getattr(ours, "name", name))
+            if ours is not None and (kind, ours.unique_name) not in names_to_free:
+                name = getattr(ours, "name", name)
+            return record and replace(record, name=name)
 
         ours = homes.local.get(kind, *key)
         record = wanted(ours)
@@ -142,12 +159,13 @@ class Latecomers:
                 try:
                     await self._editor.edit(None, kind, key, wanted)
                 except Conflict:
+                    has_its_name = False
                     await self._editor.edit(None, kind, key, renamed)
-                    logger.warning("the name of %s %s was given away", kind.schema.name, key[0])
             if isinstance(lost, Project):
                 await homes.write(homes.group, SET_QUOTA_AGAIN, lost)
         except (Conflict, Invalid) as error:
             logger.warning("a lost change to %s %s no longer fits: %s", kind.__name__, key, error)
+        return has_its_name
 
     def _close_gap(self, tx: Transaction) -> None:
         if notes := tx.query(Touched).limit(log.MAX_BATCH_ENTRIES).all():

@@ -73,6 +73,14 @@ class Touched(Record, kw_only=True, frozen=True):
     parts: tuple[str, ...]
 
 
+@model("heard_restore", home="site", key=("origin",))
+class HeardRestore(Record, kw_only=True, frozen=True):
+    """The end of a region's latest restore, as its log told this site."""
+
+    origin: int
+    sequence: int
+
+
 @model("set_aside", home="site", key=("origin",))
 class SetAside(Record, kw_only=True, frozen=True):
     """What a straggler held of one region's directory, just before it heard of the restore."""

@@ -96,7 +96,7 @@ class RegionQuota:
             with suppress(SkerryError):
                 if not log.is_restoring(homes.local):
                     if stale := [row.id for row in rows if self._is_unpublished(homes.local, row)]:
-                        await homes.write_now(partial(self._publish, stale))
+                        await homes.write_now(partial(self._publish_old, stale))
                     after = rows[-1].id
             await asyncio.sleep(CHECK_EVERY_S)
 
@@ -105,6 +105,11 @@ class RegionQuota:
             return False
         ledger = read_ledger(reader, project.id)
         return (ledger.limit, ledger.reserves) != (project.limit, dict(project.reserves))
+
+    def _publish_old(self, project_ids: list[str], tx: Transaction) -> None:
+        for project_id in project_ids:
+            with merging.unnoted(tx, Project, (project_id,)):
+                self._publish([project_id], tx)
 
     def _publish(self, project_ids: list[str], tx: Transaction) -> None:
         origin = self._homes.topology.group(self._homes.group).number

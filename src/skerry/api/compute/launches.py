@@ -28,7 +28,7 @@ from skerry.api.compute.servers import view_for
 from skerry.api.messages import Response, json_response
 from skerry.api.network import model
 from skerry.api.routing import Access
-from skerry.compute.orders import LaunchOrder
+from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
 from skerry.runtime.errors import Invalid, NotFound
 from skerry.runtime.timing import Spent, spent
@@ -114,7 +114,7 @@ async def create(call: Call) -> Response:
     now, times = call.services.homes.runtime.clock.monotonic, Spent()
     began_at, previous = now(), spent.set(times)
     try:
-        launched = await call.services.compute.launch(request.caller, order, request.id)
+        launched = await _launch(call, order, body.server.security_groups)
     finally:
         spent.reset(previous)
         request.reply_headers["Server-Timing"] = _timing(now() - began_at, times)
@@ -131,6 +131,22 @@ async def create(call: Call) -> Response:
         "security_groups": IN_DEFAULT_GROUP,
     }
     return json_response({"server": server}, 202, {"Location": links[0].href})
+
+
+async def _launch(call: Call, order: LaunchOrder, groups: tuple[_SecurityGroup, ...]) -> Launched:
+    """A repeat gets its first answer, though a group that it names has been deleted since."""
+    compute, directory = call.services.compute, call.services.homes.local
+    caller, deleted = call.request.caller, None
+    for name in (group.name for group in groups):
+        if not model.names_default_group(directory, name, caller.project_id):
+            if not model.names_deleted_group(directory, name, caller.project_id):
+                raise Invalid(model.no_such_group(name))
+            deleted = name
+    if deleted is None:
+        return await compute.launch(caller, order, call.request.id)
+    if first := await compute.first_answer(caller, order):
+        return first
+    raise Invalid(model.no_such_group(deleted))
 
 
 def _timing(took_s: float, times: Spent) -> str:
@@ -168,7 +184,7 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
         description=given(sent.description, None),
         metadata=sent.metadata,
         tags=tuple(dict.fromkeys(sent.tags)) if sent.tags else (),
-        security_groups=_security_groups(call, sent.security_groups),
+        security_groups=(model.DEFAULT_SECURITY_GROUP["name"],) if sent.security_groups else (),
         access_ipv4=ip_address(sent.access_ipv4, 4),
         access_ipv6=ip_address(sent.access_ipv6, 6),
         disk_config=sent.disk_config,
@@ -221,16 +237,6 @@ def _image(sent: _NewServer) -> str:
     if len(images) != 1:
         raise Invalid("A server needs exactly one image. Name it in imageRef.")
     return images.pop()
-
-
-def _security_groups(call: Call, groups: tuple[_SecurityGroup, ...]) -> tuple[str, ...]:
-    if not groups:
-        return ()
-    directory, project_id = call.services.homes.local, call.request.caller.project_id
-    for group in groups:
-        if not model.names_default_group(directory, group.name, project_id):
-            raise Invalid(model.no_such_group(group.name))
-    return (model.DEFAULT_SECURITY_GROUP["name"],)
 
 
 def _idempotency_key(call: Call) -> str | None:

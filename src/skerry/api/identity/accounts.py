@@ -230,7 +230,11 @@ class AccountRoutes:
 
     async def _update(self, request: Request, kind: type[Account], fields: Json) -> Account:
         return await self._accounts.update(
-            request.caller, kind, request.params["id"], lambda old: replace(old, **fields)
+            request.caller,
+            kind,
+            request.params["id"],
+            lambda old: replace(old, **fields),
+            disables=fields.get("enabled") is False,
         )
 
     async def _user_fields(self, request: Request) -> Json:

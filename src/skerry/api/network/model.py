@@ -33,6 +33,12 @@ def names_default_group(directory: Reader, name_or_id: str, project_id: str) -> 
     return name_or_id in (DEFAULT_SECURITY_GROUP["name"], security_group_id(directory, project_id))
 
 
+def names_deleted_group(directory: Reader, group_id: str, project_id: str) -> bool:
+    project = directory.get(Project, project_id)
+    serials = range(project.security_group_serial if project else 0)
+    return any(numbered_group_id(project_id, serial) == group_id for serial in serials)
+
+
 def no_such_group(name_or_id: str) -> str:
     return (
         f"Security group {name_or_id} does not exist. Skerry filters no traffic, so the only "
