@@ -23,6 +23,8 @@ A model that tested these fixes found two faults in them.
 
 **What remains.** The list lacks an aggregate that its site made during a cut or a moment before it, and those of a silent site whose region is silent too,
 as all are from a cut site. `Skerry-Unavailable-Sites` still counts them.
+A keyed launch that named a host and no site gets 400 if it is repeated after that host's removal, as its site is then unknown. It makes
+no second server, and has a test that is expected to fail.
 
 **Cost.** A list of subnets waits for the regions, for at most 2 s, where it waited for nobody. A list of aggregates waits as much more if a site
 is silent, and a new aggregate with no zone waits for its region. A site tells its region of each change, and again every ten minutes.

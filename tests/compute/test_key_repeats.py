@@ -185,3 +185,16 @@ def test_a_repeat_does_not_take_an_empty_group_back_to_its_first_site(fleet):
     launch_and_delete(tenant, "site-002", group=order["group"])
     fleet.cut("site-002")
     assert tenant.launch(1, "site-001", **order).expect(202).id == first
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A host is looked up before the key is."
+)
+def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_hosts_removal(fleet):
+    admin, order = fleet.admin, {"key": "key", "host": "site-002-host-01"}
+    first = launch_and_delete(admin, None, **order)
+    (service,) = admin.get(f"{COMPUTE}/os-services?host={order['host']}").json["services"]
+    path = f"{COMPUTE}/os-services/{service['id']}"
+    admin.put(path, {"forced_down": True}).expect(200)
+    admin.delete(path).expect(204)
+    assert admin.launch(**order).expect(202).id == first
