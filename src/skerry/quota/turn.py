@@ -326,9 +326,10 @@ class Turn:
 
     def _silent(self, line: Line, deciders: list[str]) -> list[str]:
         away = list(filter(self._atlas.is_out_of_reach, deciders))
-        if line.silent is None:
+        # A line that a new leader has just begun has no verdict either, and may blame nobody.
+        if line.silent is None and line.asking.stage is Stage.DESERTED:
             return away or [name for name in deciders if name != self._site.name][:1]
-        return list(dict.fromkeys((*away, *line.silent)))
+        return list(dict.fromkeys((*away, *(line.silent or ()))))
 
     def _replace_silent_centre(self, asking: Asking) -> None:
         name, centre = self._site.name, self._centre_name
