@@ -61,7 +61,7 @@ def run_in_new_lab(directory: Path, seed: int, replicas: int, seconds: float) ->
 @click.option("--dir", "directory", type=Path, default="campaign", help="For labs and histories.")
 @click.option("--runs", type=click.IntRange(1), default=20, help="Every fourth has five replicas.")
 @click.option("--seconds", type=click.FloatRange(1), default=300, help="Of faults in each run.")
-@click.option("--at-once", type=click.IntRange(1), default=1, help="Each needs about two cores.")
+@click.option("--at-once", type=click.IntRange(1), default=1, help="Each needs about 8 cores.")
 @click.option("--first-seed", type=int, help="The default is a new one.")
 def campaign(
     directory: Path, runs: int, seconds: float, at_once: int, first_seed: int | None
