@@ -1,14 +1,17 @@
 """A step that a kill interrupted may never come again, as a fence writes it off."""
 
+import shutil
+
 import pytest
 
+from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt.files import GuestFiles
 from skerry.models.servers import Shape
 from tests.agent.test_libvirt_faults import configure, files_of
 
 pytestmark = pytest.mark.slow
 
 SMALL, LARGE = Shape(1, 128, 1), Shape(2, 256, 3)
-open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old record is listed")
 
 
 def interrupted(host, guest, verb, **fields):
@@ -29,7 +32,6 @@ def host(real_host):
     return real_host
 
 
-@open_bug
 def test_a_guest_that_a_killed_resize_left_larger_is_listed_so(host):
     guest = host.apply(host.new())
     resize = interrupted(host, guest, "resize", shape=Shape(3, 256, 1))
@@ -38,8 +40,53 @@ def test_a_guest_that_a_killed_resize_left_larger_is_listed_so(host):
     assert shapes(host) == [SMALL]
 
 
-@open_bug
 def test_a_disk_that_grew_just_before_a_power_cut_is_listed_so(host):
     guest = host.apply(host.new(power="stopped"))
-    interrupted(host, guest, "resize", shape=LARGE)
+    resize = interrupted(host, guest, "resize", shape=LARGE)
     assert shapes(host) == [Shape(1, 128, 3)]
+    with pytest.raises(GuestFailure, match="does not fit"):
+        host.apply(host.new((1, 128, 8), power="stopped"))
+    host.do(resize, "resize", shape=LARGE)
+    assert files_of(host, guest).footprint() == (3, 0)  # A revert would keep what it holds.
+
+
+def test_an_interrupted_resize_that_comes_again_ends_as_any_other(host):
+    guest = host.apply(host.new())
+    resize = host.apply(interrupted(host, guest, "resize", shape=LARGE))
+    assert host.driver.guests("h") == [resize]
+    host.do(resize, "revert", shape=SMALL)
+    assert (shapes(host), files_of(host, guest).footprint()) == ([SMALL], (1, 0))
+
+
+@pytest.mark.parametrize("comes_again", [False, True])
+def test_a_guest_that_a_killed_revert_left_smaller_is_listed_so(host, comes_again):
+    resize = host.do(host.apply(host.new()), "resize", shape=LARGE)
+    revert = interrupted(host, resize, "revert", shape=SMALL)
+    assert shapes(host) == [SMALL]
+    last = host.apply(revert) if comes_again else host.do(revert, "hard_reboot", shape=LARGE)
+    assert host.driver.guests("h") == [last]
+    assert files_of(host, last).footprint().disk_gb == last.shape.disk_gb
+
+
+@pytest.mark.parametrize("has_new_disk", [False, True])
+def test_a_killed_rebuild_is_listed_with_the_image_of_its_disk(
+    host, has_new_disk, monkeypatch, tmp_path
+):
+    guest, install = host.apply(host.new(power="stopped")), GuestFiles.install_disks
+    directory, at_the_kill = files_of(host, guest).directory, tmp_path / "at-the-kill"
+
+    def install_and_copy(files):
+        if has_new_disk:
+            install(files)
+        shutil.copytree(directory, at_the_kill)
+        if not has_new_disk:
+            install(files)
+
+    monkeypatch.setattr(GuestFiles, "install_disks", install_and_copy)
+    rebuild = host.do(guest, "rebuild", image_id="other")
+    shutil.rmtree(directory)
+    at_the_kill.rename(directory)
+    for _ in range(2):
+        host.restart()
+        assert host.driver.guests("h") == [rebuild if has_new_disk else guest]
+        files_of(host, guest).tidy()

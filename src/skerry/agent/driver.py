@@ -22,9 +22,11 @@ class Driver(Protocol):
     def hosts(self) -> list[HostSpec]: ...
 
     def guests(self, host: str) -> list[Guest]:
-        """Each guest, as the last instruction that took effect on it, with the power last seen."""
+        """Each guest, as the last instruction that took effect on it, with the power last seen
+        and the size that it really has."""
 
-    def guest(self, host: str, server_id: str) -> Guest | None: ...
+    def guest(self, host: str, server_id: str) -> Guest | None:
+        """With the size of that instruction, so that an interrupted one can be repeated."""
 
     def unfinished(self, host: str) -> list[str]:
         """The servers whose guests may yet appear or grow, even if their calls were cancelled."""

@@ -20,7 +20,7 @@ from skerry.agent.libvirt.config_drive import mac_of
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.models.hosts import Guest
-from skerry.models.servers import Power
+from skerry.models.servers import Power, Shape
 
 NAMESPACE = "urn:skerry:guest"
 PROBE_LOOKS, PROBE_LOOK_EVERY_S = 100, 0.05
@@ -102,6 +102,14 @@ class Domains:
         _drop_saved_memory(domain)
         return "running"
 
+    def size(self, host: str, server_id: str) -> Shape | None:
+        """Its CPUs and memory. None if it is off, as its next start defines it anew."""
+        domain = self._own(host, server_id)
+        if domain is None or _is_off(domain):
+            return None
+        found = ElementTree.fromstring(domain.XMLDesc())
+        return Shape(int(found.findtext("vcpu", "")), int(found.findtext("memory", "")) >> 10)
+
     def has_qemu(self, host: str, server_id: str) -> bool:
         domain = self._own(host, server_id)
         return domain is not None and bool(domain.isActive())
@@ -126,8 +134,7 @@ class Domains:
         if domain is None and self._find(guest.server_id):
             raise GuestFailure("A domain that is not this host's has the server's id.")
         # A stop defines nothing anew, so that it needs no room on the daemon's disk.
-        is_off = domain is not None and not (domain.isActive() or domain.hasManagedSaveImage())
-        if domain is None or (is_off and guest.power != "stopped"):
+        if domain is None or (_is_off(domain) and guest.power != "stopped"):
             domain = self.connection.defineXML(self._guest_xml(host, guest, files))
         if guest.power == "stopped":
             self.cut_power(host, guest.server_id)
@@ -194,6 +201,10 @@ class Domains:
         return _domain_xml(
             self.kind, identity, shape.vcpus, shape.ram_mb, devices, files.console_log
         )
+
+
+def _is_off(domain: libvirt.virDomain) -> bool:
+    return not (domain.isActive() or domain.hasManagedSaveImage())
 
 
 def _destroy(domain: libvirt.virDomain) -> None:

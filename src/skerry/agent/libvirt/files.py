@@ -51,6 +51,7 @@ class GuestFiles:
         self.config_drive = directory / "config.iso"
         self.console_log = directory / "console.log"
         self._record = directory / "guest.json"
+        self._rebuilt = directory / "rebuilt.json"
 
     def read_record(self) -> Guest | None:
         if not self._record.exists():
@@ -72,6 +73,22 @@ class GuestFiles:
         self._install(draft)
         spare.replace(draft)
         sync_directory(self.directory.parent)
+
+    def note_rebuild(self, guest: Guest) -> None:
+        """What the guest will be as soon as the drafted disk has replaced its own."""
+        _draft_of(self._rebuilt).write_bytes(msgspec.json.encode(guest))
+        self._install(_draft_of(self._rebuilt))
+
+    def recover_rebuild(self) -> None:
+        """Record one that had replaced the disk when its agent was killed."""
+        if self._rebuilt.exists():
+            rebuilt = msgspec.json.decode(self._rebuilt.read_bytes(), type=Guest)
+            record = self.read_record()
+            is_installed = not _draft_of(self.disk).exists()
+            if is_installed and record and record.generation < rebuilt.generation:
+                self.write_record(rebuilt)
+            self._rebuilt.unlink()
+            sync_directory(self.directory)
 
     def remove(self) -> None:
         if self.directory.exists():
@@ -122,6 +139,7 @@ class GuestFiles:
 
     def tidy(self) -> None:
         """Drop any drafts, and let go of every image that the disk is not made from."""
+        self.recover_rebuild()
         for path in (self.disk, self.config_drive):
             _draft_of(path).unlink(missing_ok=True)
         in_use = BASE + self.image_sha256()

@@ -3,6 +3,9 @@
 A guest exists exactly when its record does, and the record is written after all else. So an
 instruction that a kill interrupted comes again, and each of its steps is safe to repeat. Whatever
 has no record is removed at the next start. A guest has one job at a time, which is never cancelled.
+
+A fence may write that instruction off. So a guest is listed at the size that it really has, while
+its record keeps the size that the step began with. Nothing is undone, as it may have run since.
 """
 
 import asyncio
@@ -73,6 +76,8 @@ class LibvirtHypervisor:
         self._snapshot_bytes: dict[Key, int] = {}
         self._ratios = Ratios()
         self._guests: dict[Key, Guest] = {}
+        # The true size of each guest that an interrupted step has left unlike its record.
+        self._true_shapes: dict[Key, Shape] = {}
         # The room that each guest's job may come to need, and the job. Its result is its error.
         self._jobs: dict[Key, tuple[Shape, asyncio.Task[str | None]]] = {}
         self._abandoned: set[Key] = set()
@@ -105,12 +110,17 @@ class LibvirtHypervisor:
             raise Unavailable(f"Cannot use libvirt at {self._settings.socket}: {failure}") from None
 
     async def _take_over(self, key: Key) -> None:
+        try:
+            await in_thread(self._files(key).recover_rebuild)
+        except GuestFailure as failure:
+            log.warning("cannot record the rebuild of %s: %s", key[1], failure)
         guest = self._files(key).read_record()
         if guest is None:
             return await self._remove(key)
         measured = await self._measured(key, guest)
         # A resize that a kill interrupted comes again, and must find the size that it began with.
         self._guests[key] = guest if self._snapshot_bytes.get(key) else measured
+        await self._compare_size(key)
 
     async def join(self, rpc: Rpc) -> None:
         """Begin to exchange images and disks with the site's other hosts."""
@@ -127,7 +137,11 @@ class LibvirtHypervisor:
         Staging(rpc, list(self._physical), self._cache, links, self._awaiting_image)
 
     def guests(self, host: str) -> list[Guest]:
-        return [guest for key, guest in self._guests.items() if key[0] == host]
+        return [
+            replace(guest, shape=self._true_shapes.get(key, guest.shape))
+            for key, guest in self._guests.items()
+            if key[0] == host
+        ]
 
     def guest(self, host: str, server_id: str) -> Guest | None:
         return self._guests.get((host, server_id))
@@ -160,9 +174,11 @@ class LibvirtHypervisor:
         setup: Setup | None = None,
         blueprint: Blueprint | None = None,
     ) -> None:
+        key = host, wanted.server_id
         try:
-            await self._apply((host, wanted.server_id), wanted, setup, blueprint)
+            await self._apply(key, wanted, setup, blueprint)
         except GuestFailure as failure:
+            self._has_news |= key in self._true_shapes  # A report tells no size.
             # The cause becomes the server's fault, which its tenant reads.
             told = _DIRECTORIES.sub("", str(failure).replace(str(self._directory), ""))
             if told != str(failure):
@@ -301,6 +317,9 @@ class LibvirtHypervisor:
         files = self._files(key)
         if found and found.generation != wanted.generation and wanted.task in _RESTARTS:
             old_gb, new_gb = found.shape.disk_gb, wanted.shape.disk_gb
+            true_gb = self._true_shapes.get(key, found.shape).disk_gb
+            if true_gb > old_gb and not await in_thread(files.has_grown, wanted.generation):
+                old_gb = true_gb
             if wanted.task == _RESIZE and new_gb < old_gb:
                 raise GuestFailure("A real guest's disk cannot shrink.")
             grows = wanted.task == _RESIZE and new_gb > old_gb
@@ -309,6 +328,8 @@ class LibvirtHypervisor:
             if wanted.task in _SHUTS_DOWN:
                 await self._power.shut_down(key, lambda: key not in self._abandoned)
             await self._power.cut(key)
+            if true_gb < old_gb and wanted.task != _REVERT:
+                await in_thread(files.extend_disk, old_gb)
             if grows:
                 await self._hold_room_for_snapshot(key)  # The guest may have written more.
                 await in_thread(files.grow_disk, new_gb, wanted.generation)
@@ -318,6 +339,7 @@ class LibvirtHypervisor:
             if found:
                 # This makes sure of room for the next record, before the old disk goes.
                 await in_thread(files.write_record, found)
+                await in_thread(files.note_rebuild, replace(wanted, power="stopped"))
             else:
                 # A domain, or its saved memory, may have outlived the disk that it belongs to.
                 await self._power.cut(key)
@@ -362,6 +384,7 @@ class LibvirtHypervisor:
         await self._daemon.call(Domains.remove, *key)
         await in_thread(self._files(key).remove)
         self._guests.pop(key, None)
+        self._true_shapes.pop(key, None)
         self._snapshot_bytes.pop(key, None)
         self._unwanted.discard(key)
 
@@ -380,7 +403,10 @@ class LibvirtHypervisor:
                 return await self._power.set(key, guest, self._files(key))
             except GuestFailure as failure:
                 log.warning("cannot start %s again: %s", key[1], failure)
-        if (seen := replace(guest, power=power or "stopped")) != guest:
+        seen = replace(guest, power=power or "stopped")
+        if seen != guest or key in self._true_shapes:
+            await self._compare_size(key)
+        if seen != guest:
             log.info("%s on %s is now %s", key[1], key[0], seen.power)
             # First in memory, since a full disk is one reason why a guest pauses.
             self._guests[key], self._has_news = seen, True
@@ -391,6 +417,22 @@ class LibvirtHypervisor:
         await in_thread(self._files(key).write_record, measured)
         self._guests[key] = measured
         self._has_news |= measured != guest
+        if key in self._true_shapes:
+            await self._compare_size(key)
+
+    async def _compare_size(self, key: Key) -> None:
+        recorded = self._guests[key].shape
+        before = self._true_shapes.get(key, recorded)
+        shape = replace(before, vcpus=recorded.vcpus, ram_mb=recorded.ram_mb)
+        if domain := await self._daemon.call(Domains.size, *key):
+            shape = replace(domain, disk_gb=shape.disk_gb)
+        with suppress(GuestFailure):
+            shape = replace(shape, disk_gb=(await in_thread(self._files(key).footprint)).disk_gb)
+        self._has_news |= shape != before
+        if shape == recorded:
+            self._true_shapes.pop(key, None)
+        else:
+            self._true_shapes[key] = shape
 
     async def _measured(self, key: Key, guest: Guest) -> Guest:
         """With the size that its disk really has, if that is more, so that its site claims it."""
@@ -404,7 +446,8 @@ class LibvirtHypervisor:
 
     def _held(self) -> dict[Key, Shape]:
         held = {key: guest.shape for key, guest in self._guests.items()}
-        for key, (room, _) in self._jobs.items():
+        rooms = ((key, room) for key, (room, _) in self._jobs.items())
+        for key, room in (*self._true_shapes.items(), *rooms):
             held[key] = held.get(key, Shape()).at_least(room)
         return held
 
