@@ -1,5 +1,6 @@
 """A step that a kill interrupted may never come again, as a fence writes it off."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -7,7 +8,8 @@ import pytest
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.models.servers import Shape
-from tests.agent.test_libvirt_faults import configure, files_of
+from tests.agent.machines import daemon_dead
+from tests.agent.test_libvirt_faults import configure, files_of, within
 
 pytestmark = pytest.mark.slow
 
@@ -90,3 +92,35 @@ def test_a_killed_rebuild_is_listed_with_the_image_of_its_disk(
         host.restart()
         assert host.driver.guests("h") == [rebuild if has_new_disk else guest]
         files_of(host, guest).tidy()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A job is never cancelled")
+def test_a_boot_that_was_written_off_while_it_waited_for_its_daemon_never_runs(host, monkeypatch):
+    import libvirt
+
+    guest, death = host.new(), daemon_dead(host.machine.pid)
+    install, resume, started = GuestFiles.install_disks, libvirt.virDomain.resume, []
+
+    def install_and_kill(files):
+        install(files)
+        death.__enter__()
+
+    def note_and_resume(domain):
+        started.append(domain.UUIDString())
+        resume(domain)
+
+    async def write_off():
+        boot, removal = asyncio.ensure_future(host.applying(guest)), host.after(guest, "delete")
+        while not host.driver.hosts[0].hypervisor.trouble:
+            await asyncio.sleep(0.05)
+        boot.cancel()
+        settling = asyncio.ensure_future(host.driver.settle("h", guest.server_id, removal))
+        await asyncio.sleep(0.1)
+        death.__exit__(None, None, None)
+        await settling
+        await host.applying(removal)
+
+    monkeypatch.setattr(GuestFiles, "install_disks", install_and_kill)
+    monkeypatch.setattr(libvirt.virDomain, "resume", note_and_resume)
+    host.run(within(60, write_off()))
+    assert started == []
