@@ -22,7 +22,7 @@ A model that tested these fixes found two faults in them.
   before the key was looked up. A deleted group is now refused only if the key has no answer.
 
 **What remains.** The list lacks an aggregate that its site made during a cut or a moment before it, and those of a silent site whose region is silent too,
-as all are from a cut site. `Skerry-Unavailable-Sites` still counts them.
+as all are from a cut site. `Skerry-Unavailable-Sites` still counts them. `tests/api/compute/test_aggregates_in_a_cut.py` is expected to fail.
 A keyed launch that named a host and no site gets 400 if it is repeated after that host's removal, as its site is then unknown. It makes
 no second server, and has a test that is expected to fail.
 

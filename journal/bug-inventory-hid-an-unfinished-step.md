@@ -17,7 +17,7 @@ A first version also named removals and stops of superseded copies. Each compari
 was called off for ever.
 
 **What remains.** The written-off guest may run for a moment before it is removed, as on any host that was fenced while
-running. A node of 0.5.0 ignores the new field.
+running. The last test of `tests/agent/test_interrupted_steps.py` shows that, and is expected to fail. A node of 0.5.0 ignores the new field.
 
 **Cost.** One optional field in the inventory, and one more session after such a step. A restored site waits for
 that session, or for a fence.

@@ -16,6 +16,7 @@ what they have seen, before it launches.
 
 **What remains.** A region has no hosts, so there the mistake shows only when that replica returns, and only if it had learnt that the lost
 entries were committed. At a site, the same holds for a loss that no host saw.
+`tests/quota/test_mistaken_vouch.py` is expected to fail: the region forgets a lowered limit, and pays beyond it.
 
 **Not taken.** Treating every vouch as a restore would close that. But after a power cut a host is often dead too, and a
 restored site launches nothing until each has reported, so an honest vouch would no longer end the wait.

@@ -12,7 +12,7 @@
 | An admin's listing stated an age of 5,001 ms. | The wait for hosts' statuses was added even when there was no time for one. | No wait is made then, and one that passes the bound gives 503. |
 
 **Still open.** A cut site cannot check its clocks, so a `Date` from there that is ahead makes a later poll *elsewhere* miss that much, as does one there once its node has restarted. So does moving to one that is over 12 s behind.
-A region's node that has enrolled and not started is still a witness.
+A region's node that has enrolled and not started is still a witness. Its test in `tests/listing/test_poll_clocks.py` is expected to fail.
 
 **Cost.** A site whose clocks are all wrong answers no poll while it is in touch. A poll of its own zone makes one more call, inside its node. At a cut site it repeats 12 s more of changes.
 
