@@ -224,8 +224,7 @@ class Centre:
                 # This site may be cut off, and would then pay away all that it has to live on.
                 self._called[payee.name] = now
                 send(payee.name, Hints([], wants_report=True), False)
-        own = picture.entry(picture.centre)
-        if not (own.used or picture.spare.at_least(NOTHING).part(0.5).covers(own.spare)):
+        if placement.holds_too_much(picture, picture.entry(picture.centre)):
             # It may be cut off, and nobody will tell it when the others can be paid again.
             self._shed_at = now + SHED_AGAIN_S
         if picture.orders - orders >= placement.MAX_PAYEES // 2:

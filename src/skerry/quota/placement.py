@@ -129,13 +129,19 @@ def _set_targets(
         picture.holders[picture.atlas.region_of(entry.name)].append(entry)
 
 
+def holds_too_much(picture: Picture, entry: Entry) -> bool:
+    """With no server. Half would leave no margin for launches that the centre has not heard of."""
+    most = picture.spare.part(MOST_WITHOUT_SERVERS).at_least(NOTHING)
+    return not (entry.used or most.covers(entry.spare))
+
+
 def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
     """Who should pay whom. Each is booked, or dropped, before the next is asked for."""
     atlas, ledger, spare = picture.atlas, picture.entry(picture.ledger), picture.spare
-    half, most = spare.part(0.5), spare.part(MOST_WITHOUT_SERVERS).at_least(NOTHING)
+    most = spare.part(MOST_WITHOUT_SERVERS).at_least(NOTHING)
     entries = [e for e in (*picture.known(), ledger) if not atlas.is_out_of_reach(e.name)]
     for entry in entries:
-        if not (half.covers(entry.target) or entry.used or entry is ledger):
+        if not (entry.used or entry is ledger):
             entry.target, entry.low = entry.target.at_most(most), entry.low.at_most(most)
     rich = [entry for entry in entries if not entry.target.covers(entry.spare)]
     rich = heapq.nlargest(MAX_PAYERS, rich, lambda e: (e.spare - e.target).share_of(spare))
@@ -157,9 +163,7 @@ def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
     for payer in rich:
         # A launch that needed the ledger's would wait for a region's commit.
         is_astray = (
-            any(picture.holders.values())
-            if payer is ledger
-            else not (payer.used or half.covers(payer.spare))
+            any(picture.holders.values()) if payer is ledger else holds_too_much(picture, payer)
         )
         is_astray |= picture.is_provided_for(payer)
         if is_astray and payer is not home and (excess := payer.spare.beyond(payer.target)):
