@@ -187,6 +187,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A mistaken vouch started no recount](bug-mistaken-vouch.md)
 - [A move at a cut site waited for a deleted image](bug-move-waited-for-a-deleted-image.md)
 - [A named site's servers were missing from a listing](bug-named-sites-rows-missing.md)
+- [A new leader's refusal blamed a healthy site](bug-new-leader-blamed-a-healthy-site.md)
 - [A node trusted its copy of the directory however stale it was](bug-stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](bug-leaderless-node-drops-quota-notes.md)
 - [A pending limit blamed healthy sites](bug-pending-limit-blames-healthy-sites.md)
@@ -198,6 +199,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A removed host came back with guests that had been deleted](bug-removed-host-returns.md)
 - [A replacement lost its outer addresses, and a cut site stopped a rotation](bug-replacement-and-rotation-stumble.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](bug-strange-and-unreadable-files.md)
+- [A resize that a kill and a fence interrupted left a guest larger than its server](bug-interrupted-resize-unlisted.md)
 - [A restart left waiting requests unanswered](bug-restart-left-requests-unanswered.md)
 - [A restarted node of a cut site refused a poll of its own zone](bug-cut-site-refuses-own-poll.md)
 - [A restore did not wait for a revoked host](bug-restore-ignores-revoked-host.md)
@@ -255,6 +257,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
 - [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
 - [Open: after a rotation, a key no longer tells two passwords apart](bug-keyed-password-after-rotation.md)
+- [Open: during an upgrade, an endpoint lists one server of a large batch that it forwarded](bug-old-endpoint-lists-one-of-a-batch.md)
 - [Open: some work has no bound](bug-work-without-a-bound.md)
 - [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
 - [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)

@@ -38,3 +38,21 @@ No cost shows under load.
 | Cores | 5.13, 5.04, 4.88 | 4.75, 3.82, 4.36 |
 
 A poll pays for [its round trip to the witnesses](bug-polls-lose-changes.md). These three families were not measured apart.
+
+## With the later fixes, to quota, keyed launches and pages
+
+The host kept the machine waiting for CPU in the first two runs of 0.5.0 and the first and last of `d7dad53`, most of all in the first pair.
+
+| | `d7dad53` | 0.5.0 |
+|---|---|---|
+| Launch at its own site, p50 | 6.5, 4.2, 4.5 | 11.7, 4.7, 4.4 |
+| Its p99 | 57.4, 47.5, 48.9 | 93.7, 55.1, 50.4 |
+| Status, p50 | 2.1, 1.4, 1.5 | 3.7, 1.6, 1.5 |
+| Its p99 | 16.3, 5.3, 6.4 | 56.3, 5.4, 4.8 |
+| A listing of 100, p50 | 34.8, 32.1, 32.8 | 39.3, 32.1, 32.1 |
+| Its p99 | 83.9, 79.0, 81.5 | 119.1, 78.3, 81.5 |
+| **A poll's first page, p50** | 156.0, 139.8, 134.3 | 44.3, 35.5, 34.8 |
+| Its p99 | 276, 260, 279 | 138, 78, 87 |
+| Cores | 5.91, 4.65, 5.00 | 6.18, 4.82, 4.65 |
+
+Only the poll's cost stands out from the noise. These rows do not show [the round trip of a keyed launch that names no site](bug-keyed-twin-through-another-site.md).
