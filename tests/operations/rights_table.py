@@ -121,7 +121,7 @@ RIGHTS = {
     "directory.find": NODES,
     "directory.find_named": NODES,
     "directory.check_token": NODES,
-    "directory.position": REGIONS,
+    "directory.position": NODES | OPERATOR,
     "directory.take_back": REGIONS,
     "directory.how_far_set_aside": REGIONS,
     "directory.read_set_aside": REGIONS,

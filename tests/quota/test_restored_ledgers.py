@@ -3,6 +3,8 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.directory.copy import Copy
+from skerry.runtime.errors import Unavailable
 from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, settle_at
 from tests.quota.test_restored_projects import REGION, by_restore, either_way, tenant_homed_in
 
@@ -91,3 +93,42 @@ def test_they_go_on_spending_under_a_limit_that_is_kept_or_raised(fleet, cores):
     tenant = restored_with_a_site_cut(fleet, cores=40)
     fleet.admin.set_limits(tenant.project_id, cores=cores).expect(504)
     tenant.at(NEAR).launch(1, NEAR).expect(202)
+
+
+def stall_feeds(fleet, patch, for_s):
+    async def refuse(*_):
+        raise Unavailable("The feed is stalled.")
+
+    patch.setattr(Copy, "store", refuse)
+    fleet.world.after(for_s, patch.undo)
+
+
+@pytest.mark.parametrize("regions", [1, 2])
+@pytest.mark.parametrize("change", ["set", "deleted"])
+def test_a_confirmed_change_of_a_reserve_outlasts_a_restore_however_slow_the_feed(
+    make_fleet, monkeypatch, regions, change
+):
+    fleet = make_fleet(sites=10, regions=regions, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
+    tenant = tenant_homed_in(fleet, REGION, "edge", cores=10)
+    if change == "deleted":
+        reserve(tenant, FAR, 4)
+    fleet.world.run_for(SETTLE_S)
+    go_back = by_restore(fleet, REGION)
+    stall_feeds(fleet, monkeypatch, for_s=2)
+    if change == "set":
+        reserve(tenant, FAR, 4)
+    else:
+        fleet.admin.delete(f"{reserves_of(tenant)}/{FAR}").expect(204)
+    go_back()
+    fleet.world.run_for(15)
+    assert len(fill(tenant, NEAR)) == (6 if change == "set" else 10)
+
+
+def test_a_reserve_that_no_other_group_has_copied_is_not_confirmed(fleet, monkeypatch):
+    tenant = tenant_homed_in(fleet, REGION, "edge", cores=10)
+    fleet.world.run_for(SETTLE_S)
+    stall_feeds(fleet, monkeypatch, for_s=60)
+    size = {"instances": 4, "cores": 4, "ram": 4096}
+    reply = fleet.admin.put(f"{reserves_of(tenant)}/{FAR}", {"reserve": size}).expect(504)
+    assert "no other group" in reply.body.decode()
+    assert len(fill(tenant, NEAR)) == 6

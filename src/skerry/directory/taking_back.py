@@ -19,6 +19,7 @@ import msgspec
 from skerry.directory import log, set_aside
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.log import Cursor, LogBatch
+from skerry.directory.procedures import may_read
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import LogEntry, LogPosition
 from skerry.models.restores import Stragglers, TakingBack
@@ -47,7 +48,7 @@ class Progress(msgspec.Struct, frozen=True):
 
 
 GIVE_WORD = Procedure[Word, Progress]("directory.give_word", Word, Progress)
-_POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
+POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
 # Unlike READ_LOG, a region answers this while it is itself restoring, so two can at once.
 _TAKE_BACK = Procedure[list[Cursor], list[LogBatch]](
     "directory.take_back", list[Cursor], list[LogBatch]
@@ -69,12 +70,12 @@ def take_word(tx: Transaction, word: Word) -> Progress:
 
 
 def serve_taking_back(homes: Homes) -> None:
+    homes.serve_read(POSITION, log.position, may_read)
     if homes.rpc.identity.role == "region":
         homes.serve_read(_TAKE_BACK, log.read, _is_region)
         homes.serve_write(GIVE_WORD, take_word, operators)
     else:
         homes.serve_read(_TAKE_BACK, partial(_read_copy, homes.topology), _is_region)
-        homes.serve_read(_POSITION, log.position, _is_region)
         homes.serve_read(set_aside.HOW_FAR, set_aside.how_far, _is_region)
         homes.serve_read(set_aside.READ, set_aside.read, _is_region)
 
@@ -164,7 +165,7 @@ class Search:
             with suppress(SkerryError):
                 async with self._turns:
                     self._positions[site.name] = await self._homes.read(
-                        site.name, _POSITION, self._region.number, STEP_TIMEOUT_S
+                        site.name, POSITION, self._region.number, STEP_TIMEOUT_S
                     )
 
     async def _take_from_sites(self, sites: list[Group], search: TakingBack) -> list[str]:

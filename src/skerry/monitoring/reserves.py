@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from skerry.directory import project_region
+from skerry.directory.copied import await_copy
 from skerry.mapper import Homes
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
@@ -129,6 +130,8 @@ class Reserves:
 
     async def _write(self, site: str, size: Size | None) -> None:
         await self._homes.write(self._inquirer.region, SET_RESERVE, self._change(site, size))
+        if size is not None:
+            await await_copy(self._homes, self._inquirer.region)
 
     def _require_site(self, site: str) -> None:
         if not self._atlas.is_site(site):

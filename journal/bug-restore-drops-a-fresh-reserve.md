@@ -1,0 +1,26 @@
+# A region's restore dropped a reserve that had just been confirmed
+
+**Found by** `test_a_restored_region_has_its_latest_reserves`, when an unrelated change moved the simulator's schedule.
+
+**How it showed.** A reserve of 12 in a limit of 20 got 200, and its region lost its disks at once. After the restore another site
+launched 20. A reserve that had just been deleted came back in the same way.
+
+**Cause.** A restored ledger takes its reserves from [the copies of the project's record](bug-restored-ledger.md). The 200 waited only
+for the ledger's notice to the site. The record travels by the feed, which pauses for 0.4 s after each batch, so no other group had it yet.
+
+**Fix.** `directory/copied.py`. A change of a reserve is confirmed only once a group that
+[a restore believes](bug-restore-undoes-what-others-hold.md) has the region's log that far: any other region, or any site where one of
+the region's nodes stands. Any one will do, so a cut site stops nothing. If none has it in time, the answer is 504.
+
+| not taken | why |
+|---|---|
+| Take the reserve back from its site | A stolen site's key could reserve every project's limit, and a cut site would bring back a deleted reserve. |
+| Wait for the copy at the reserve's site | A restore does not believe most sites without the operator, and a cut site's reserve could not be deleted. |
+
+**What remains.** A limit is still confirmed before it is copied, so a restore loses one that was set in the region's last moment.
+A group that runs 0.5.0 cannot say how far it has got, and the change is then confirmed without the wait.
+
+**Cost.** Setting or deleting a reserve takes two more round trips, and the rest of the feed's pause. Any node or operator may now ask a
+group how far its copy of a log has got. Launches, reads and listings are not touched.
+
+**Tests.** The last two in `tests/quota/test_restored_ledgers.py`, which stall the feed.
