@@ -20,7 +20,8 @@ the region's nodes stands. Any one will do, so a cut site stops nothing. If none
 **What remains.** A limit is still confirmed before it is copied, so a restore loses one that was set in the region's last moment.
 A group that runs 0.5.0 cannot say how far it has got, and the change is then confirmed without the wait.
 
-**Cost.** Setting or deleting a reserve takes two more round trips, and the rest of the feed's pause. Any node or operator may now ask a
-group how far its copy of a log has got. Launches, reads and listings are not touched.
+**Cost.** Setting or deleting a reserve makes at least two more calls, and may wait out the feed's pause. In `tests/waits`, setting one
+takes 7 round trips, up from 6. Any node or operator may now ask a group how far its copy of a log has got.
+Launches, reads and listings are not touched.
 
 **Tests.** The last two in `tests/quota/test_restored_ledgers.py`, which stall the feed.
