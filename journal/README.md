@@ -196,6 +196,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A rebuild accepted a host that a launch would refuse](bug-rebuild-chose-by-other-rules.md)
 - [A refused launch left its key's route or its group's pin behind](bug-refused-launch-binds.md)
 - [A region that had missed a revocation spoke for a site that had stored it](bug-region-witness-behind-the-site.md)
+- [A region's restore dropped a reserve that had just been confirmed](bug-restore-drops-a-fresh-reserve.md)
 - [A removed host came back with guests that had been deleted](bug-removed-host-returns.md)
 - [A replacement lost its outer addresses, and a cut site stopped a rotation](bug-replacement-and-rotation-stumble.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](bug-strange-and-unreadable-files.md)
@@ -225,6 +226,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A site whose addresses were corrected before it was built never started](bug-corrected-site-never-starts.md)
 - [A site whose leader alone lost the WAN never heard of revocations](bug-leader-without-uplink.md)
 - [A site with no server kept a project's whole quota](bug-empty-site-keeps-the-quota.md)
+- [A site with no server kept half of the spare quota](bug-empty-site-keeps-half.md)
 - [A site's founders were told different voters](bug-founders-told-different-voters.md)
 - [A stolen operator's directory opened every later backup](bug-backups-key-never-changed.md)
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
