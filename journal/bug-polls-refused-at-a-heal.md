@@ -15,3 +15,6 @@ Answering from the old rows would need no wait, but could give a poller an older
 **Cost.** A poll at a heal can take 4 s longer. If only its nearest region is behind, it reaches the next after 1.2 s, where it did so at once. A pull that takes over 4 s still gives 503.
 
 **Test.** `tests/listing/test_polls_at_a_heal.py`.
+
+**A test that passed by luck.** The case with slow pulls first cut the site for 12 s. Pushes then often bring everything, so no node is behind and
+every poll rightly gets 200. It now cuts for 90 s, which left both nodes behind on 8 seeds of 8.

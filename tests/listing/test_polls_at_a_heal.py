@@ -54,7 +54,7 @@ def test_a_poll_waits_for_a_slow_pull_but_not_for_ever(make_fleet, monkeypatch, 
         return await pull(upstream, key, since)
 
     fleet = make_fleet(sites=4)
-    cut_and_change(fleet, 12)
+    cut_and_change(fleet, 90)  # After a short cut, pushes may bring everything with no pull.
     monkeypatch.setattr(Upstream, "_pull", slowly)
     fleet.heal()
     replies = polls(fleet, fleet.tenant.at(f"{HERE}/node-1"), 4)
