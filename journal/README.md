@@ -231,6 +231,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A stolen operator's directory opened every later backup](bug-backups-key-never-changed.md)
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
 - [A test expected a search to work at the instant of a heal](bug-search-refused-just-after-a-heal.md)
+- [A test's port was taken before its node started](bug-test-lost-its-port.md)
 - [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
 - [After a restore, an order outranked a guest that the site had never seen](bug-orders-outrank-unheard-guests.md)
 - [After a restore, any action could grow a guest unchecked](bug-restored-guest-grows.md)

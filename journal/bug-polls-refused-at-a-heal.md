@@ -16,5 +16,5 @@ Answering from the old rows would need no wait, but could give a poller an older
 
 **Test.** `tests/listing/test_polls_at_a_heal.py`.
 
-**A test that passed by luck.** The case with slow pulls first cut the site for 12 s. Pushes then often bring everything, so no node is behind and
+**A test that passed by luck.** The case with slow pulls first cut the site for 12 s. Pushes then often bring everything, so one node at least is not behind and
 every poll rightly gets 200. It now cuts for 90 s, which left both nodes behind on 8 seeds of 8.

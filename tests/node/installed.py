@@ -30,12 +30,7 @@ class Installed:
         self.path, self._stack = path, stack
         self.prelude, self.environment = "pass", {}
         self.processes: dict[str, subprocess.Popen] = {}
-        with ExitStack() as held:
-            probes = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(10)]
-            self._free = [
-                f"{host.format(number)}:{probe.getsockname()[1]}"
-                for number, probe in enumerate(probes)
-            ]
+        self._free = [f"{host.format(number)}:{_reserve_port(stack)}" for number in range(10)]
         self.apis = [f"https://{self._free.pop()}" for _ in NODES]
         stack.callback(self.power_off)
 
@@ -94,6 +89,14 @@ class Installed:
     def _program(self, code: str, words: tuple[str, ...]) -> dict:
         command = [sys.executable, "-c", f"{self.prelude}\n{code}", *words]
         return {"args": command, "cwd": self.path, "env": os.environ | self.environment}
+
+
+def _reserve_port(stack: ExitStack) -> int:
+    """Bound and not listening, so that Linux gives it to nobody else, yet a node can listen."""
+    holder = stack.enter_context(socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return holder.getsockname()[1]
 
 
 def boot(api: str, authority: str) -> None:
