@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import socket
 import subprocess
 import sys
 import tempfile
@@ -11,6 +10,7 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skerry.lab.reservations import held_port
 from skerry.net.certificates import Authority, key_to_pem
 from skerry.net.topology import Identity
 
@@ -19,11 +19,7 @@ WORKER = str(Path(__file__).with_name("worker.py"))
 
 
 def free_ports(count: int) -> list[int]:
-    with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.socket()) for _ in range(count)]
-        for reserved in sockets:
-            reserved.bind(("127.0.0.1", 0))
-        return [reserved.getsockname()[1] for reserved in sockets]
+    return [held_port() for _ in range(count)]
 
 
 def cpu_s(processes: list[subprocess.Popen]) -> float:

@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import socket
 import tempfile
 import time
 from pathlib import Path
@@ -10,6 +9,7 @@ from pathlib import Path
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skerry.lab.reservations import held_port
 from skerry.net.certificates import Authority, key_to_pem
 from skerry.net.channel import Call
 from skerry.net.dialer import Dialer
@@ -50,8 +50,7 @@ async def idle_cpu_s():
 
 
 async def main(folder):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    address = f"127.0.0.1:{held_port()}"
     members = tuple(Member(name, "a", address, address) for name in ("a/1", "a/2"))
     authority, topology = Authority.create(), Topology([Group("a", "site", 1, "r", members)])
     server = Rpc(real_runtime(), network(authority, "a/1", folder), topology)

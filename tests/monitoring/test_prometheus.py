@@ -3,7 +3,6 @@
 import json
 import re
 import shutil
-import socket
 import subprocess
 from pathlib import Path
 from urllib.parse import quote
@@ -11,6 +10,7 @@ from urllib.request import Request, urlopen
 
 import pytest
 
+from skerry.lab.reservations import held_port
 from skerry.monitoring.access import SCRAPE_PROJECT
 from tests.lab.waiting import eventually
 
@@ -52,8 +52,7 @@ def query(real, tmp_path):
         assert example in config
         config = config.replace(example, ours)
     (tmp_path / "prometheus.yml").write_text(config)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = f"127.0.0.1:{held_port()}"
 
     def ask(expression):
         try:

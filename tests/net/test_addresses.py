@@ -8,6 +8,7 @@ import psutil
 import pytest
 import uvloop
 
+from skerry.lab.reservations import held_port
 from skerry.net.addresses import connect
 from skerry.net.listener import Listener
 from skerry.node.install.machine import listen_address
@@ -31,8 +32,7 @@ def resolver(monkeypatch):
 
 @pytest.fixture
 def port():
-    with socket.create_server((V4, 0)) as probe:
-        return probe.getsockname()[1]
+    return held_port()
 
 
 def listening(host, port, backlog=8):

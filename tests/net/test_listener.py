@@ -8,6 +8,7 @@ from contextlib import ExitStack, suppress
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skerry.lab.reservations import held_port
 from skerry.net import tls
 from skerry.net.certificates import Authority, key_to_pem
 from skerry.net.listener import Listener
@@ -48,8 +49,7 @@ def test_no_handshake_is_spent_on_a_caller_that_has_left(tmp_path, monkeypatch):
         files, (authority.certificate_pem, certificate, key_to_pem(key)), strict=True
     ):
         file.write_bytes(content)
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        host, port = probe.getsockname()
+    host, port = "127.0.0.1", held_port()
     answered, shake_hands = [], tls.shake_hands
 
     async def count_and_shake_hands(connection):

@@ -1,13 +1,13 @@
 """Mutual TLS on real sockets."""
 
 import asyncio
-import socket
 from datetime import UTC, datetime
 
 import pytest
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skerry.lab.reservations import held_port
 from skerry.net import certificates
 from skerry.net.certificates import Authority, key_to_pem
 from skerry.net.rpc import Method, Rpc, any_node
@@ -34,8 +34,7 @@ def ask(tmp_path, dates, monkeypatch):
     monkeypatch.setattr(certificates, "LONG_AGO", dates[0])
     monkeypatch.setattr(certificates, "NO_END", dates[1])
     authority = Authority.create()
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    address = f"127.0.0.1:{held_port()}"
     members = tuple(Member(name, "a", address, address) for name in NAMES)
     site = Group("a", "site", 1, "r", members, revoked=(("a/4", 5),))
 

@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -10,6 +9,7 @@ from pathlib import Path
 
 from skerry.lab.catalog import IMAGES, add_catalog
 from skerry.lab.client import SERVERS, Client
+from skerry.lab.reservations import held_port
 from skerry.node.config import NodeConfig, load_config
 from skerry.node.process import boot_memory_path
 from skerry.runtime.errors import Unavailable
@@ -30,7 +30,7 @@ class Installed:
         self.path, self._stack = path, stack
         self.prelude, self.environment = "pass", {}
         self.processes: dict[str, subprocess.Popen] = {}
-        self._free = [f"{host.format(number)}:{_reserve_port(stack)}" for number in range(10)]
+        self._free = [f"{host.format(number)}:{held_port()}" for number in range(10)]
         self.apis = [f"https://{self._free.pop()}" for _ in NODES]
         stack.callback(self.power_off)
 
@@ -89,14 +89,6 @@ class Installed:
     def _program(self, code: str, words: tuple[str, ...]) -> dict:
         command = [sys.executable, "-c", f"{self.prelude}\n{code}", *words]
         return {"args": command, "cwd": self.path, "env": os.environ | self.environment}
-
-
-def _reserve_port(stack: ExitStack) -> int:
-    """Bound and not listening, so that Linux gives it to nobody else, yet a node can listen."""
-    holder = stack.enter_context(socket.socket())
-    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    holder.bind(("127.0.0.1", 0))
-    return holder.getsockname()[1]
 
 
 def boot(api: str, authority: str) -> None:

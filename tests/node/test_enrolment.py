@@ -1,6 +1,5 @@
 import asyncio
 import shutil
-import socket
 import stat
 import subprocess
 import sys
@@ -26,6 +25,7 @@ from skerry.node.install.spreadsheet import read_inventory
 from skerry.node.process import boot_memory_path
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, Unauthenticated, Unavailable
 from tests.lab.waiting import eventually
+from tests.operations.desk import free_address
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "inventory.csv"
 NODE = "oslo/node-1"
@@ -35,11 +35,6 @@ NODE = "oslo/node-1"
 def register(tmp_path) -> Iterator[Register]:
     with Register.create(tmp_path / "fleet", read_inventory(EXAMPLE)) as register:
         yield register
-
-
-def free_address() -> str:
-    with socket.create_server((AddressBlock.at_random().ip(1), 0)) as probe:
-        return "{}:{}".format(*probe.getsockname())
 
 
 def test_a_token_buys_one_certificate_for_its_own_machine(register):

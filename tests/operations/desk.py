@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import shutil
-import socket
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -12,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from skerry.lab.chaos.run import under_load
+from skerry.lab.reservations import held_port
 from tests.lab.real_fleet import RealFleet
 from tests.lab.waiting import eventually
 
@@ -19,8 +19,7 @@ SKERRY = [sys.executable, "-P", "-m", "skerry"]
 
 
 def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return "{}:{}".format(*probe.getsockname())
+    return f"127.0.0.1:{held_port()}"
 
 
 class Desk:

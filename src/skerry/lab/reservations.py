@@ -4,6 +4,7 @@ A lab holds its addresses and ports by binding abstract Unix sockets named after
 atomic, works between users, covers the port of a killed node, and ends with the holder.
 """
 
+import atexit
 import random
 import socket
 from pathlib import Path
@@ -19,6 +20,22 @@ NODE_PORTS = range(30000, 32768 - 32, 32)
 PORTS_A_BLOCK = 32
 API_PORTS_A_HOLD = 16
 BLOCK_TRIES = 100
+
+
+def held_port() -> int:
+    """A port for a server that starts later, kept on every address until this process ends.
+
+    It is bound and takes no calls. Linux then picks it for no other socket, yet a server that
+    names it and sets SO_REUSEADDR can listen there.
+    """
+    has_ipv6 = socket.has_dualstack_ipv6()
+    holder = socket.socket(socket.AF_INET6 if has_ipv6 else socket.AF_INET)
+    atexit.register(holder.close)
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    if has_ipv6:
+        holder.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+    holder.bind(("", 0))
+    return int(holder.getsockname()[1])
 
 
 class AddressBlock(Struct, frozen=True):
