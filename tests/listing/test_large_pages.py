@@ -77,10 +77,10 @@ def delay_pages(monkeypatch, delay_s):
     """As if they waited on their links, behind other tenants' pages."""
     page = region.RegionListing._page
 
-    async def slow(self, peer, request, *rest):
-        answer = await page(self, peer, request, *rest)
-        await asyncio.sleep(delay_s(request))
-        return answer
+    async def slow(*arguments):
+        answer, standing = await page(*arguments)
+        await asyncio.sleep(delay_s(answer))
+        return answer, standing
 
     monkeypatch.setattr(region.RegionListing, "_page", slow)
 
@@ -112,8 +112,19 @@ def test_a_page_behind_many_large_ones_is_whole_or_refused(make_fleet, monkeypat
 
 def test_a_page_that_is_too_old_when_it_comes_is_asked_for_in_smaller_ones(fleet, monkeypatch):
     launch_bulky(fleet, 4)
-    delay_pages(monkeypatch, lambda request: 5.5 * (request.count > 2))
+    # Each takes over 15 kB, so this is any page with more than two.
+    delay_pages(monkeypatch, lambda answer: 5.5 * (len(answer.servers) > 40_000))
     assert every_page(fleet.heavy.at(HERE)) == fleet.made
+
+
+def test_a_small_page_that_came_too_late_is_asked_for_whole(fleet, monkeypatch):
+    fleet.made |= {fleet.heavy.at(THERE).boot(site=THERE): "ACTIVE" for _ in range(8)}
+    fleet.world.run_for(10)
+    first = fleet.world.now + 5.5
+    delay_pages(monkeypatch, lambda _: max(first - fleet.world.now, 0))
+    reply = fleet.heavy.at(HERE).list().expect(200)
+    assert fleet[f"{HERE}/node-1"].runtime.counts["listing_pages_asked_twice"] == 1
+    assert {row["id"] for row in reply.json["servers"]} == fleet.made.keys()
 
 
 @pytest.mark.parametrize("regions", [1, 2, 4])

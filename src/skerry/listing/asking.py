@@ -18,7 +18,16 @@ from msgspec.structs import replace
 
 from skerry.listing.lateness import LAGGING_S
 from skerry.listing.merge import Copy
-from skerry.listing.protocol import LOOK_UP, PAGE, POLL, Answer, Codec, PageRequest, expanded_bytes
+from skerry.listing.protocol import (
+    LOOK_UP,
+    MAX_SENT_PAGE_BYTES,
+    PAGE,
+    POLL,
+    Answer,
+    Codec,
+    PageRequest,
+    expanded_bytes,
+)
 from skerry.listing.query import BOUND_MS, Rendered
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
@@ -36,8 +45,10 @@ Reply = TypeVar("Reply")
 NO_ANSWER = (Unavailable, OutcomeUnknown, Unauthenticated, Forbidden)
 # Of a request's time, what is left for this site's own rows.
 LAST_S = 2.0
-# A page that was too old when it came is asked for again with this share of its rows.
+# A page that was too old when it came is asked for again with this share of its rows,
 SMALLER_SHARE = 0.25
+# unless it was too small for its size to be the cause. Some clients read only one page.
+SMALL_PAGE_BYTES = SMALLER_SHARE * MAX_SENT_PAGE_BYTES
 
 
 # To the asker's own node, which has the links of its API workers too.
@@ -126,7 +137,7 @@ class Indexes:
             if not (patience.insists and self._has_aged(answered.copy)):
                 return answered
             self._rpc.runtime.counts["listing_pages_asked_twice"] += 1
-            if isinstance(asked, PageRequest):
+            if isinstance(asked, PageRequest) and len(best.answer.servers) > SMALL_PAGE_BYTES:
                 count = math.ceil(len(answered.copy.servers) * SMALLER_SHARE)
                 asked = replace(asked, count=max(count, 1))
             inquiry = _Inquiry(method, asked, patience, last_at)

@@ -33,14 +33,25 @@ def test_a_vm_that_returns_after_its_404_is_noticed(books):
     vm = books.live["a"]
     books.note_gone(vm, now=7)
     assert books.fault_in_status(vm, shown(), "s", sent_at=8)
-    assert books.fault_in_listing([shown("b"), shown()], 9, 6.5, True) is None
-    assert books.fault_in_listing([shown("b"), shown()], 9, 7.5, True)
+    assert books.fault_in_listing([shown("b"), shown()], 9, "", 6.5, True) is None
+    assert books.fault_in_listing([shown("b"), shown()], 9, "", 7.5, True)
+
+
+@pytest.mark.parametrize(("limit", "marker"), [(1, "a"), (100, "a"), (100, "")])
+def test_a_listing_older_than_its_age_is_noticed(books, limit, marker):
+    assert books.fault_in_listing([shown()], limit, marker, 5.5, True) is None
+    assert books.fault_in_listing([shown()], limit, marker, 6.5, True)
 
 
 @pytest.mark.parametrize("limit", [1, 100])
-def test_a_listing_older_than_its_age_is_noticed(books, limit):
-    assert books.fault_in_listing([shown()], limit, 5.5, True) is None
-    assert books.fault_in_listing([shown()], limit, 6.5, True)
+def test_a_page_may_lack_only_what_its_link_leads_to(books, limit):
+    assert books.fault_in_listing([shown("b")], limit, "b", 7, True) is None
+    assert "a is missing" in books.fault_in_listing([shown("b")], limit, "", 7, True)
+
+
+def test_a_link_that_passes_over_a_vm_is_noticed(books):
+    books.live["c"] = Vm("c", 0, 2, sent_at=8, acked_at=9)
+    assert "b is missing" in books.fault_in_listing([shown("c")], 100, "a", 10, True)
 
 
 def test_a_poll_that_loses_a_launch_is_noticed(books):

@@ -9,7 +9,7 @@ import operator
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import takewhile
+from itertools import chain, takewhile
 
 import msgspec
 
@@ -123,17 +123,22 @@ class Books:
         return None
 
     def fault_in_listing(
-        self, rows: list[Shown], limit: int, true_at: float, every_site_fresh: bool
+        self, rows: list[Shown], limit: int, marker: str, true_at: float, every_site_fresh: bool
     ) -> str | None:
-        """`true_at` is when the request was sent, less the age that the answer gave."""
+        """`true_at` is when the request was sent, less the age that the answer gave.
+
+        However short it is, a page answers for every VM up to its `next` link's `marker`, and with
+        no link for all.
+        """
         ids = {row.id for row in rows}
         if len(ids) != len(rows) or len(rows) > limit:
             return f"a page of {limit} has {len(rows)} rows, {len(ids)} of them distinct"
         if (fault := self._fault_in_rows(rows, true_at, is_poll=False)) or not every_site_fresh:
             return fault
         newer_than = -NEVER
-        if len(rows) == limit:
-            known = (self.live.get(row.id) or self._gone.get(row.id) for row in reversed(rows))
+        if marker:
+            from_end = chain([marker], (row.id for row in reversed(rows)))
+            known = (self.live.get(each) or self._gone.get(each) for each in from_end)
             last = next(filter(None, known), None)
             newer_than = last.acked_at + CLOCK_SKEW_S if last else NEVER
         for vm in reversed(self.live.values()):

@@ -60,6 +60,11 @@ class _Many(msgspec.Struct, gc=False):
     servers: list[Shown]
     servers_links: list[Link] = []
 
+    @property
+    def marker(self) -> str:
+        """Of the next page, if there is one."""
+        return self.servers_links[0].href.rpartition("marker=")[2] if self.servers_links else ""
+
 
 _decode_one = msgspec.json.Decoder(_One).decode
 _decode_many = msgspec.json.Decoder(_Many).decode
@@ -169,10 +174,16 @@ class Calls:
         if books.tenant.number == 0 and limit == PAGE:
             self._time(LARGEST_TENANTS_PAGE, due, took_ms)
         age_s, is_whole = self._freshness(answer, due)
-        rows = _decode_many(answer.body).servers
+        page = _decode_many(answer.body)
+        rows, marker = page.servers, page.marker
         if len(rows) == LARGE_PAGE:
             self._time(FULL_LARGE_PAGE, due, took_ms)
-        self._check(books.fault_in_listing(rows, limit, sent_at - age_s, is_whole))
+        if fault := books.fault_in_listing(rows, limit, marker, sent_at - age_s, is_whole):
+            self.figures.wrong(
+                f"{fault}, in a page from {self._fleet.sites[entry]['name']} that was sent at "
+                f"{sent_at - self.timed_from:.1f} s and took {now() - sent_at:.3f} s. It has "
+                f"{len(rows)} of {limit} rows, the marker {marker!r} and {answer.headers}"
+            )
 
     async def poll(self, books: Books, entry: int, due: float) -> None:
         """For all that has changed since the tenant's last poll, through every `next` link."""
