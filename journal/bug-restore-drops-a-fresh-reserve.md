@@ -17,8 +17,9 @@ the region's nodes stands. Any one will do, so a cut site stops nothing. If none
 | Take the reserve back from its site | A stolen site's key could reserve every project's limit, and a cut site would bring back a deleted reserve. |
 | Wait for the copy at the reserve's site | A restore does not believe most sites without the operator, and a cut site's reserve could not be deleted. |
 
-**What remains.** A limit is still confirmed before it is copied, so a restore loses one that was set in the region's last moment.
-A group that runs 0.5.0 cannot say how far it has got, and the change is then confirmed without the wait.
+Limits [followed](bug-restore-drops-a-fresh-limit.md).
+
+**What remains.** A group that runs 0.5.0 cannot say how far it has got, and the change is then confirmed without the wait.
 
 **Cost.** Setting or deleting a reserve makes at least two more calls, and may wait out the feed's pause. In `tests/waits`, setting one
 takes 7 round trips, up from 6. Any node or operator may now ask a group how far its copy of a log has got.

@@ -132,3 +132,43 @@ def test_a_reserve_that_no_other_group_has_copied_is_not_confirmed(fleet, monkey
     reply = fleet.admin.put(f"{reserves_of(tenant)}/{FAR}", {"reserve": size}).expect(504)
     assert "no other group" in reply.body.decode()
     assert len(fill(tenant, NEAR)) == 6
+
+
+@pytest.mark.parametrize("regions", [1, 2])
+def test_a_confirmed_limit_outlasts_a_restore_however_slow_the_feed(
+    make_fleet, monkeypatch, regions
+):
+    fleet = make_fleet(sites=10, regions=regions, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
+    tenant = tenant_homed_in(fleet, REGION, "edge", cores=10)
+    fleet.world.run_for(SETTLE_S)
+    go_back = by_restore(fleet, REGION)
+    stall_feeds(fleet, monkeypatch, for_s=2)
+    fleet.admin.set_limits(tenant.project_id, cores=3).expect(200)
+    go_back()
+    fleet.world.run_for(15)
+    assert len(fill(tenant, NEAR)) == 3
+
+
+def test_a_limit_that_no_other_group_has_copied_is_not_confirmed(fleet, monkeypatch):
+    tenant = tenant_homed_in(fleet, REGION, "edge", cores=10)
+    fleet.world.run_for(SETTLE_S)
+    stall_feeds(fleet, monkeypatch, for_s=60)
+    reply = fleet.admin.set_limits(tenant.project_id, cores=3).expect(504)
+    assert "no other group" in reply.body.decode()
+    assert len(fill(tenant, NEAR)) == 3
+
+
+@pytest.mark.parametrize("change", ["limit", "reserve"])
+def test_a_restored_log_is_not_taken_for_the_copy_of_a_change(fleet, monkeypatch, change):
+    tenant = tenant_homed_in(fleet, REGION, "edge", cores=10)
+    reserve(tenant, FAR, 2)
+    fleet.world.run_for(SETTLE_S)
+    go_back, admin = by_restore(fleet, REGION), fleet.admin.at(NEAR)
+    stall_feeds(fleet, monkeypatch, for_s=1.5)
+    if change == "limit":
+        pending = admin.begin_set_limits(tenant.project_id, cores=3)
+    else:
+        pending = admin.begin("DELETE", f"{reserves_of(tenant)}/{FAR}")
+    fleet.world.run_for(1)
+    go_back()
+    assert "was restored" in pending.result().expect(504).body.decode()

@@ -8,7 +8,6 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from skerry.directory import project_region
-from skerry.directory.copied import await_copy
 from skerry.mapper import Homes
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
@@ -50,7 +49,7 @@ class Reserves:
     async def get(self, site: str) -> Reserve:
         """Without the ledger, a site that has a reserve speaks for it."""
         try:
-            return await self._at(site, await self._size_at(site))
+            return await self._at(site, (await self._ledger_with(site)).reserves[site])
         except Unavailable:
             with suppress(SkerryError):
                 if (holding := (await self._inquirer.site(site)).holding).reserve:
@@ -58,8 +57,9 @@ class Reserves:
             raise
 
     async def delete(self, site: str) -> None:
-        await self._size_at(site)
+        ledger = await self._ledger_with(site)
         await self._write(site, NOTHING)
+        await self._inquirer.await_copy(ledger.limits.restored_at)
 
     async def set(self, site: str, size: Size) -> Reserve:
         """Return once the site holds that much, and keeps it."""
@@ -69,6 +69,7 @@ class Reserves:
         if not ledger.reserves.get(site, NOTHING).covers(size):
             await self._check_room(ledger, site, size)
         await self._write(site, size)
+        await self._inquirer.await_copy(ledger.limits.restored_at)
         readings = 0
 
         async def read() -> Reserve:
@@ -117,10 +118,10 @@ class Reserves:
                 f"{site} did not answer, so it cannot take a reserve. Nothing was changed."
             ) from None
 
-    async def _size_at(self, site: str) -> Size:
+    async def _ledger_with(self, site: str) -> LedgerView:
         self._require_site(site)
-        if size := (await self._inquirer.ledger()).reserves.get(site):
-            return size
+        if (ledger := await self._inquirer.ledger()).reserves.get(site):
+            return ledger
         raise NotFound(f"Project {self._project_id} has no reserve at {site}.")
 
     async def _at(self, site: str, size: Size) -> Reserve:
@@ -130,8 +131,6 @@ class Reserves:
 
     async def _write(self, site: str, size: Size | None) -> None:
         await self._homes.write(self._inquirer.region, SET_RESERVE, self._change(site, size))
-        if size is not None:
-            await await_copy(self._homes, self._inquirer.region)
 
     def _require_site(self, site: str) -> None:
         if not self._atlas.is_site(site):

@@ -123,7 +123,7 @@ class SiteQuota:
         cores: int | None = None,
         ram_mb: int | None = None,
     ) -> Limits:
-        """Return once no site can spend past the new limits; -1 is unlimited.
+        """Return once the new limits bind every site, and would outlast a restore. -1 is none.
 
         After OutcomeUnknown the change may be pending, and then takes effect by itself.
         """
@@ -159,6 +159,7 @@ class SiteQuota:
                 "every site that holds rights has been reached or retired.",
                 sites=list(sites),
             )
+        await self.inquirer(caller, project_id).await_copy(limits.restored_at)
         return limits
 
     def _lag_s(self) -> float:

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from skerry.directory import Tokens
+from skerry.directory.copied import await_copy
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import Role
 from skerry.models.quota import NOTHING, UNLIMITED, Account, Ledger, Pair
@@ -20,7 +21,7 @@ from skerry.quota.rights import read_rights
 from skerry.quota.upgrade import require_converted
 from skerry.runtime import Clock
 from skerry.runtime.errands import deadline_within
-from skerry.runtime.errors import Forbidden, SkerryError
+from skerry.runtime.errors import Forbidden, OutcomeUnknown, SkerryError
 
 T = TypeVar("T")
 
@@ -138,6 +139,22 @@ class Inquirer:
 
     async def site(self, name: str) -> SiteView:
         return await self._homes.read(name, READ_SITE, self._inquiry, SITE_TIMEOUT_S)
+
+    async def await_copy(self, restored_at: int) -> None:
+        """After a change of the ledger, which had this `restored_at`, and before it is confirmed.
+
+        A restored region logs everything again, so a copy of that log proves nothing.
+        """
+        await await_copy(self._homes, self.region)
+        cause = "has not answered since"
+        with suppress(SkerryError):
+            if (await self.ledger()).limits.restored_at == restored_at:
+                return
+            cause = "was restored meanwhile"
+        raise OutcomeUnknown(
+            f"{self.region} recorded the change, but {cause}, and may have lost it. Make it again.",
+            sites=[self.region],
+        )
 
 
 async def watch(
