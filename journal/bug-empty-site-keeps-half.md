@@ -12,7 +12,8 @@ That left no margin, and the centre does not hear of small launches: it took the
 
 **Cost.** A site with no server that is at the bound makes a small payment when the centre sees the spare fall.
 
-**Limit.** The bound is on the spare that the centre knows of. Unreported launches of over a tenth of the spare can still
-leave such a site with half, until the next report.
+**Again.** A model, reading the code, saw that 45% is too much. The other sites report only below 68% of what the centre believes, so
+with 18 of 60 cores used, an empty site held 21 of the other 42 for good. The bound is now 40%, the largest round figure that is under 68%
+of the rest, and an assertion ties the two together. What that costs in waits for rights was not measured.
 
-**Test.** `tests/quota/test_empty_sites.py`. The first test now passes on seeds 1 to 24.
+**Test.** `tests/quota/test_empty_sites.py`. The first test passed on seeds 1 to 24 at 45%.

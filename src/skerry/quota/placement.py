@@ -19,7 +19,9 @@ from skerry.quota.picture import ONE_OF_EACH, Entry, Picture
 from skerry.quota.policy import Policy
 
 # So that cutting off a site with no server leaves the rest of the fleet over half of the spare.
-MOST_WITHOUT_SERVERS = 0.45
+# The others may have spent all but `Policy.band` of their part, and not have said so.
+MOST_WITHOUT_SERVERS = 0.4
+assert (1 - MOST_WITHOUT_SERVERS) * Policy().band > MOST_WITHOUT_SERVERS
 # A transfer that fills less of a target than this is not worth its messages.
 CRUMB = 0.05
 MAX_PAYERS, MAX_PAYEES = 8, 16
