@@ -1,17 +1,23 @@
-# Open: after a rotation, a key no longer tells two passwords apart
+# After a rotation, a key no longer told two passwords apart
 
 **Found by** a model, testing access on real processes.
 
-**How it shows.** A keyed launch has an `adminPass`. After `skerry rotate token-keys`, the same request with another password gets the first
-answer where it got 409. No second server is made, and the answer holds no password, but the guest has the first one.
+**How it showed.** A keyed launch had an `adminPass`. After `skerry rotate token-keys`, the same request with another password got the first
+answer where it had got 409. The guest had the first password.
 
 **Cause.** The password is left out of the key's fingerprint, so that no log or backup lets it be guessed. It is kept encrypted to the nodes' token
-keys instead, and a rotation discards those.
+keys instead. A rotation discarded those, and a password that could not be read counted as equal.
 
-| weighed, and not built | why not |
+**Fix.** `compute/key_passwords.py`. Whenever the site has a new token key, its leader encrypts each such password again. A node keeps its former
+keys in memory for that, so it does not matter whether the sweep or the rotation ends first. A password that still cannot be read gives a 503 that names the server.
+
+| not taken | why |
 |---|---|
 | 409 whenever it cannot be compared | A true repeat would be told that its request was another. |
 | A salted hash, slow or cut short | Whoever has a backup could test guesses at a guest's root password for as long as the guest lives. |
-| Encrypting it again at each rotation | It would work. Each node would have to keep its old key until its site had rewritten every key's record, also across restarts and a rotation after a theft. |
+| Keep the former keys on disk | A stolen machine would give away more than it does. |
 
-**Test.** `test_a_key_tells_passwords_apart_after_the_token_keys_are_replaced` in `tests/compute/test_guest_setup.py`, expected to fail.
+**Cost.** A write for each remembered key with a password, at each new token key. A new leader reads its keys once. A true repeat with a password gets 503, where it got 202,
+if the site was restored to before a rotation, was rotated under 0.5.0, or had its leader restart between the rotation and the end of the sweep.
+
+**Tests.** The three from `test_a_key_tells_passwords_apart_after_the_token_keys_are_replaced` on, in `tests/compute/test_guest_setup.py`.

@@ -1,9 +1,9 @@
 """What a hypervisor is told about a guest, and who can read an admin password meanwhile."""
 
-import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
+from skerry.compute.key_passwords import KeyPasswords
 from skerry.compute.keys import fingerprint
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
@@ -52,12 +52,38 @@ def test_a_key_tells_passwords_apart_though_its_fingerprint_does_not(site):
     site.tenant.launch(key="k").expect(409)
 
 
-@pytest.mark.xfail(strict=True, reason="After a rotation, a key's password cannot be compared")
 def test_a_key_tells_passwords_apart_after_the_token_keys_are_replaced(site):
     server_id = site.tenant.boot(key="k", adminPass="one")
     replace_token_keys(site, site.fleet.nodes(site.name))
     assert site.tenant.launch(key="k", adminPass="one").expect(202).id == server_id
     site.tenant.launch(key="k", adminPass="two").expect(409)
+
+
+def forget_former_keys(site):
+    """As a restart does."""
+    for node in site.fleet.nodes(site.name):
+        node.program.tokens._former_keys.clear()
+
+
+def test_it_does_so_after_the_old_keys_are_gone_from_every_node(site):
+    ids = {key: site.tenant.boot(key=key, adminPass=key) for key in "abc"}
+    for _ in range(2):
+        replace_token_keys(site, site.fleet.nodes(site.name))
+        site.world.run_for(2)
+        forget_former_keys(site)
+    site.fleet.leader(site.name).kill()
+    site.tenant = site.tenant.login("demo", "a simulated password", "demo")
+    for key, server_id in ids.items():
+        assert site.tenant.launch(key=key, adminPass=key).expect(202).id == server_id
+        site.tenant.launch(key=key, adminPass="another").expect(409)
+
+
+def test_a_password_that_cannot_be_compared_is_not_taken_for_the_same(site, monkeypatch):
+    server_id = site.tenant.boot(key="k", adminPass="one")
+    monkeypatch.setattr(KeyPasswords, "_seal_again", lambda *_: None)
+    replace_token_keys(site, site.fleet.nodes(site.name))
+    forget_former_keys(site)
+    assert server_id in site.tenant.launch(key="k", adminPass="two").expect(503).body.decode()
 
 
 def test_a_password_outlives_the_leader_that_took_it(site):

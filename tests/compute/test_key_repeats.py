@@ -187,9 +187,6 @@ def test_a_repeat_does_not_take_an_empty_group_back_to_its_first_site(fleet):
     assert tenant.launch(1, "site-001", **order).expect(202).id == first
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A host is looked up before the key is."
-)
 def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_hosts_removal(fleet):
     admin, order = fleet.admin, {"key": "key", "host": "site-002-host-01"}
     first = launch_and_delete(admin, None, **order)
@@ -198,3 +195,7 @@ def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_hosts_remo
     admin.put(path, {"forced_down": True}).expect(200)
     admin.delete(path).expect(204)
     assert admin.launch(**order).expect(202).id == first
+    admin.launch(1, "site-001", key="key").expect(202)
+    assert admin.at("site-003").launch(**order).expect(202).id == first
+    admin.launch(2, **order).expect(400)
+    admin.launch(**order | {"key": "new"}).expect(400)

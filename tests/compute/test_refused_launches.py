@@ -1,10 +1,14 @@
 """A launch that was refused binds nothing, and an affinity group goes where it can run."""
 
+import asyncio
+
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.compute.search import Search
 from skerry.models.servers import WaitingBoot
-from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
+from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used, new_flavor
+from tests.compute.test_siting import fill
 
 
 def new_group(client):
@@ -129,3 +133,29 @@ def test_a_key_that_was_refused_at_its_groups_site_does_not_wait_for_that_site(m
     fleet.cut("site-004")
     tenant.launch(key="other", group=group).expect(202)
     tenant.launch(key="web", group=group).expect(202)
+
+
+def test_a_batch_that_its_flavors_specs_make_too_large_is_told_to_split(make_site):
+    site = make_site(hosts=2, host_vcpus=128)
+    flavor = new_flavor(site.fleet, "wordy")
+    specs = {f"{n:0255}": "v" * 255 for n in range(128)}
+    url = f"{COMPUTE}/flavors/{flavor}/os-extra_specs"
+    site.admin.post(url, {"extra_specs": specs}).expect(200)
+    reply = site.tenant.launch(flavorRef=flavor, min_count=100).expect(400)
+    assert "Send several" in reply.body.decode()
+    assert cores_used(site.tenant) == 0
+    site.tenant.launch(flavorRef=flavor, min_count=10).expect(202)
+
+
+def test_a_keyed_launch_that_runs_out_of_time_says_once_that_nothing_was_created(
+    fleet, monkeypatch
+):
+    async def slowly(search, spare_s, site_with_room=Search.site_with_room):
+        site = await site_with_room(search, spare_s)
+        await asyncio.sleep(7.2)
+        return site
+
+    fill(fleet, "site-001")
+    monkeypatch.setattr(Search, "site_with_room", slowly)
+    reply = fleet.tenant.at("site-001").launch(key="k").expect(503)
+    assert reply.body.decode().count("Nothing was created.") == 1

@@ -6,6 +6,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from tests.compute.sites import HOST_1, Site
+from tests.compute.test_key_repeats import affinity_group
 from tests.compute.test_rescue import strand
 from tests.quota.probes import FAR, HUB, NEAR, SETTLE_S, fill, remove
 from tests.quota.test_repair import back_up, restore
@@ -51,6 +52,20 @@ def test_a_launch_with_no_site_finds_the_site_of_its_reserve(fleet, has_key):
     disable(fleet, FAR)
     fleet.world.run_for(SETTLE_S)
     assert launch() == 403
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_so_does_the_first_member_of_an_affinity_group(fleet, has_key):
+    tenant = fleet.new_tenant("web", cores=8)
+    reserve(tenant, FAR, 6).expect(200)
+    tenant.at(HUB).boot(2, HUB)
+    disable(fleet, NEAR)
+
+    def launch(cores):
+        group = affinity_group(tenant)
+        return tenant.at(NEAR).launch(cores, key=group if has_key else None, group=group).status
+
+    assert [launch(cores) for cores in (1, 1, 1, 4, 1)] == [202, 202, 202, 403, 202]
 
 
 def test_cutting_the_site_of_a_deleted_reserve_blocks_no_launch(fleet):

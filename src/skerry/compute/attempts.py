@@ -105,8 +105,9 @@ class Attempts:
         """After an attempt that never lands. With no site, only to one that a copy has begun."""
         homes, route = self._homes, self._route
         ask = Advance(route.project_id, route.key, route.attempt, site)
+        left_s = self._time_left()
         try:
-            later = await homes.write(homes.site, ADVANCE, ask, self._time_left())
+            later = await homes.write(homes.site, ADVANCE, ask, left_s)
         except Overloaded:
             raise
         except SkerryError as error:

@@ -107,9 +107,15 @@ class Launches:
     def _first_answer(
         self, tx: Transaction, seen: LaunchKey, order: LaunchOrder, fingerprint: bytes
     ) -> Launched:
-        password = self._tokens.unseal(seen.sealed_password) if seen.sealed_password else None
+        password = self._tokens.recall(seen.sealed_password) if seen.sealed_password else None
         if seen.fingerprint != fingerprint or password not in (None, order.admin_password):
             raise keys.reused()
+        if seen.sealed_password and password is None:
+            raise Unavailable(
+                f"That idempotency key made server {seen.server_ids[0]}. Its adminPass was sealed "
+                f"to token keys that the leader of {self._site} does not have, so it cannot be "
+                "compared with this request's. Nothing was done."
+            )
         tx.put(seen)  # A key's life runs from its latest repeat.
         found = filter(None, (tx.get(Server, server_id) for server_id in seen.server_ids))
         servers = until_full(found, lambda server: len(encode_record(server)))

@@ -1,5 +1,6 @@
 """The compute service of one node. Any site takes any call, and sends it to the server's home."""
 
+import asyncio
 from collections.abc import Awaitable
 from contextlib import suppress
 from typing import TypeVar
@@ -15,6 +16,7 @@ from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.images import serve_images
 from skerry.compute.key_claims import KeyClaims
 from skerry.compute.key_life import KeyLife
+from skerry.compute.key_passwords import KeyPasswords
 from skerry.compute.launch import Launch, Launches, Recall, recall_at
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
@@ -45,6 +47,8 @@ from skerry.runtime.errors import (
     Invalid,
     NotFound,
     OutcomeUnknown,
+    SkerryError,
+    TooLarge,
     Unavailable,
 )
 
@@ -83,6 +87,7 @@ class Compute:
         Consoles(homes, tokens)
         Upkeep(homes, progress)
         KeyLife(homes)
+        KeyPasswords(homes, tokens)
         Outliner(homes)
         serve_host_admin(homes, gate, progress, quota, sessions)
         serve_aggregates(gate, homes.topology.group(homes.site))
@@ -90,11 +95,17 @@ class Compute:
     async def launch(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:
         caller.require("member" if order.host is None else "admin")
         check_order(order)
-        if order.idempotency_key is None:
-            launch = await self._resolve(caller, order, request_id)
-            launched = await self._send(caller, launch)
-        else:
-            launched = await self._launch_keyed(caller, order, request_id)
+        try:
+            if order.idempotency_key is None:
+                launch = await self._resolve(caller, order, request_id)
+                launched = await self._send(caller, launch)
+            else:
+                launched = await self._launch_keyed(caller, order, request_id)
+        except TooLarge:
+            raise Invalid(
+                "Each server stores its flavor's specs and its key too, so that many are too "
+                "large for one request. Nothing was done. Send several."
+            ) from None
         for server in launched.rows():
             if server.site != self._homes.site:
                 self._listing.note_write(server)
@@ -106,6 +117,24 @@ class Compute:
             return None
         check_order(order)
         return await self._recall(caller, order, asks_region=True)
+
+    async def first_answer_anywhere(self, caller: Caller, order: LaunchOrder) -> Launched | None:
+        """The same, for one whose site was taken from its host, which no site has any more."""
+
+        async def ask(site: str) -> Launched | SkerryError | None:
+            try:
+                return await self.first_answer(caller, replace(order, site=site))
+            except Conflict:
+                return None  # There, the key is another request's.
+            except SkerryError as error:
+                return error
+
+        answers = await asyncio.gather(*(ask(s.name) for s in self._homes.topology.served_sites()))
+        if first := next((each for each in answers if isinstance(each, Launched)), None):
+            return first
+        if failure := next((each for each in answers if isinstance(each, SkerryError)), None):
+            raise failure
+        return None
 
     def may_be_here(self, server_id: str) -> bool:
         """Whether this site is its home. Raises NotFound if this replica applied its deletion.

@@ -83,6 +83,7 @@ class Tokens:
         """Without a key it can only check tokens."""
         self.copy = Copy(homes)
         self._homes, self._signing_key = homes, signing_key
+        self._former_keys: list[Ed25519PrivateKey] = []
         self._wall = homes.runtime.clock.wall
         self._verified: dict[str, _Verified] = {}
         self._doubted: dict[str, _Doubted] = {}
@@ -160,19 +161,31 @@ class Tokens:
 
     def rotate(self, signing_key: Ed25519PrivateKey) -> None:
         """Sign with this key from now on. Publish it in the member's `token_keys` first."""
+        if self._signing_key is not None:
+            self._former_keys.append(self._signing_key)
         self._signing_key = signing_key
 
     def seal(self, secret: str) -> sealing.Sealed:
         """Encrypt it so that only this group's present members can read it."""
-        return sealing.seal(secret, self._group_keys())
+        return sealing.seal(secret, self.group_keys())
 
     def unseal(self, sealed: sealing.Sealed) -> str | None:
         """None if it was sealed before this node had its key."""
         assert self._signing_key is not None
         return sealing.unseal(sealed, self._signing_key)
 
+    def recall(self, sealed: sealing.Sealed) -> str | None:
+        """As `unseal`, but also with the keys that this process has had before."""
+        assert self._signing_key is not None
+        found = (sealing.unseal(sealed, key) for key in (self._signing_key, *self._former_keys))
+        return next((secret for secret in found if secret is not None), None)
+
     def group_can_unseal(self, sealed: sealing.Sealed) -> bool:
-        return any(key in sealed for key in self._group_keys())
+        return any(key in sealed for key in self.group_keys())
+
+    def group_keys(self) -> list[bytes]:
+        members = self._homes.topology.group(self._homes.group).members
+        return [key for member in members for key in member.token_keys]
 
     async def _check_for(self, peer: Identity, token: str) -> None:
         claims = (await self.authenticate(token, group_of(peer.name))).claims
@@ -188,10 +201,6 @@ class Tokens:
                 "it cannot tell whether this token was revoked. Nothing was done. Log in again "
                 "there."
             )
-
-    def _group_keys(self) -> list[bytes]:
-        members = self._homes.topology.group(self._homes.group).members
-        return [key for member in members for key in member.token_keys]
 
     def _verify(self, token: str) -> _Verified:
         unverified = token_format.parse(token)

@@ -109,8 +109,6 @@ async def create(call: Call) -> Response:
     body = request.json(_Create)
     by_reservation = flag(body.server.return_reservation_id, "return_reservation_id")
     order = _order(call, body.server, body.hints or body.hints_alias)
-    if order.host and not order.site:
-        order = replace(order, site=await _site_of_host(call, order.host))
     now, times = call.services.homes.runtime.clock.monotonic, Spent()
     began_at, previous = now(), spent.set(times)
     try:
@@ -134,9 +132,17 @@ async def create(call: Call) -> Response:
 
 
 async def _launch(call: Call, order: LaunchOrder, groups: tuple[_SecurityGroup, ...]) -> Launched:
-    """A repeat gets its first answer, though a group that it names has been deleted since."""
+    """A repeat gets its first answer, though a group or host that it names has gone since."""
     compute, directory = call.services.compute, call.services.homes.local
     caller, deleted = call.request.caller, None
+    if order.host and not order.site:
+        caller.require("admin")
+        try:
+            order = replace(order, site=(await host_named(call, order.host)).site)
+        except NotFound as error:
+            if first := await compute.first_answer_anywhere(caller, order):
+                return first
+            raise Invalid(error.message) from None
     for name in (group.name for group in groups):
         if not model.names_default_group(directory, name, caller.project_id):
             if not model.names_deleted_group(directory, name, caller.project_id):
@@ -200,14 +206,6 @@ def _placement(sent: _NewServer) -> tuple[str | None, str | None]:
     if len(named) > 1:
         raise Invalid("The request names more than one host.")
     return site or None, named.pop() if named else None
-
-
-async def _site_of_host(call: Call, name: str) -> str:
-    call.request.caller.require("admin")
-    try:
-        return (await host_named(call, name)).site
-    except NotFound as error:
-        raise Invalid(error.message) from None
 
 
 def _network(call: Call, networks: list[_Network], site: str | None) -> tuple[str, str | None]:
