@@ -7,11 +7,11 @@ returned, it was told to drop the project. A new password or a revocation went t
 
 **Cause.** A restore cannot wait for every site, and ended by telling all copies to drop whatever it had not found.
 
-**Fix.** The region first logs a gap: the sequences that it may have lost, and the sites that were silent. Such a site sets its later
-records aside in the transaction that reads the gap, and goes on with its feed (`directory/set_aside.py`). The region asks each until
+**Fix.** The region first notes a gap: the sequences that it may have lost, and the sites that were silent. Such a site sets its later
+records aside in the transaction that reads of the gap, and goes on with its feed (`directory/set_aside.py`). The region asks each until
 it answers, is retired or is given up, believes it by the same rule as during the restore, and makes each change again
-(`stragglers.py`). Meanwhile it notes which parts of which records change, and those stay (`merging.py`). So the result is as if the
-lost changes had come first. The usual rules then end tokens, settle names and delete what depended on a deleted record.
+(`stragglers.py`). Meanwhile each record carries the sequence at which each of its parts was last set (`stamps.py`), and of two versions
+of a part the later wins (`merging.py`). The usual rules then end tokens, settle names and delete what depended on a deleted record.
 
 | not taken | why |
 |---|---|
@@ -24,23 +24,32 @@ A model that tested this fix found three faults in it, the last by reading.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A new project that had taken a renamed one's name came back as `NAME-ID`. | Records come in the order of their last changes, so the taker could come first. | A record whose name is taken lets go of any that another needs, and tries again after the rest. That also settles a swap. |
-| A lost enabling was dropped after an edit of the user's description. | Any edit of a disabled account counted as disabling it. | A change says whether its request disabled. One from a node of 0.5.0 cannot, and still counts. |
-| A lost limit was dropped if the backup's project had no copy of its limit, as in 0.5.0. | Filling in the copy counted as a change, and a merge into an absent limit gave none. | Filling in leaves no note, and the merge takes the lost limit's parts. |
+| A lost enabling was dropped after an edit of the user's description. | Any edit of a disabled account counted as disabling it. | A change says which parts its request set. One from a node of 0.5.0 cannot, and still counts. |
+| A lost limit was dropped if the backup's project had no copy of its limit, as in 0.5.0. | Filling in the copy counted as a change, and a merge into an absent limit gave none. | Filling in leaves no stamp, and the merge takes the lost limit's parts. |
 
 **What cannot be fixed.** Until the site returns, the fleet answers as if the change had not been made. The region cannot tell a
 silent site that holds a change from one that holds none, so its only other choice is to refuse until every site answers, and one
 cut site would then stop all the others' changes.
 
-**What remains.** Each has a test that is expected to fail.
+## The first form left four more
 
-- A second restore while the site is still silent loses its changes. The notes of what was
-  changed between the two are lost with the region's disks, and without them a merge could undo a later revocation.
-- A request since the restore that changed nothing, as it set a field to the value that it had, leaves no note, so the lost value
-  wins. Disabling a user or a project is the exception.
-- A credential is not brought back if its user lost a role in its project during the lost time, even one that was made afterwards.
-- A site that still runs 0.5.0 when it returns sets nothing aside.
+It kept the gap, and notes of what had changed since, in the region's own store. A model found these by reading.
 
-**Cost.** One kind of log entry, four kinds of record, four calls and one command. While a site is awaited, the region keeps a small
-row for each directory record that changes, and asks that site every 2 s. Launches and reads are not touched.
+| How it showed | Cause | Fix |
+|---|---|---|
+| A second restore, while the site was still silent, lost its changes. | The gap and the notes went with the region's disks. | The gaps travel with every batch of the log, the stamps inside the records, and a deleted record leaves a `Deletion`. So a restore takes them back like the rest. A site that alone heard of a restore gives that gap back too. |
+| A field that was since set to the value that it had took the lost value. | Only a difference left a note. | A request names the parts that it sets. One through a node of 0.5.0 cannot, so there only a difference or a disabling counts. |
+| A credential that was made after a lost demotion stayed lost. | The demotion was made again at the present, to end the tokens that were issued meanwhile, and so came after every credential. | A grant keeps when the role was first lost. A later credential lives if its role is still held. |
+| A site that returned on 0.5.0 dropped its changes. | It sets nothing aside, and has no call that reads its records. | No region gives that log to a copy that ends in a gap and does not say that it sets aside. A new follower's batch is refused by an old leader. |
 
-**Tests.** `tests/operations/test_stragglers.py`, and the last in `test_going_back.py`.
+| not taken | why |
+|---|---|
+| Log the notes as records of their own | A batch or a preview can part a record from its note, and 0.5.0 stores no kind that it does not know. It does keep a field. `Deletion`s are logged again once such a site is upgraded. |
+| Log the gap as an entry, as at first | A log keeps only an entry's last change, so a gap that changed would come after the records that it must precede. |
+
+**Cost.** Four kinds of record, a field in each directory record, five calls and one command. While a site is awaited, the region asks it
+every 2 s, every group keeps a small row for each record that is deleted, and each record of that region carries its stamps. They stay
+until its next change after that. A site on 0.5.0 that holds lost changes is as if cut from that region's directory until it is upgraded
+or given up. Launches and reads are not touched.
+
+**Tests.** `tests/operations/test_stragglers.py` and `test_second_restores.py`, and the last in `test_going_back.py`.

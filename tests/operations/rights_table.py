@@ -35,6 +35,7 @@ RIGHTS = {
     "store.forward": PEER,
     "quota.to_leader": PEER,
     "directory.apply": PEER,
+    "directory.apply_after_gap": PEER,
     "directory.read_for_leader": PEER,
     "directory.caught_up": PEER,
     "compute.advance_route": PEER,

@@ -6,12 +6,13 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import log, merging, set_aside
+from skerry.directory import log, merging
+from skerry.directory.stamps import Version
 from skerry.directory.taking_back import Word
 from skerry.mapper import replace
-from skerry.models.directory import Project, User
+from skerry.models.directory import Deletion, Project, User
 from skerry.models.quota import Ledger
-from skerry.models.restores import SetAside, SetAsideEntry, Stragglers, Touched
+from skerry.models.restores import Gaps, SetAside, SetAsideEntry
 from skerry.models.size import Size
 from skerry.monitoring.doctor import diagnose
 from skerry.node.config import NodeConfig, load_config
@@ -71,8 +72,9 @@ def limits_of(admin, tenant):
 
 def leftovers(office):
     stores = [office.fleet.leader(group).program.homes.local for group in office.fleet.groups]
-    kinds = (SetAside, SetAsideEntry, Stragglers, Touched)
-    return [row for store in stores for kind in kinds for row in store.query(kind)]
+    kinds = (SetAside, SetAsideEntry, Deletion)
+    gaps = [gap for store in stores for row in store.query(Gaps) for gap in row.gaps]
+    return gaps + [row for store in stores for kind in kinds for row in store.query(kind)]
 
 
 @either_way
@@ -255,11 +257,11 @@ def test_a_lost_limit_comes_back_to_a_project_that_was_backed_up_with_no_copy_of
     assert limits_of(admin, tenant)[1] == 2
 
 
-def test_a_lost_limit_is_merged_into_a_project_that_has_no_copy_of_one(monkeypatch):
-    monkeypatch.setattr(merging, "touched", lambda *_: {"description"})
-    ours = Project(id="old", name="old", description="since")
-    lost = Project(id="old", name="old", limit=Size(1, 2, 3))
-    assert merging.merged(None, Project, ("old",), ours, lost) == replace(ours, limit=lost.limit)
+def test_a_lost_limit_is_merged_into_a_project_that_has_no_copy_of_one():
+    ours = Project(id="old", name="old", description="since", stamps=(("", 1), ("description", 3)))
+    lost = Project(id="old", name="old", limit=Size(1, 2, 3), sequence=2)
+    joined = merging.merged(Project, Version.of(ours), Version.of(lost))
+    assert joined.record == replace(ours, limit=lost.limit)
 
 
 @either_way
@@ -367,20 +369,6 @@ def test_the_operator_takes_a_real_sites_changes_back(make_desk, tmp_path):
     eventually(lambda: admin.get(f"{PROJECTS}/{made['id']}").status == 200)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A second restore undoes what a silent site holds."
-)
-def test_a_site_that_is_silent_through_two_restores_keeps_its_change(make_office):
-    office = make_office()
-    made = lose_with(office, SITE, lambda: make_project(office))
-    office.run(by_restore(office, REGION)())
-    bring_back(office, SITE)
-    assert holders_of(office, made) == set(office.fleet.groups)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A request that changes nothing leaves no note."
-)
 def test_a_field_that_was_set_since_to_the_value_that_it_had_stays(make_office):
     office = make_office()
     admin, tenant = office.fleet.admin, office.fleet.new_tenant("edited")
@@ -391,9 +379,6 @@ def test_a_field_that_was_set_since_to_the_value_that_it_had_stays(make_office):
     assert admin.get(f"{USERS}/{tenant.user_id}").json["user"]["email"] == "first"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Taking back a role's loss ends later credentials."
-)
 def test_a_credential_that_was_made_after_a_lost_demotion_comes_back(make_office):
     office = make_office()
     fleet, admin, tenant = office.fleet, office.fleet.admin, office.fleet.new_tenant("demoted")
@@ -409,12 +394,73 @@ def test_a_credential_that_was_made_after_a_lost_demotion_comes_back(make_office
     assert use_credential(fleet.anonymous, credential).status == 201
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A site that runs 0.5.0 sets nothing aside."
-)
-def test_a_site_that_returns_knowing_nothing_of_gaps_keeps_its_change(make_office, monkeypatch):
+def test_a_lost_demotion_ends_only_the_credentials_that_it_would_have(make_office):
     office = make_office()
-    made = lose_with(office, SITE, lambda: make_project(office))
-    monkeypatch.setattr(set_aside, "prepare_for", lambda *_: True)
+    fleet, admin, tenant = office.fleet, office.fleet.admin, office.fleet.new_tenant("demoted")
+    admin.put(f"{roles_path(tenant)}/admin", None).expect(204)
+
+    def credential(name, role, site):
+        holder = fleet.anonymous.at(site).login("demoted", PASSWORD, "demoted")
+        return make_credential(holder, name=name, roles=[{"name": role}])
+
+    made = [credential("before", "member", SITE)]
+    lose_with(office, SITE, lambda: admin.delete(f"{roles_path(tenant)}/admin").expect(204))
+    made += [credential(role, role, OTHER) for role in ("admin", "member")]
     bring_back(office, SITE)
-    assert holders_of(office, made) == set(office.fleet.groups)
+    assert [use_credential(fleet.anonymous, each).status for each in made] == [401, 401, 201]
+
+
+@pytest.mark.parametrize(("since", "status"), [((True,), 201), ((False, True), 401)])
+def test_a_lost_credential_is_ended_only_by_a_later_disabling(make_office, since, status):
+    office = make_office()
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("robotic")
+    credential = lose_with(office, SITE, lambda: make_credential(tenant, name="robot"))
+    for enabled in since:
+        edit_user(admin.at(OTHER), tenant, enabled=enabled)
+    bring_back(office, SITE)
+    assert use_credential(office.fleet.anonymous, credential).status == status
+
+
+def test_every_kind_of_request_holds_though_it_changed_nothing(make_office):
+    office = make_office()
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("repeated", cores=8)
+    project, flavor = f"{PROJECTS}/{tenant.project_id}", f"{FLAVORS}/c1"
+    made = tenant.post("/image/v2/images", {"name": "mine"}).expect(201)
+    image = "/image" + made.json["self"]
+    reserve = f"/fleet/v1/quotas/{tenant.project_id}/reserves/{OTHER}"
+
+    def set_all(there, word, number):
+        there.request("PUT", f"{project}/tags", {"tags": [word]}).expect(200)
+        there.post(f"{flavor}/os-extra_specs", {"extra_specs": {"which": word}}).expect(200)
+        patch = [{"op": "add", "path": path, "value": word} for path in ("/name", "/which")]
+        there.request("PATCH", image, patch).expect(200)
+        there.set_limits(tenant.project_id, cores=number).expect(200, 504)
+
+    def keep(there):
+        set_all(there, "kept", 4)
+        there.put(reserve, {"reserve": {"instances": 1, "cores": 2, "ram": 512}}).expect(200, 504)
+        there.put(f"{roles_path(tenant)}/reader", None).expect(204)
+        there.put(f"{image}/tags/kept", None).expect(204)
+        there.post(f"{image}/actions/reactivate", None).expect(204)
+
+    def changes():
+        set_all(admin, "lost", 6)
+        admin.delete(reserve).expect(204, 504)
+        admin.delete(f"{roles_path(tenant)}/reader").expect(204)
+        admin.delete(f"{image}/tags/kept").expect(204)
+        admin.post(f"{image}/actions/deactivate", None).expect(204)
+        edit_user(admin, tenant, email="lost")
+
+    keep(admin)
+    lose_with(office, SITE, changes)
+    keep(admin.at(OTHER))
+    bring_back(office, SITE)
+    assert admin.get(f"{USERS}/{tenant.user_id}").json["user"]["email"] == "lost"
+    assert admin.get(f"{project}/tags").json["tags"] == ["kept"]
+    assert admin.get(f"{flavor}/os-extra_specs").json["extra_specs"] == {"which": "kept"}
+    shown = admin.get(image).json
+    fields = ("name", "which", "tags", "status")
+    assert [shown[name] for name in fields] == ["kept", "kept", ["kept"], "active"]
+    assert "reader" in [each["id"] for each in admin.get(roles_path(tenant)).json["roles"]]
+    ledger = office.fleet.leader(REGION).program.homes.local.get(Ledger, tenant.project_id)
+    assert (ledger.limit.cores, ledger.reserves[OTHER].cores) == (4, 2)

@@ -50,9 +50,9 @@ class Accounts:
         kind: type[Account],
         account_id: str,
         change: Callable[[Account], Account],
-        disables: bool = False,
+        sets: tuple[str, ...] = (),
     ) -> Account:
-        return await self._editor.update(caller.token, kind, (account_id,), change, disables)
+        return await self._editor.update(caller.token, kind, (account_id,), change, sets)
 
     async def delete(self, caller: Caller, kind: type[Account], account_id: str) -> None:
         await self._editor.delete(caller.token, kind, (account_id,))
@@ -104,4 +104,4 @@ async def add_role(
     try:
         await editor.create(token, first)  # The usual case, in one round trip.
     except Conflict:
-        await editor.edit(token, Grant, (project_id, user_id), add)
+        await editor.edit(token, Grant, (project_id, user_id), add, (f"roles.{role}",))

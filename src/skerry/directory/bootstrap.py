@@ -26,9 +26,15 @@ async def bootstrap(
     )
     await add_role(editor, None, project.id, user.id, "admin")
     if reset:
-        await editor.update(None, Project, (project.id,), lambda p: replace(p, enabled=True))
         await editor.update(
-            None, User, (user.id,), lambda u: replace(u, enabled=True, password=password)
+            None, Project, (project.id,), lambda p: replace(p, enabled=True), ("enabled",)
+        )
+        await editor.update(
+            None,
+            User,
+            (user.id,),
+            lambda u: replace(u, enabled=True, password=password),
+            ("enabled",),
         )
 
 

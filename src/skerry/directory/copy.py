@@ -13,7 +13,7 @@ from typing import TypeVar
 from skerry.directory import log, set_aside
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
-from skerry.directory.procedures import APPLY, CLAIMANT, READ_LOG, Address
+from skerry.directory.procedures import APPLY, APPLY_AFTER_GAP, CLAIMANT, READ_LOG, Address
 from skerry.directory.rules import lost_credentials
 from skerry.directory.standing import Standing
 from skerry.mapper import Homes, Transaction, decode_record, encode_record
@@ -38,7 +38,8 @@ class Copy:
         self._group = homes.topology.group(homes.group)
         # For each home that is being asked: the round that has not started yet, if any waits.
         self._next_round: dict[str, asyncio.Future[SkerryError | None] | None] = {}
-        homes.serve_write(APPLY, self._apply, homes.rpc.own_group)
+        for procedure in (APPLY, APPLY_AFTER_GAP):
+            homes.serve_write(procedure, self._apply, homes.rpc.own_group)
         self.standing = Standing(homes)
         self.standing.serve(_FIND, self._find_for)
         self.standing.serve(_FIND_NAMED, self._find_named_for)
@@ -125,7 +126,9 @@ class Copy:
         return [Cursor.at(local, origin.number, wants_preview) for origin in origins]
 
     async def store(self, batches: list[LogBatch]) -> None:
-        await self._homes.write(self._group.name, APPLY, batches, STEP_TIMEOUT_S)
+        homes, name = self._homes, self._group.name
+        is_due = any(set_aside.is_due(homes.local, name, batch) for batch in batches)
+        await homes.write(name, APPLY_AFTER_GAP if is_due else APPLY, batches, STEP_TIMEOUT_S)
         self._homes.runtime.counts["directory_changes_copied"] += sum(
             len(batch.entries) for batch in batches
         )

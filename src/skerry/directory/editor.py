@@ -71,10 +71,10 @@ class Editor:
         kind: type[R],
         key: Key,
         change: Callable[[R], R],
-        disables: bool = False,
+        sets: tuple[str, ...] = (),
     ) -> R:
         updated = await self.edit(
-            token, kind, key, lambda old: change(_present(old, kind, key)), disables
+            token, kind, key, lambda old: change(_present(old, kind, key)), sets
         )
         assert updated is not None
         return updated
@@ -97,9 +97,11 @@ class Editor:
         kind: type[R],
         key: Key,
         change: Callable[[R | None], R | None],
-        disables: bool = False,
+        sets: tuple[str, ...] = (),
     ) -> R | None:
         """Apply `change`, which may run several times, to the record as its home has it.
+
+        `sets` has the parts that it sets whatever they were, as `stamps.py` names them.
 
         This process's edits of one record take turns, so that only other processes' can race. A
         loser is sent the new version, and so is back a round trip before the winner's next edit.
@@ -117,7 +119,7 @@ class Editor:
             while True:
                 try:
                     after = change(before)
-                    stored = await self._commit(token, kind, key, before, after, version, disables)
+                    stored = await self._commit(token, kind, key, before, after, version, sets)
                     break
                 except Conflict as conflict:
                     if "stale" not in conflict.details:
@@ -160,7 +162,7 @@ class Editor:
         before: R | None,
         after: R | None,
         basis: int | None,
-        disables: bool = False,
+        sets: tuple[str, ...] = (),
     ) -> R | None:
         homes, home, label = self._homes, self._home(key[0]), kind.schema.name
         body = None if after is None else encode_record(after)
@@ -172,7 +174,7 @@ class Editor:
                 claim = Claim(token, label, name, Holder(key[0], basis or 0), lapsed)
                 with _harmless():
                     await homes.write(self._home(name).name, CLAIM, claim)
-            change = Change(token, Address(label, key), body, basis, lapsed, disables)
+            change = Change(token, Address(label, key), body, basis, lapsed, sets)
             return await homes.write(home.name, self._procedure, change)
 
         try:

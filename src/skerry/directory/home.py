@@ -6,9 +6,11 @@ owner's home, which either upholds it or moves the owner past that version for g
 that dies half-way blocks nothing, and a late one cannot take a name that was given away.
 """
 
+from functools import partial
+
 import msgspec
 
-from skerry.directory import log, merging, rules
+from skerry.directory import log, rules, set_aside
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
@@ -28,6 +30,7 @@ from skerry.directory.procedures import (
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, NameClaim
+from skerry.net.topology import group_of
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
 
@@ -39,13 +42,16 @@ class DirectoryHome:
         homes.serve_read(CLAIMANT, self._claimant, may_read)
         homes.serve_read(READ_LOG, self._read_log, may_read)
         homes.serve_write(CHANGE, self._change, may_read)
-        homes.serve_write(CHANGE_AGAIN, self._change_again, homes.rpc.own_group)
+        homes.serve_write(CHANGE_AGAIN, partial(self._change, is_again=True), homes.rpc.own_group)
         homes.serve_write(CLAIM, self._claim, may_read)
         homes.serve_write(CHALLENGE, self._challenge, may_read)
 
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
             require_restored(reader)
+        site = group_of(reader.peer.name)
+        if any(set_aside.must_wait(reader, site, cursor) for cursor in cursors):
+            raise Unavailable(f"{site} holds changes that a restore lost. Upgrade its nodes.")
         return log.read(reader, cursors)
 
     def _fetch(self, reader: Reader, address: Address) -> Stored:
@@ -59,10 +65,6 @@ class DirectoryHome:
         require_restored(reader)
         claim = reader.get(NameClaim, name.kind, *name.key)
         return claim.owner_id if claim else None
-
-    def _change_again(self, tx: Transaction, change: Change) -> bytes | None:
-        with merging.unnoted(tx, self._kind_homed_here(change.address), change.address.key):
-            return self._change(tx, change, is_again=True)
 
     def _change(self, tx: Transaction, change: Change, is_again: bool = False) -> bytes | None:
         context = self._context(tx, change.token)
@@ -87,9 +89,11 @@ class DirectoryHome:
             if new_name is not None and self._is_home(new_name):
                 holder = Holder(key[0], context.sequence)
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
-        body = log.append(tx, self._origin, kind, key, after)
-        if change.may_disable:
-            merging.note_disabling(tx, kind, key, after)
+        sets = change.sets
+        if sets is None:
+            # It may have disabled an account that the restore had left so, and that must hold.
+            sets = () if getattr(after, "enabled", True) else ("enabled",)
+        body = log.append(tx, self._origin, kind, key, after, None if is_again else sets)
         for record in rules.casualties(context, before, after):
             if self._is_home(log.key_of(record)[0]):
                 log.append(tx, self._origin, type(record), log.key_of(record), None)

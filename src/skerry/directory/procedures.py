@@ -35,8 +35,8 @@ class Change(msgspec.Struct, frozen=True, array_like=True):
     """The version that the change was made from; None if the record must not exist."""
     lapsed: Holder | None = None
     """A claim on the record's new name that was found to be void."""
-    may_disable: bool = True
-    """False if an account that it leaves disabled was only found so. Older senders do not say."""
+    sets: tuple[str, ...] | None = None
+    """The parts that the request named, as in `stamps.py`. Older senders do not say."""
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True):
@@ -59,6 +59,8 @@ READ_LOG = Procedure[list[Cursor], list[LogBatch]](
     "directory.read_log", list[Cursor], list[LogBatch]
 )
 APPLY = Procedure[list[LogBatch], None]("directory.apply", list[LogBatch], None)
+# The same, but a leader that would set nothing aside does not know it.
+APPLY_AFTER_GAP = Procedure[list[LogBatch], None]("directory.apply_after_gap", list[LogBatch], None)
 
 
 def may_read(peer: Identity) -> bool:

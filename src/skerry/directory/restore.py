@@ -57,7 +57,7 @@ class Restorer:
                         record = replace(record, restored_at=tx.restored_at)
                     case Membership():
                         record = self._as_mapped(tx, record)
-                log.append(tx, origin, kind, key, record)
+                log.append(tx, origin, kind, key, record, sets=None)
             else:
                 tx.delete(entry)
         if entries:

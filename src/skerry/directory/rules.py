@@ -8,13 +8,14 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
+from skerry.directory import stamps
 from skerry.directory.caller import Caller
 from skerry.directory.log import key_of
-from skerry.directory.merging import touched
 from skerry.directory.placement import home_of
 from skerry.mapper import Query, Transaction, replace
 from skerry.models.directory import (
     ApplicationCredential,
+    Deletion,
     DirectoryRecord,
     Grant,
     Image,
@@ -82,12 +83,16 @@ def vet(
     match after:
         case User() | Project() | Grant():
             is_voiding = before is None or _voids_tokens(before, after)
+            if isinstance(after, Grant):
+                after = replace(after, demoted_at=_demoted_at(context, before, after))
             return replace(after, tokens_from=context.sequence if is_voiding else _since(before))
         case Membership():
             _check_group(context.topology, after, before)
             return replace(after, has_opened=isinstance(before, Membership) and before.has_opened)
         case None if isinstance(before, Membership):
             raise Invalid("A site or region is retired, never deleted.")
+    if isinstance(either, Deletion):
+        raise Invalid("Only its home keeps the record of a deletion.")
     return after
 
 
@@ -100,8 +105,10 @@ def vet_again(
         _check_name(tx, after)
     if not isinstance(after, User | Project | Grant):
         return after
-    if before is not None or touched(tx, type(after), key_of(after)):
+    if before is not None or tx.row(Deletion, *stamps.deletion_key(type(after), key_of(after))):
         vetted = vet(context, before, after)
+        if isinstance(vetted, Grant) and isinstance(after, Grant):
+            vetted = replace(vetted, demoted_at=after.demoted_at)
         return vetted and replace(vetted, tokens_from=max(_since(vetted), after.tokens_from))
     # Like any other that has been through a restore, it has its quota counted afresh.
     return replace(after, restored_at=tx.restored_at) if isinstance(after, Project) else after
@@ -142,11 +149,32 @@ def lost_credentials(
     sequence: int,
 ) -> list[ApplicationCredential]:
     """Those that were made before the user last lost a role in the project."""
-    lost_at = after.tokens_from if after else sequence
-    if before is not None and before.tokens_from == lost_at:
+    if before and after and _demotion(before) == _demotion(after):
         return []
     held = tx.query(ApplicationCredential).where(user_id=user_id)
-    return [c for c in held if c.project_id == project_id and c.project_sequence < lost_at]
+    return [
+        each
+        for each in held.keep(lambda each: each.project_id == project_id)
+        if (
+            after.has_ended(each.project_sequence, each.role)
+            if after
+            else each.project_sequence < sequence
+        )
+    ]
+
+
+def _demotion(grant: Grant) -> tuple[int, int]:
+    return grant.tokens_from, grant.demoted_at or grant.tokens_from
+
+
+def _demoted_at(context: Context, before: Any, after: Grant) -> int:
+    """A grant that is made again after a restore ends no credential of the lost time."""
+    if before is not None:
+        return 0 if _voids_tokens(before, after) else int(before.demoted_at)
+    origin = home_of(context.topology, after.project_id).number
+    if not stamps.open_gaps(context.tx, origin):
+        return 0
+    return stamps.held(context.tx, origin, Grant, key_of(after)).demoted_at
 
 
 def _since(record: Any) -> int:

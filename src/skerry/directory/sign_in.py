@@ -212,9 +212,9 @@ class SignIn:
         grant = project and await self._copy.find(Grant, project.id, claims.user_id)
         if not project or not grant or not project.enabled:
             raise no_role()
-        if 0 < claims.project_sequence < grant.tokens_from:
-            raise wrong_credentials()
         role: Role = claims.role or strongest(grant.roles)
+        if claims.project_sequence and grant.has_ended(claims.project_sequence, role):
+            raise wrong_credentials()
         if role not in implied_roles(strongest(grant.roles)):
             raise no_role()
         if role == "admin" and not claims.elevated:

@@ -2,49 +2,53 @@
 
 They are believed by the same rule as during the restore (`taking_back.py`). Each is then made again
 as a new change, under whatever has been done since (`merging.py`). Making one twice is harmless.
+
+Whom it awaits is copied with its log, so a second restore goes on waiting for the same sites.
 """
 
 import asyncio
 import logging
-from collections.abc import Container
+from collections.abc import Callable, Container, Iterator
 from contextlib import suppress
+from functools import partial
 
-from skerry.directory import log, merging, set_aside
+from skerry.directory import log, set_aside, stamps
 from skerry.directory.copy import STEP_TIMEOUT_S
 from skerry.directory.editor import Editor
+from skerry.directory.merging import merged
+from skerry.directory.placement import home_of
 from skerry.directory.procedures import CHANGE_AGAIN, SET_QUOTA_AGAIN
 from skerry.directory.set_aside import Inquiry
+from skerry.directory.stamps import Version
 from skerry.directory.taking_back import believed_sites, search_of
 from skerry.mapper import Homes, Reader, Transaction, decode_record, replace
 from skerry.models.directory import (
     ApplicationCredential,
+    Deletion,
     DirectoryRecord,
     Grant,
     KeyPair,
-    Membership,
     Project,
     Revocation,
     ServerGroup,
     User,
 )
-from skerry.models.restores import Gap, SetAside, Stragglers, Touched
-from skerry.runtime.errors import Conflict, Invalid, SkerryError
+from skerry.models.restores import Gap, SetAside
+from skerry.runtime.errors import OTHER_VERSION, Conflict, Invalid, SkerryError
 
 ASK_EVERY_S = 2.0
 MAX_NAME = 255
 
+Kind = type[DirectoryRecord]
+
 logger = logging.getLogger(__name__)
 
 
-def awaited(reader: Reader) -> Stragglers | None:
-    return reader.get(Stragglers, reader.restored_at)
-
-
 def open_gap(tx: Transaction, origin: int, floor: int) -> None:
-    """Before anything else is logged again."""
-    gap = Gap(log.position(tx, origin).sequence, floor, search_of(tx).silent)
-    tx.put(Stragglers(restored_at=tx.restored_at, gap=gap, sites=gap.sites, reached=gap.reached))
-    log.append_gap(tx, origin, gap)
+    """Before anything is logged again."""
+    reached, silent = log.position(tx, origin).sequence, search_of(tx).silent
+    gaps = (*stamps.open_gaps(tx, origin), Gap(reached, floor, silent, reached))
+    log.append_gaps(tx, origin, gaps)
 
 
 class Latecomers:
@@ -55,65 +59,86 @@ class Latecomers:
         self._origin = homes.topology.group(homes.group).number
 
     async def run(self) -> None:
-        while waiting := awaited(self._homes.local):
-            with suppress(SkerryError):
-                if waiting.sites:
-                    await self._ask_all(waiting)
-                else:
-                    await self._homes.write_now(self._close_gap)
+        homes = self._homes
+        while gaps := stamps.open_gaps(homes.local, self._origin):
+            if not any(gap.sites for gap in gaps):
+                with suppress(SkerryError):
+                    await homes.write_now(partial(log.append_gaps, origin=self._origin, gaps=()))
                     continue
+            for gap in gaps:
+                with suppress(SkerryError):
+                    await self._ask_all(gap)
+            await asyncio.sleep(ASK_EVERY_S)
+        while self._deletions():
+            with suppress(SkerryError):
+                await self._log_deletions(lambda deletion: None)
             await asyncio.sleep(ASK_EVERY_S)
 
-    async def _ask_all(self, waiting: Stragglers) -> None:
+    async def _ask_all(self, gap: Gap) -> None:
         homes, search = self._homes, search_of(self._homes.local)
         present = {site.name for site in homes.topology.enrolled_sites()}
-        sites = [name for name in waiting.sites if name in present and name not in search.given_up]
-        inquiry, heard = Inquiry(self._origin, waiting.gap, waiting.reached), dict[str, int]()
+        sites = [name for name in gap.sites if name in present and name not in search.given_up]
+        inquiry, heard = Inquiry(self._origin, replace(gap, sites=()), gap.taken), dict[str, int]()
+        outdated = set(gap.outdated)
 
         async def ask(site: str) -> None:
-            with suppress(SkerryError):
+            try:
                 heard[site] = await homes.read(site, set_aside.HOW_FAR, inquiry, STEP_TIMEOUT_S)
+            except SkerryError as error:
+                if OTHER_VERSION in error.message:
+                    outdated.add(site)
 
         await asyncio.gather(*map(ask, sites))
-        ahead = [site for site in heard if heard[site] > waiting.reached]
+        if outdated.intersection(heard):
+            # It stored none of them, and a second restore may take the directory back from it.
+            await self._log_deletions(lambda deletion: deletion)
+        ahead = [site for site in heard if heard[site] > gap.taken]
         ahead.sort(key=lambda site: (heard[site], site), reverse=True)
         believed = believed_sites(homes.topology, search)
-        # Another's copy may be older, and would undo what has been taken from this one so far.
-        taking = waiting.taking if waiting.taking in {*sites} - {*heard} | {*ahead} else ""
         now = replace(
-            waiting,
+            gap,
             sites=tuple(site for site in sites if site in ahead or site not in heard),
             doubted=tuple(site for site in ahead if site not in believed),
-            taking=taking or next((site for site in ahead if site in believed), ""),
+            outdated=tuple(site for site in sites if site in outdated and site not in heard),
         )
-        if now != waiting:
-            await homes.write_now(lambda tx: tx.put(now))
-        if now.taking in ahead:
-            await self._take(now.taking, inquiry)
-            done = replace(now, reached=heard[now.taking], taking="")
-            await homes.write_now(lambda tx: tx.put(done))
+        if now != gap:
+            await homes.write_now(partial(self._note, now, ()))
+        if site := next((site for site in ahead if site in believed), None):
+            kept = await self._take(site, inquiry)
+            left = tuple(other for other in now.sites if other != site)
+            done = replace(now, sites=left, taken=kept.settled)
+            await homes.write_now(partial(self._note, done, kept.gaps))
 
-    async def _take(self, site: str, inquiry: Inquiry) -> None:
-        homes = self._homes
+    def _note(self, changed: Gap, learnt: tuple[Gap, ...], tx: Transaction) -> None:
+        """A site may know of a restore that a later one made the region forget."""
+        known = stamps.open_gaps(tx, self._origin)
+        latest = {gap.floor: gap for gap in (*learnt, *known, changed)}
+        for gap in (*learnt, *known):
+            kept = latest[gap.floor]
+            latest[gap.floor] = replace(kept, taken=max(kept.taken, gap.taken))
+        log.append_gaps(tx, self._origin, tuple(gap for _, gap in sorted(latest.items())))
+
+    async def _take(self, site: str, inquiry: Inquiry) -> SetAside:
         records, kept = await self._fetch(site, inquiry)
-        if kept.settled >= inquiry.after:
-            survivors = set(kept.survivors)
-            for record in list(log.homed_in(homes.topology, homes.local, self._origin)):
-                if log.tag_of_record(record) not in survivors:
-                    await self._make_again(type(record), log.key_of(record), None)
+        for kind, key, absence in list(self._absent(records, kept)):
+            await self._make_again(kind, key, absence)
         owners_first = list(log.KINDS.values())
+        records = [record for record in records if stamps.is_stamped(type(record))]
         names = {(type(record), record.unique_name) for record in records}
         misnamed = [
             record
             for record in sorted(records, key=lambda each: owners_first.index(type(each)))
-            if not await self._make_again(type(record), log.key_of(record), record, names)
+            if not await self._make_again(
+                type(record), log.key_of(record), Version.of(record), names
+            )
         ]
         # By now each has let go of any name that another of them is to have.
         for record in misnamed:
             kind, key = type(record), log.key_of(record)
-            if not await self._make_again(kind, key, record):
+            if not await self._make_again(kind, key, Version.of(record)):
                 logger.warning("the name of %s %s was given away", kind.schema.name, key[0])
         logger.info("took back the changes that only %s held", site)
+        return kept
 
     async def _fetch(self, site: str, inquiry: Inquiry) -> tuple[list[DirectoryRecord], SetAside]:
         records: list[DirectoryRecord] = []
@@ -123,63 +148,94 @@ class Latecomers:
             inquiry = replace(inquiry, after=page.entries[-1].sequence)
         return records, page.last
 
+    def _absent(
+        self, records: list[DirectoryRecord], kept: SetAside
+    ) -> Iterator[tuple[Kind, log.Key, Version]]:
+        """What the site lacked, of the records that the region has or that it saw deleted."""
+        homes, survivors = self._homes, set(kept.survivors)
+        since = min(kept.settled, stamps.stamped_after(kept.gaps)) if kept.gaps else kept.settled
+        ours = log.homed_in(homes.topology, homes.local, self._origin)
+        deletions: dict[tuple[Kind, log.Key], Deletion | None]
+        deletions = {(type(record), log.key_of(record)): None for record in ours}
+        for record in records:
+            if isinstance(record, Deletion) and (kind := log.KINDS.get(record.kind)):
+                key = (record.first, record.second)[: len(kind.schema.primary.fields)]
+                deletions[kind, key] = record
+        for (kind, key), deletion in deletions.items():
+            if stamps.is_stamped(kind) and log.tag_of_key(kind, key) not in survivors:
+                yield kind, key, Version.absent(deletion, since)
+
     async def _make_again(
         self,
-        kind: type[DirectoryRecord],
+        kind: Kind,
         key: log.Key,
-        lost: DirectoryRecord | None,
-        names_to_free: Container[tuple[type[DirectoryRecord], str | None]] = (),
+        lost: Version,
+        names_to_free: Container[tuple[Kind, str | None]] = (),
     ) -> bool:
         """False if its name was taken, so that it has another."""
         homes, has_its_name = self._homes, True
-        if kind is Membership:
-            return True  # The operator has told the region the whole map.
 
-        def wanted(ours: DirectoryRecord | None) -> DirectoryRecord | None:
-            record = merging.merged(homes.local, kind, key, ours, lost)
-            if ours is None and record is not None and _is_orphan(homes.local, record):
+        def ours(record: DirectoryRecord | None) -> Version:
+            return (
+                Version.of(record) if record else stamps.held(homes.local, self._origin, kind, key)
+            )
+
+        def wanted(old: DirectoryRecord | None) -> DirectoryRecord | None:
+            joined = merged(kind, ours(old), lost)
+            if joined.record is None or (old is None and _is_orphan(homes.local, joined.record)):
                 return None
-            if isinstance(record, User | Project | Grant):
-                since = max(getattr(each, "tokens_from", 0) for each in (ours, lost))
-                return replace(record, tokens_from=since)
-            return record
+            return replace(joined.record, stamps=joined.stamps)
 
-        def renamed(ours: DirectoryRecord | None) -> DirectoryRecord | None:
-            record = wanted(ours)
+        def renamed(old: DirectoryRecord | None) -> DirectoryRecord | None:
+            record = wanted(old)
             name = f"{getattr(record, 'name', '')}-{key[0]}"[-MAX_NAME:]
-            if ours is not None and (kind, ours.unique_name) not in names_to_free:
-                name = getattr(ours, "name", name)
+            if old is not None and (kind, old.unique_name) not in names_to_free:
+                name = getattr(old, "name", name)
             return record and replace(record, name=name)
 
-        ours = homes.local.get(kind, *key)
-        record = wanted(ours)
-        has_ended_tokens = getattr(record, "tokens_from", 0) > getattr(ours, "tokens_from", 0)
+        joined = merged(kind, before := ours(None), lost)
+        if joined.record is None and joined != before:
+            deletion = stamps.deletion_of(kind, key, joined.stamps)
+            await homes.write_now(partial(self._put_deletion, deletion))
         try:
-            if has_ended_tokens or not merging.is_same(ours, record):
+            if wanted(old := homes.local.get(kind, *key)) != old:
                 try:
                     await self._editor.edit(None, kind, key, wanted)
                 except Conflict:
                     has_its_name = False
                     await self._editor.edit(None, kind, key, renamed)
-            if isinstance(lost, Project):
-                await homes.write(homes.group, SET_QUOTA_AGAIN, lost)
+            if isinstance(lost.record, Project):
+                await homes.write(homes.group, SET_QUOTA_AGAIN, lost.record)
         except (Conflict, Invalid) as error:
             logger.warning("a lost change to %s %s no longer fits: %s", kind.__name__, key, error)
         return has_its_name
 
-    def _close_gap(self, tx: Transaction) -> None:
-        if notes := tx.query(Touched).limit(log.MAX_BATCH_ENTRIES).all():
-            for note in notes:
-                tx.delete(note)
-            return
-        for waiting in tx.query(Stragglers).all():
-            tx.delete(waiting)
-            if waiting.restored_at == tx.restored_at and waiting.gap.sites:
-                log.append_gap(tx, self._origin, replace(waiting.gap, sites=()))
+    def _put_deletion(self, deletion: Deletion, tx: Transaction) -> None:
+        """One that a request has left meanwhile keeps its later stamps."""
+        key = log.key_of(deletion)
+        both = (Version.absent(each, 0) for each in (tx.get(Deletion, *key), deletion))
+        joined = merged(log.KINDS[deletion.kind], *both)
+        log.append(tx, self._origin, Deletion, key, replace(deletion, stamps=joined.stamps))
+
+    def _deletions(self) -> list[Deletion]:
+        topology, everything = self._homes.topology, self._homes.local.query(Deletion)
+        return [each for each in everything if home_of(topology, each.first).number == self._origin]
+
+    async def _log_deletions(self, change: Callable[[Deletion], Deletion | None]) -> None:
+        keys = list(map(log.key_of, self._deletions()))
+
+        def log_some(tx: Transaction) -> int:
+            for key in tx.while_room(some := keys[: log.MAX_BATCH_ENTRIES]):
+                if deletion := tx.get(Deletion, *key):
+                    log.append(tx, self._origin, Deletion, key, change(deletion))
+            return some.index(key) + 1
+
+        while keys:
+            del keys[: await self._homes.write_now(log_some)]
 
 
 def _is_orphan(reader: Reader, record: DirectoryRecord) -> bool:
-    """Whether a change since the restore would have deleted it."""
+    """Whether a later change would have deleted it."""
     match record:
         case Grant() | ServerGroup():
             return not reader.row(Project, record.project_id)
@@ -188,7 +244,8 @@ def _is_orphan(reader: Reader, record: DirectoryRecord) -> bool:
         case ApplicationCredential():
             user = reader.get(User, record.user_id)
             grant = reader.get(Grant, record.project_id, record.user_id)
-            made_at = record.project_sequence or record.sequence
-            was_disabled = "enabled" in merging.touched(reader, User, (record.user_id,))
-            return was_disabled or not (user and grant and grant.tokens_from <= made_at)
+            made_at = Version.of(record).when(stamps.WHOLE)
+            if not (user and grant) or dict(user.stamps).get(stamps.DISABLING, 0) > made_at:
+                return True
+            return grant.has_ended(record.project_sequence or made_at, record.role)
     return False

@@ -16,13 +16,13 @@ from operator import attrgetter
 
 import msgspec
 
-from skerry.directory import log, set_aside
+from skerry.directory import log, set_aside, stamps
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.procedures import may_read
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import LogEntry, LogPosition
-from skerry.models.restores import Stragglers, TakingBack
+from skerry.models.restores import TakingBack
 from skerry.net.rpc import operators
 from skerry.net.topology import Group, Identity, Topology
 from skerry.runtime.errors import SkerryError
@@ -59,21 +59,26 @@ def search_of(reader: Reader) -> TakingBack:
     return reader.get(TakingBack, reader.restored_at) or TakingBack(restored_at=reader.restored_at)
 
 
-def take_word(tx: Transaction, word: Word) -> Progress:
-    search, is_done = search_of(tx), not log.is_restoring(tx)
+def take_word(tx: Transaction, word: Word) -> TakingBack:
+    search = search_of(tx)
     given_up, trusted = {*search.given_up, *word.given_up}, {*search.trusted, *word.trusted}
     told = replace(search, given_up=tuple(sorted(given_up)), trusted=tuple(sorted(trusted)))
-    stragglers = tx.get(Stragglers, tx.restored_at)
-    awaited = stragglers.sites if stragglers else ()
-    is_moot = told == search or (is_done and not awaited)
-    return Progress(search if is_moot else tx.put(told), is_done, awaited)
+    return search if told == search else tx.put(told)
+
+
+def _give_word(origin: int, tx: Transaction, word: Word) -> Progress:
+    awaited = tuple(sorted({site for gap in stamps.open_gaps(tx, origin) for site in gap.sites}))
+    is_done = not log.is_restoring(tx)
+    is_moot = is_done and not awaited
+    return Progress(search_of(tx) if is_moot else take_word(tx, word), is_done, awaited)
 
 
 def serve_taking_back(homes: Homes) -> None:
     homes.serve_read(POSITION, log.position, may_read)
     if homes.rpc.identity.role == "region":
         homes.serve_read(_TAKE_BACK, log.read, _is_region)
-        homes.serve_write(GIVE_WORD, take_word, operators)
+        origin = homes.topology.group(homes.group).number
+        homes.serve_write(GIVE_WORD, partial(_give_word, origin), operators)
     else:
         homes.serve_read(_TAKE_BACK, partial(_read_copy, homes.topology), _is_region)
         homes.serve_read(set_aside.HOW_FAR, set_aside.how_far, _is_region)
@@ -86,7 +91,7 @@ def _is_region(peer: Identity) -> bool:
 
 def _read_copy(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
     """A site keeps no log, but its records are one whose deletions have all been trimmed."""
-    return [_as_log(topology, reader, cursor) for cursor in cursors[:1]]
+    return [log.with_gaps(reader, _as_log(topology, reader, cursor)) for cursor in cursors[:1]]
 
 
 def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:

@@ -32,6 +32,8 @@ Properties = Annotated[dict[Name, Text], Meta(max_length=MAX_PROPERTIES)]
 Location = Annotated[str, Meta(max_length=2048, pattern=r"^https?://[\w.:\[\]-]+/[!-~]*\Z")]
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Visibility = Literal["public", "community", "shared", "private"]
+Stamps = tuple[tuple[str, int], ...]
+"""The sequence at which each part was last set. Empty unless a restored region awaits a site."""
 
 
 class DirectoryRecord(Record, kw_only=True, frozen=True):
@@ -70,6 +72,7 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     """Its ledger's as they were in that era, for a restored ledger to take back."""
     security_group_serial: Count = 0
     """How often its default security group has been deleted, and made again with a new id."""
+    stamps: Stamps = ()
 
     @property
     def unique_name(self) -> str:
@@ -86,6 +89,7 @@ class User(DirectoryRecord, kw_only=True, frozen=True):
     description: LongText | None = None
     default_project_id: Name | None = None
     tokens_from: int = 0
+    stamps: Stamps = ()
 
     @property
     def unique_name(self) -> str:
@@ -100,6 +104,14 @@ class Grant(DirectoryRecord, kw_only=True, frozen=True):
     user_id: Name
     roles: Annotated[tuple[Role, ...], Meta(min_length=1, max_length=len(ROLES))]
     tokens_from: int = 0
+    demoted_at: int = 0
+    """When a role was last lost, if before `tokens_from`, as when a restore lost that change."""
+    stamps: Stamps = ()
+
+    def has_ended(self, made_at: int, role: Role) -> bool:
+        """Whether a credential that was made then, with that role, went with a lost role."""
+        is_held = any(ROLES.index(held) <= ROLES.index(role) for held in self.roles)
+        return made_at < (self.demoted_at if is_held and self.demoted_at else self.tokens_from)
 
 
 @model("credential", home="any", key=("id",), indexes=[("user_id",)])
@@ -119,6 +131,7 @@ class ApplicationCredential(DirectoryRecord, kw_only=True, frozen=True):
     """That of the token which made it, so a later loss of a role shows. 0 before version 0.6.0."""
     named_roles: Annotated[tuple[Role, ...], Meta(max_length=len(ROLES))] = ()
     """As its maker listed them, if at all. They are only shown, and `role` is what counts."""
+    stamps: Stamps = ()
 
 
 @model("revocation", home="any", key=("user_id", "audit_id"))
@@ -128,6 +141,7 @@ class Revocation(DirectoryRecord, kw_only=True, frozen=True):
     user_id: Name
     audit_id: Name
     expires_at: int
+    stamps: Stamps = ()
 
 
 @model("flavor", home="any", key=("id",), indexes=[("name",)])
@@ -147,6 +161,7 @@ class Flavor(DirectoryRecord, kw_only=True, frozen=True):
     extra_specs: Properties = field(default_factory=dict)
     deleted: bool = False
     """A deleted flavor frees its name but can still be shown by id, as in Nova."""
+    stamps: Stamps = ()
 
     @property
     def unique_name(self) -> str | None:
@@ -174,6 +189,7 @@ class Image(DirectoryRecord, kw_only=True, frozen=True):
     updated_at: int = 0
     location: Location | None = None
     sha256: Sha256 | None = None
+    stamps: Stamps = ()
 
 
 @model("key_pair", home="any", key=("user_id", "name"))
@@ -184,6 +200,7 @@ class KeyPair(DirectoryRecord, kw_only=True, frozen=True):
     public_key: Annotated[str, Meta(max_length=16384)]
     fingerprint: Text
     created_at: int = 0
+    stamps: Stamps = ()
 
 
 @model("server_group", home="any", key=("id",), indexes=[("project_id",)])
@@ -197,6 +214,17 @@ class ServerGroup(DirectoryRecord, kw_only=True, frozen=True):
     policy: Literal["affinity", "anti-affinity", "soft-affinity", "soft-anti-affinity"]
     max_server_per_host: Count | None = None
     created_at: int = 0
+    stamps: Stamps = ()
+
+
+@model("directory_deletion", home="any", key=("first", "kind", "second"))
+class Deletion(DirectoryRecord, kw_only=True, frozen=True):
+    """The stamps of a record that is gone, with the one or two fields of its key."""
+
+    first: str
+    kind: str
+    second: str
+    stamps: Stamps
 
 
 @model("membership", home="any", key=("name",))

@@ -47,30 +47,28 @@ class Gap(Struct, frozen=True):
     reached: int
     floor: int
     sites: tuple[str, ...]
-    """Those that were silent, and so may hold some."""
-
-
-@model("stragglers", home="region", key=("restored_at",))
-class Stragglers(Record, kw_only=True, frozen=True):
-    """The sites that a restored region went on without, and has yet to settle with."""
-
-    restored_at: int
-    gap: Gap
-    sites: tuple[str, ...]
-    reached: int
-    """It rises as their changes are taken."""
+    """Those that were silent, and so may hold some. Each goes once it is settled with."""
+    taken: int
+    """Every change up to this sequence has been taken back."""
     doubted: tuple[str, ...] = ()
-    taking: str = ""
+    outdated: tuple[str, ...] = ()
+    """Those that cannot say what they hold until they are upgraded."""
+
+    def covers(self, sequence: int) -> bool:
+        return self.reached < sequence <= self.floor
+
+    def awaits(self, site: str, sequence: int) -> bool:
+        return self.covers(sequence) and site in self.sites
 
 
-@model("touched", home="region", key=("restored_at", "kind", "key"))
-class Touched(Record, kw_only=True, frozen=True):
-    """The parts of one directory record that have changed since a restore with stragglers."""
+@model("directory_gaps", home="any", key=("origin",))
+class Gaps(Record, kw_only=True, frozen=True):
+    """Those of one region's log. They all stay until none of them names a site."""
 
-    restored_at: int
-    kind: str
-    key: bytes
-    parts: tuple[str, ...]
+    origin: int
+    sequence: int
+    """The place of their last change in that log."""
+    gaps: tuple[Gap, ...]
 
 
 @model("heard_restore", home="site", key=("origin",))
@@ -81,22 +79,25 @@ class HeardRestore(Record, kw_only=True, frozen=True):
     sequence: int
 
 
-@model("set_aside", home="site", key=("origin",))
+@model("set_aside", home="site", key=("origin", "through"))
 class SetAside(Record, kw_only=True, frozen=True):
-    """What a straggler held of one region's directory, just before it heard of the restore."""
+    """What a straggler held of one region's directory, just before it heard of a restore."""
 
     origin: int
-    floor: int
-    through: int = 0
-    """Its latest sequence; 0 until all of its entries are set aside."""
+    through: int
+    """Its latest sequence."""
+    is_whole: bool = False
     settled: int = 0
+    gaps: tuple[Gap, ...] = ()
+    """Those of earlier restores."""
     survivors: tuple[int, ...] = ()
     """The tag of every record that it held, as it keeps no deletions."""
 
 
-@model("set_aside_entry", home="site", key=("origin", "sequence"))
+@model("set_aside_entry", home="site", key=("origin", "through", "sequence"))
 class SetAsideEntry(Record, kw_only=True, frozen=True):
     origin: int
+    through: int
     sequence: int
     kind: str
     body: bytes

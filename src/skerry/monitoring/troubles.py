@@ -31,6 +31,7 @@ ADVICE = {
     "pending_limit": "The limit takes effect once those sites are reached or retired.",
     "restoring": "To give an option, run its `group restore` or `vouch --accept-loss` again.",
     "lost_changes": "Run `skerry group take-back REGION`, with --trust SITE or --give-up SITE.",
+    "outdated_site": "Install this version there, and run `skerry restart`.",
     "unchecked": "Run the doctor again once it answers.",
     "down": "Start its agent and libvirt. If it is dead, `skerry host fence` and `evacuate`.",
     "fake_host": "Give it the libvirt driver, as docs/guests.md says, or disable it.",

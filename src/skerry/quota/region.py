@@ -8,9 +8,11 @@ from functools import partial
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory import Tokens, log, merging, project_region
+from skerry.directory import Tokens, log, project_region, stamps
 from skerry.directory.home import require_restored
+from skerry.directory.merging import merged
 from skerry.directory.procedures import SET_QUOTA_AGAIN
+from skerry.directory.stamps import Version
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED, Ledger
@@ -96,7 +98,7 @@ class RegionQuota:
             with suppress(SkerryError):
                 if not log.is_restoring(homes.local):
                     if stale := [row.id for row in rows if self._is_unpublished(homes.local, row)]:
-                        await homes.write_now(partial(self._publish_old, stale))
+                        await homes.write_now(partial(self._publish, stale, None))
                     after = rows[-1].id
             await asyncio.sleep(CHECK_EVERY_S)
 
@@ -106,19 +108,16 @@ class RegionQuota:
         ledger = read_ledger(reader, project.id)
         return (ledger.limit, ledger.reserves) != (project.limit, dict(project.reserves))
 
-    def _publish_old(self, project_ids: list[str], tx: Transaction) -> None:
-        for project_id in project_ids:
-            with merging.unnoted(tx, Project, (project_id,)):
-                self._publish([project_id], tx)
-
-    def _publish(self, project_ids: list[str], tx: Transaction) -> None:
+    def _publish(self, project_ids: list[str], sets: list[str] | None, tx: Transaction) -> None:
+        """`sets` is as for `log.append`."""
         origin = self._homes.topology.group(self._homes.group).number
+        needs_stamps = bool(sets and stamps.open_gaps(tx, origin))
         for project in filter(None, (tx.get(Project, project_id) for project_id in project_ids)):
-            if self._is_unpublished(tx, project) and not log.is_restoring(tx):
+            if (needs_stamps or self._is_unpublished(tx, project)) and not log.is_restoring(tx):
                 ledger = read_ledger(tx, project.id)
                 copy = replace(project, limit=ledger.limit, reserves=tuple(ledger.reserves.items()))
                 copy = replace(copy, reserves_era=ledger.era.number)
-                log.append(tx, origin, Project, (project.id,), copy)
+                log.append(tx, origin, Project, (project.id,), copy, sets)
 
     async def _take_up(self) -> None:
         """Wake every ledger that has work left. After a restore that is every project's."""
@@ -143,7 +142,9 @@ class RegionQuota:
         def edit(books: Books) -> None:
             books.set_limit(change.applied_to(books.ledger.limit))
 
-        return Limits.of(tx, self._change(tx, change.project_id, edit))
+        units = (unit for unit in Size.__struct_fields__ if getattr(change, unit) is not None)
+        sets = [f"limit.{unit}" for unit in units]
+        return Limits.of(tx, self._change(tx, change.project_id, edit, sets))
 
     def _set_reserve(self, tx: Transaction, change: ReserveChange) -> None:
         require(self._tokens, tx, change.token, "admin")
@@ -151,15 +152,17 @@ class RegionQuota:
         if not self._atlas.is_site(site):
             raise NotFound(f"There is no site {site[:100]!r}.")
         if size is None:
-            self._change(tx, change.project_id, Books.remind)
+            self._change(tx, change.project_id, Books.remind, [])
         else:
             check_reserve(size)
-            self._change(tx, change.project_id, lambda books: books.set_reserve(site, size))
+            edit = partial(Books.set_reserve, site=site, reserve=size)
+            self._change(tx, change.project_id, edit, [f"reserves.{site}"])
 
     def _set_again(self, tx: Transaction, lost: Project) -> None:
         """The limits and reserves that a restore lost, but for those that were set since."""
-        key, ours = (lost.id,), tx.get(Project, lost.id)
-        if ours is None or (wanted := merging.merged(tx, Project, key, ours, lost)) is None:
+        ours = tx.get(Project, lost.id)
+        wanted = ours and merged(Project, Version.of(ours), Version.of(lost)).record
+        if not isinstance(wanted, Project):
             return
 
         def edit(books: Books) -> None:
@@ -169,10 +172,15 @@ class RegionQuota:
                 if held.get(site) != reserves.get(site):
                     books.set_reserve(site, reserves.get(site, NOTHING))
 
-        with merging.unnoted(tx, Project, key):
-            self._change(tx, lost.id, edit)
+        self._change(tx, lost.id, edit, None)
 
-    def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
+    def _change(
+        self,
+        tx: Transaction,
+        project_id: str,
+        edit: Callable[[Books], None],
+        sets: list[str] | None,
+    ) -> Ledger:
         self._require_project(tx, project_id)
         step = Step(tx, self._homes.runtime.clock.monotonic())
         books = Books(step, self._atlas, project_id)
@@ -186,7 +194,7 @@ class RegionQuota:
                 "Nothing was changed. Shrink a reserve, or raise the limit."
             )
         books.close()
-        self._publish([project_id], tx)
+        self._publish([project_id], sets, tx)
         self._runner.follow_up(step)
         return books.ledger
 

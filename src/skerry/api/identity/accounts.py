@@ -165,7 +165,9 @@ class AccountRoutes:
         def add(old: Project) -> Project:
             return replace(old, tags=convert(tuple(dict.fromkeys((*old.tags, tag))), Tags, "tags"))
 
-        await self._accounts.update(request.caller, Project, request.params["id"], add)
+        await self._accounts.update(
+            request.caller, Project, request.params["id"], add, (f"tags.{tag}",)
+        )
         return Response(201, headers={"Location": request.base_url + request.path})
 
     async def _remove_tag(self, request: Request) -> Response:
@@ -234,7 +236,7 @@ class AccountRoutes:
             kind,
             request.params["id"],
             lambda old: replace(old, **fields),
-            disables=fields.get("enabled") is False,
+            tuple(fields),
         )
 
     async def _user_fields(self, request: Request) -> Json:

@@ -60,6 +60,10 @@ class Operation(msgspec.Struct):
     path: str
     value: Any = None
 
+    @property
+    def name(self) -> str:
+        return self.path[1:].replace("~1", "/").replace("~0", "~")
+
 
 def read_patch(steps: list[Json]) -> list[Operation]:
     """Glance also takes an early draft's spelling: {"replace": "/name", "value": ...}."""
@@ -114,8 +118,7 @@ def patched(image: Image, operations: list[Operation]) -> Image:
     for operation in operations:
         if not operation.path.startswith("/") or "/" in operation.path[1:]:
             raise Invalid("A patch path must name one member of the image, as in /name.")
-        name = operation.path[1:].replace("~1", "/").replace("~0", "~")
-        _check_writable(name)
+        _check_writable(name := operation.name)
         if operation.op != "add" and name not in members:
             raise Conflict(f"The image has no property {name[:255]!r}.")
         if operation.op != "remove":
@@ -125,6 +128,10 @@ def patched(image: Image, operations: list[Operation]) -> Image:
         else:
             del members[name]
     return filled(image, members)
+
+
+def part_set_by(operation: Operation) -> str:
+    return _ATTRIBUTES.get(operation.name) or f"properties.{operation.name}"
 
 
 def _writable(image: Image) -> Json:
