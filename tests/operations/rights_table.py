@@ -141,7 +141,7 @@ RIGHTS = {
     "compute.withdraw_key": PEER | SITES,
     "compute.claim_key": SITES,
     "compute.release_key": SITES,
-    "compute.find_key": NODES,
+    "compute.find_key": SITES,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "quota.post": NODES,
     "outlines.tell": SITES,

@@ -19,7 +19,6 @@ from skerry.directory.placement import project_region
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.servers import KeyClaim, LaunchKey, UntoldKey
-from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError, Unavailable
 
@@ -54,7 +53,7 @@ def serve_key_claims(homes: Homes) -> None:
     """For region nodes."""
     homes.serve_write(CLAIM, _claim, _is_site)
     homes.serve_write(RELEASE, _release, _is_site)
-    homes.serve_read(FIND, lambda reader, request: reader.get(KeyClaim, *request), any_node)
+    homes.serve_read(FIND, lambda reader, request: reader.get(KeyClaim, *request), _is_site)
 
 
 def _is_site(peer: Identity) -> bool:
@@ -103,7 +102,7 @@ class KeyClaims:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._has_untold = homes, asyncio.Event()
         homes.serve_write(WITHDRAW, _withdraw, _is_site)
-        homes.serve_read(FIND, self._find_landed, any_node)
+        homes.serve_read(FIND, self._find_landed, self._is_another_site)
         homes.while_leading(self._keep_telling)
         if not homes.is_worker:
             homes.watch(UntoldKey, lambda _: self._has_untold.set())
@@ -147,6 +146,9 @@ class KeyClaims:
             raise Unavailable(
                 f"Cannot ask {claim.sent_to} about this key: {error} Nothing was created."
             ) from None
+
+    def _is_another_site(self, peer: Identity) -> bool:
+        return _is_site(peer) and not self._homes.rpc.own_group(peer)
 
     def _region(self, project_id: str) -> str:
         return project_region(self._homes.topology, project_id)
