@@ -10,10 +10,14 @@
 | A client that moved to a cut site lost changes, if that was 10 s behind. | Witnesses allow 12 s, and make up for it. The site alone did not. | It reaches 12 s further back. |
 | Polls got 503 after one node was lost, while its group was being enlarged. | Nodes that had yet to start counted towards the majority. | A witness must have enrolled, and a site counts its voters. |
 | An admin's listing stated an age of 5,001 ms. | The wait for hosts' statuses was added even when there was no time for one. | No wait is made then, and one that passes the bound gives 503. |
+| A client that moved to a cut site whose clocks were all a minute behind lost changes, as did one that left a site whose clocks were ahead. | A cut site had only its own clocks. | Every node learns the time on which most witnesses agree, and counts on by its monotonic clock (`listing/fleet_time.py`). That bounds its `Date`, and how far back a poll reaches. |
+| With one index node an hour behind, a poller that was told to start over got 400 again until that hour had passed. Found by reading the code. | A listing's `Date` was the earlier of two clocks, however wrong. | It goes by the witnesses' time. The second clock serves only a node that does not know that. |
 
-**Still open.** A cut site cannot check its clocks, so a `Date` from there that is ahead makes a later poll *elsewhere* miss that much, as does one there once its node has restarted. So does moving to one that is over 12 s behind.
+**Still open.** A site whose nodes have all restarted during a cut has only their wall clocks, and no way to measure how long they were off (`tests/listing/test_open_bugs.py`).
+It sees the same whether they are right or a minute slow, and it must answer polls of its zone. Listing everything each time would give 400 for the whole cut at any site that has ever forgotten a deletion.
 A region's node that has enrolled and not started is still a witness. Its test in `tests/listing/test_poll_clocks.py` is expected to fail.
 
-**Cost.** A site whose clocks are all wrong answers no poll while it is in touch. A poll of its own zone makes one more call, inside its node. At a cut site it repeats 12 s more of changes.
+**Cost.** A site whose clocks are all wrong answers no poll while it is in touch. A poll of its own zone makes one more call, inside its node. At a cut site it repeats 12 s more of changes, and 0.4% of the cut's length, so it gets 400 for up to 20 s after a restore.
+Each node makes one more call a minute, and an index node one to each witness.
 
 **Tests.** `tests/listing/test_poll_clocks.py`.

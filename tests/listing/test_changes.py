@@ -489,3 +489,25 @@ def test_pages_of_changes_skip_nothing(fleet, monkeypatch, query, page_bytes):
         expected[come_and_go(fleet.tenant, site)] = "DELETED"
     poller.poll().expect(200)
     assert poller.seen == expected
+
+
+@pytest.mark.slow
+def test_a_poll_of_more_deletions_than_a_site_keeps_is_whole_or_refused(make_fleet):
+    fleet = make_fleet(sites=4, replicas=1, hosts=8, host_vcpus=128)
+    tenant, gone = fleet.new_tenant("busy", instances=-1, cores=-1, ram=-1), set()
+    there = tenant.at("site-003")
+    prompt = [Poller(fleet, tenant.at(site)) for site in ("site-001", "site-003")]
+    late = Poller(fleet, tenant.at("site-001"))
+    while len(gone) <= deletions.MAX_KEPT:
+        there.launch(site="site-003", min_count=500, max_count=500).expect(202)
+        batch = [row["id"] for row in there.list("availability_zone=site-003").json["servers"]]
+        for server_id in batch:
+            there.destroy(server_id).expect(204)
+        there.wait_for(batch[-1], "DELETED")
+        gone.update(batch)
+    for poller in prompt:
+        poller.poll().expect(200)
+        assert poller.seen == dict.fromkeys(gone, "DELETED")
+    fleet.world.run_for(index.KEEP_GRAVES_S + 10)
+    come_and_go(tenant, "site-003")
+    assert b"deleted more" in late.poll().expect(400).body

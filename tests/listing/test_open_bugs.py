@@ -2,10 +2,10 @@
 
 import pytest
 
-from skerry.compute.orders import Launched
 from tests.listing.test_absence import CUT, NODES, found, open_shop, open_till, outgrow_the_bound
 from tests.listing.test_changes import Poller, come_and_go
 from tests.listing.test_faults import reboot_every_index_node
+from tests.listing.test_restarts import restart
 
 
 def open_bug(reason):
@@ -38,38 +38,28 @@ def test_a_server_that_was_listed_just_before_a_cut_stays_listed(fleet):
     assert "till" in found(fleet.tenant.at("site-002").list())
 
 
-@open_bug("a server's id skips rows as a marker if it has changed, and another node listed it")
-def test_a_marker_that_has_changed_skips_nothing_at_another_node(fleet):
+@open_bug("a server's id skips rows as a marker if it has changed, and another site listed it")
+def test_a_marker_that_has_changed_skips_nothing_at_another_site(fleet):
     tenant, order = fleet.tenant.at("site-001"), "sort_key=updated_at&sort_dir=asc"
     first, second = (tenant.boot(site="site-001", name=name) for name in "ab")
-    assert list(found(tenant.at("site-001/node-1").list(f"{order}&limit=1"))) == ["a"]
-    fleet.world.run_for(2)
+    assert list(found(tenant.list(f"{order}&limit=1"))) == ["a"]
     tenant.act(first, "lock").expect(202)
-    reply = tenant.at("site-001/node-2").list(f"{order}&marker={first}")
+    fleet.world.run_for(2)
+    reply = tenant.at("site-002").list(f"{order}&marker={first}")
     assert reply.status == 400 or second.encode() in reply.body
 
 
-@open_bug("a cut site cannot know that its clocks are all far behind those of a poller's last site")
-def test_a_poller_can_move_to_a_cut_site_whose_clocks_are_a_minute_slow(fleet):
+@open_bug("a cut site whose nodes have all restarted cannot know that its clocks are far behind")
+def test_a_poller_can_move_to_a_cut_site_that_restarted_with_slow_clocks(fleet):
     come_and_go(fleet.tenant, CUT)  # Which leaves rights there for another.
     for node in fleet.nodes(CUT):
         node.wall_skew_s = -60
     fleet.world.run_for(100)
     poller = Poller(fleet, fleet.tenant.at("site-001"), f"availability_zone={CUT}")
     fleet.cut(CUT)
+    for node in fleet.nodes(CUT):
+        restart(node)
+    fleet.world.run_for(10)
     gone = come_and_go(fleet.tenant, CUT)
     poller.client = fleet.tenant.at(CUT)
     assert poller.poll(after_s=15).status != 200 or gone in poller.seen
-
-
-@pytest.mark.slow
-@open_bug("an endpoint of 0.5.0 lists only the first of a large batch that it has just forwarded")
-def test_an_endpoint_that_reads_answers_as_the_last_release_did_lists_its_batch(
-    make_fleet, monkeypatch
-):
-    monkeypatch.setattr(Launched, "rows", lambda launched: iter(launched.servers))
-    fleet = make_fleet(sites=2, replicas=1, hosts=16, host_vcpus=128)
-    tenant = fleet.new_tenant("web", instances=-1, cores=-1, ram=-1).at("site-001")
-    metadata = {f"{number:03}": "v" * 250 for number in range(32)}
-    tenant.launch(1, "site-002", min_count=300, metadata=metadata).expect(202)
-    assert len(found(tenant.list())) == 300

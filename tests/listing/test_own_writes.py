@@ -4,7 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from skerry.compute import launch, service
+from skerry.compute.orders import Launched
 from skerry.listing import deletions, forwarded
+from skerry.listing.publisher import Publisher
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_changes import Poller, come_and_go, restart
 
@@ -159,3 +162,40 @@ def test_a_worker_of_a_cut_site_answers_a_poll_of_its_zone(make_fleet):
     (worker,) = fleet.workers(fleet[HERE])
     reply = fleet.tenant.through(worker).list("availability_zone=site-004&changes-since=2000-01-01")
     assert ids(reply) == [gone]
+
+
+def test_a_new_worker_lists_more_launches_than_its_node_could_remember(make_fleet, monkeypatch):
+    monkeypatch.setattr(forwarded, "MAX_NOTES_PER_PROJECT", 2)
+    fleet = make_fleet(sites=4, workers=1)
+    node = fleet[HERE]
+    (old,) = fleet.workers(node)
+    fleet.tenant.at(THERE).boot(site=THERE)
+    monkeypatch.setattr(Publisher, "publish", lambda *_: None)
+    fleet.tenant.through(node).launch(site=THERE, min_count=4, max_count=4).expect(202)
+    old.kill()
+    fleet.world.run_for(0.1)
+    (new,) = fleet.workers(node)
+    reply = fleet.tenant.through(new).list()
+    assert len(ids(reply)) == 5 or reply.headers["skerry-unavailable-sites"] != "0"
+
+
+def test_it_lists_all_of_a_batch_whose_first_answer_it_repeats_in_part(fleet, monkeypatch):
+    monkeypatch.setattr(launch, "until_full", lambda servers, _size: [next(servers)])
+    for at in ("site-002", HERE):
+        tenant = fleet.tenant.at(at)
+        tenant.launch(site=THERE, key="once", min_count=4, max_count=4).expect(202)
+    assert len(ids(tenant.list())) == 4
+
+
+@pytest.mark.slow
+def test_an_endpoint_that_asks_and_reads_as_the_last_release_did_lists_its_batch(
+    make_fleet, monkeypatch
+):
+    monkeypatch.setattr(service, "Launch", lambda *fields, **_newer: launch.Launch(*fields))
+    monkeypatch.setattr(Launched, "rows", lambda launched: iter(launched.servers))
+    monkeypatch.setattr(forwarded.Forwarded, "add_lost", lambda *_: None)
+    fleet = make_fleet(sites=2, replicas=1, hosts=16, host_vcpus=128)
+    tenant = fleet.new_tenant("web", instances=-1, cores=-1, ram=-1).at("site-001")
+    metadata = {f"{number:03}": "v" * 250 for number in range(32)}
+    tenant.launch(1, "site-002", min_count=300, metadata=metadata).expect(202)
+    assert len(ids(tenant.list())) == 300

@@ -10,6 +10,7 @@ from skerry.mapper import replace
 from skerry.mapper.ages import at_most_ms
 from skerry.net.topology import Member
 from tests.listing.test_changes import Poller, come_and_go
+from tests.listing.test_restarts import restart, restore_the_site
 
 SITE, ZONE = "site-004", "availability_zone=site-004"
 
@@ -55,6 +56,54 @@ def test_a_poller_can_move_to_a_cut_site_whose_clocks_are_as_slow_as_witnesses_a
     poller.client = fleet.tenant.at(SITE)
     poller.poll(after_s=15).expect(200)
     assert poller.seen == {gone: "DELETED"}
+
+
+@pytest.mark.parametrize("asked", ["node", "worker", "restarted node"])
+@pytest.mark.parametrize("goes_wrong", ["before", "in the cut"])
+def test_a_poller_can_move_to_a_cut_site_whose_clocks_are_far_behind(make_fleet, goes_wrong, asked):
+    fleet = make_fleet(sites=4, workers=int(asked == "worker"))
+    come_and_go(fleet.tenant, SITE)
+    set_clocks(fleet, -60 * (goes_wrong == "before"))
+    fleet.world.run_for(100)
+    poller, node = Poller(fleet, fleet.tenant.at("site-001"), ZONE), fleet[f"{SITE}/node-1"]
+    fleet.cut(SITE)
+    set_clocks(fleet, -60)
+    gone = come_and_go(fleet.tenant, SITE)
+    if asked == "restarted node":
+        restart(node)
+    poller.client = fleet.tenant.through([node, *fleet.workers(node)][-1])
+    poller.poll(after_s=15).expect(200)
+    assert poller.seen == {gone: "DELETED"}
+
+
+def date_of(reply, node):
+    date = reply.expect(200).headers.get("date")
+    return parsedate_to_datetime(date).timestamp() if date else node.runtime.clock.wall()
+
+
+@pytest.mark.parametrize("query", [ZONE, f"{ZONE}&changes-since=2000-01-01"])
+def test_a_poller_can_move_from_a_cut_site_whose_clocks_are_far_ahead(fleet, query):
+    poller, node = Poller(fleet, fleet.tenant.at("site-001"), ZONE), fleet[f"{SITE}/node-1"]
+    fleet.cut(SITE)
+    set_clocks(fleet, 60)
+    fleet.world.run_for(10)
+    poller._since = date_of(fleet.tenant.at(node).list(query), node)
+    set_clocks(fleet, 0)
+    gone = come_and_go(fleet.tenant, SITE)
+    fleet.heal()
+    poller.poll(after_s=15).expect(200)
+    assert poller.seen == {gone: "DELETED"}
+
+
+@pytest.mark.parametrize("slow", ["region-01/node-1", "region-01/node-2"])
+def test_one_slow_index_does_not_keep_a_poller_from_starting_over(fleet, slow):
+    fleet[slow].wall_skew_s = -3600
+    restore_the_site(fleet)
+    fleet.world.run_for(130)
+    for site in ("site-001", "site-002", SITE):
+        poller, node = Poller(fleet, fleet.tenant.at(site)), fleet.endpoint(site)
+        poller._since = date_of(poller.client.list(), node)
+        poller.poll().expect(200)
 
 
 def test_a_polls_date_is_the_time_that_was_checked(fleet):

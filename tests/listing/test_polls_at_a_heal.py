@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from skerry.listing.region import RegionListing
 from skerry.listing.upstream import Upstream
 from tests.listing.test_changes import Poller, come_and_go
 
@@ -59,3 +60,21 @@ def test_a_poll_waits_for_a_slow_pull_but_not_for_ever(make_fleet, monkeypatch, 
     fleet.heal()
     replies = polls(fleet, fleet.tenant.at(f"{HERE}/node-1"), 4)
     assert max(statuses) in {reply.status for reply in replies} <= statuses
+
+
+def test_an_index_that_stays_behind_holds_a_poll_for_four_seconds(make_fleet, monkeypatch):
+    async def timed(index, *arguments, serve=RegionListing._get_in_touch):
+        began_at = fleet.world.now
+        try:
+            await serve(index, *arguments)
+        finally:
+            waits_s.append(fleet.world.now - began_at)
+
+    fleet, waits_s = make_fleet(sites=4), []
+    cut_and_change(fleet, 90)
+    monkeypatch.setattr(Upstream, "_pull", lambda *_: asyncio.sleep(3600))
+    monkeypatch.setattr(RegionListing, "_get_in_touch", timed)
+    fleet.heal()
+    polls(fleet, fleet.tenant.at(f"{HERE}/node-1"), 4)
+    fleet.world.run_for(10)
+    assert 3.9 < max(waits_s) < 4.2

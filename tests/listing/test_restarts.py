@@ -118,3 +118,12 @@ def test_it_still_refuses_a_poll_from_before_its_restore(fleet, skew_s):
     for node in fleet.nodes(CUT):
         restart(node)
     poller.poll(after_s=10).expect(400)
+
+
+def test_a_poller_can_start_over_at_a_cut_site_soon_after_its_restore(fleet):
+    site = SimpleNamespace(fleet=fleet, name=CUT)
+    restore(site, back_up(site))
+    restored_at = fleet.world.now
+    fleet.cut(CUT)
+    while Poller(fleet, fleet.tenant.at(CUT), f"availability_zone={CUT}").poll(1).status != 200:
+        assert fleet.world.now < restored_at + 20

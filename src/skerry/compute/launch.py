@@ -52,6 +52,8 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     runs_on: RunsOn = ""
     # For a numbered attempt: its project's region has no claim for it.
     is_untold: bool = False
+    # An endpoint of 0.5.0 would list only the first server of a compact answer.
+    reads_compact: bool = False
 
 
 # The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
@@ -189,7 +191,7 @@ class Launches:
         rows = () if tx.peer.site == self._site else tuple(servers)
         made = Launched(ids, servers[0].reservation_id, rows, tx.was_postponed)
         is_large = len(rows) > 1 and len(rows) * len(encode_record(rows[0])) > BATCH_BYTES
-        return made.compact() if is_large else made
+        return made.compact() if is_large and launch.reads_compact else made
 
     def _create(
         self,

@@ -106,9 +106,10 @@ class Compute:
                 "Each server stores its flavor's specs and its key too, so that many are too "
                 "large for one request. Nothing was done. Send several."
             ) from None
-        for server in launched.rows():
-            if server.site != self._homes.site:
-                self._listing.note_write(server)
+        return self._noted(caller, launched)
+
+    def _noted(self, caller: Caller, launched: Launched) -> Launched:
+        self._listing.note_launch(caller.project_id, launched.server_ids, launched.rows())
         return launched
 
     async def first_answer(self, caller: Caller, order: LaunchOrder) -> Launched | None:
@@ -116,7 +117,8 @@ class Compute:
         if order.idempotency_key is None:
             return None
         check_order(order)
-        return await self._recall(caller, order, asks_region=True)
+        first = await self._recall(caller, order, asks_region=True)
+        return first and self._noted(caller, first)
 
     async def first_answer_anywhere(self, caller: Caller, order: LaunchOrder) -> Launched | None:
         """The same, for one whose site was taken from its host, which no site has any more."""
@@ -305,7 +307,9 @@ class Compute:
             made = home_of(self._homes.topology, group.id).number, group.sequence
             rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1, *made)
         fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)
-        launch = Launch(caller.token, request_id, order, flavor, rule, fingerprint)
+        launch = Launch(
+            caller.token, request_id, order, flavor, rule, fingerprint, reads_compact=True
+        )
         runs_on = drivers.for_real_guest(order.wants_address) if image.location else ""
         return replace(launch, public_key=key, image_minimum=minimum, runs_on=runs_on)
 

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from skerry.listing import deletions, files
 from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
+from skerry.listing.fleet_time import Span
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.witness import MAX_AHEAD_S, MAX_BEHIND_S
 from skerry.mapper import Homes
@@ -42,8 +43,15 @@ class _Dated(NamedTuple):
     voters: tuple[str, ...] = ()
 
 
-# It takes a poll's time, and how long ago that was.
-FLOOR = Method[tuple[float, float], _Dated]("listing.floor", tuple[float, float], _Dated)
+class _Asked(NamedTuple):
+    """A poll's time, how long ago that was by the site's clocks, and how far they may be behind."""
+
+    time: float
+    span_s: float
+    lag_s: float
+
+
+FLOOR = Method[_Asked, _Dated]("listing.floor", _Asked, _Dated)
 WALL = Method[None, float]("listing.wall", None, float)
 
 
@@ -62,12 +70,14 @@ class Dates:
             homes.rpc.serve(FLOOR, self._serve_floor, homes.rpc.own_group)
             homes.runtime.spawn(self._keep(disk), "date this site's changes")
 
-    async def floors(self, time: float, since: float) -> Floors:
+    async def floors(self, time: float, since: float, fleets: Span | None) -> Floors:
         # The time may be from another site's clock, and witnesses let this one be that far behind.
         time, since = time - MAX_BEHIND_S, since - MAX_BEHIND_S
+        # In a cut it may be further behind still.
+        lag_s = fleets.latest + MAX_AHEAD_S - MAX_BEHIND_S - self._clock.wall() if fleets else 0
         members = self._homes.topology.group(self._homes.site).members
         names = [member.name for member in members if member.token_keys]
-        replies = await asyncio.gather(*(self._ask(name, time, since) for name in names))
+        replies = await asyncio.gather(*(self._ask(name, time, since, lag_s) for name in names))
         heard = {name: reply for name, reply in zip(names, replies, strict=True) if reply}
         # A node that was added has no say until it votes.
         voters = next(filter(None, (each.voters for each in heard.values())), names)
@@ -102,11 +112,12 @@ class Dates:
     async def _serve_wall(self, _peer: Identity, _request: None) -> float:
         return self._clock.wall()
 
-    async def _ask(self, name: str, time: float, since: float) -> _Dated | None:
+    async def _ask(self, name: str, time: float, since: float, lag_s: float = 0) -> _Dated | None:
         asked_at = self._clock.monotonic()
         with suppress(SkerryError):
             try:
-                dated = await self._rpc.call(name, FLOOR, (time, asked_at - since), WAIT_S)
+                asked = _Asked(time, asked_at - since, max(lag_s, 0))
+                dated = await self._rpc.call(name, FLOOR, asked, WAIT_S)
             except Elsewhere:
                 return _Dated(FROM_THE_START, FROM_THE_START, math.nan)  # A node of 0.5.0.
             is_prompt = self._clock.monotonic() - asked_at <= WAIT_S
@@ -115,14 +126,14 @@ class Dates:
                 return dated
         return None
 
-    async def _serve_floor(self, _peer: Identity, asked: tuple[float, float]) -> _Dated:
+    async def _serve_floor(self, _peer: Identity, asked: _Asked) -> _Dated:
         self._date()
-        time, span_s = asked
+        time, span_s = asked.time, asked.span_s + asked.lag_s
         since = self._clock.monotonic() - span_s * (1 + math.copysign(MAX_DRIFT, span_s))
         floor = self._by_wall.floor(time, self._applied.floor(since, self._revision))
         revision, wall = self._saved
         lost = min(revision, deletions.forgotten_revision(self._homes.local))
-        saved_floor = lost if lost and wall < time else FROM_THE_START
+        saved_floor = lost if lost and wall + asked.lag_s < time else FROM_THE_START
         was_set_back = self._set_back_from >= time
         voters = self._homes.replica.status().voters
         return _Dated(floor, saved_floor, self._clock.wall(), was_set_back, voters)

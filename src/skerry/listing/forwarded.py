@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from itertools import starmap
 from typing import NamedTuple
 
 from skerry.listing.rounds import BOUND_S
@@ -17,6 +18,7 @@ LAST_REVISION = 2**63 - 1
 
 
 class Note(NamedTuple):
+    # Empty if it only says that some write of the project has no note.
     server_id: str
     site: int
     project_id: str
@@ -27,6 +29,10 @@ class Note(NamedTuple):
     noted_at: float
     # Of one that does not exist: the last row that this endpoint had of it.
     last: Server | None = None
+
+
+def _lost(project_id: str, at: float) -> Note:
+    return Note("", 0, project_id, None, 0, at)
 
 
 class Forwarded:
@@ -53,11 +59,19 @@ class Forwarded:
         self.put(note)
         self.on_added(note)
 
+    def add_lost(self, project_id: str) -> None:
+        """For a write whose rows this endpoint was not given."""
+        self.put(note := _lost(project_id, self._clock.monotonic()))
+        self.on_added(note)
+
     def notes(self) -> list[Note]:
-        return list(self._notes.values())
+        """All that a new worker has to be told."""
+        return [*starmap(_lost, self._lost_at.items()), *self._notes.values()]
 
     def put(self, note: Note) -> None:
         server_id, project_id = note.server_id, note.project_id
+        if not server_id:
+            return self._lose(note)
         if earlier := self._notes.get((project_id, server_id)):
             if earlier.revision > note.revision:
                 return

@@ -3,7 +3,7 @@
 Stock clients send the id of the last row, and outside the default order only that server's fields
 say where it stands. They are read where the row was, as another copy may hold another version.
 
-That server may have changed since, so a process remembers where its latest pages ended. Of the two
+That server may have changed since, so a site remembers where its latest pages ended. Of the two
 places it takes the earlier, which can repeat rows and skips none.
 """
 
@@ -16,6 +16,7 @@ from skerry.directory import Caller, Tokens
 from skerry.listing import rows
 from skerry.listing.merge import MixedPage
 from skerry.listing.mirror import Mirror
+from skerry.listing.page_ends import PageEnds
 from skerry.listing.query import Listed, ListQuery
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
@@ -24,7 +25,6 @@ from skerry.net.topology import Identity
 from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 SITE_TIMEOUT_S = 3.0
-MAX_REMEMBERED = 4096
 _CHANGED_BY_DELETION = frozenset(("updated_at", "vm_state", "status"))
 
 # It takes a token and an id, and also finds a server that was lately deleted.
@@ -42,23 +42,22 @@ class Markers:
         ask_index: Callable[[Caller, str, bool], Awaitable[Listed | None]],
     ) -> None:
         self._homes, self._tokens, self._mirror, self._ask_index = homes, tokens, mirror, ask_index
-        # By a page's user, order and last server, where that stood. Oldest first.
-        self._ends: dict[tuple[str, str, bool, str], bytes] = {}
+        self._ends = PageEnds(homes)
         homes.rpc.serve(FIND, self._serve_find, any_node)
 
     def note(self, caller: Caller, query: ListQuery, page: MixedPage) -> None:
         if page.rows and not query.is_by_id:
-            key = caller.user_id, query.sort, query.descending, page.rows[-1].id
-            self._ends.pop(key, None)
-            self._ends[key] = query.position(page.rows[-1])
-            if len(self._ends) > MAX_REMEMBERED:
-                del self._ends[next(iter(self._ends))]
+            end = caller.user_id, query.sort, query.descending, page.rows[-1].id
+            self._ends.note(end, query.position(page.rows[-1]))
 
     async def position(self, caller: Caller, query: ListQuery) -> tuple[bytes | None, bool]:
         """Also whether the marker's server is now past that."""
-        now = await self._current_position(caller, query)
-        then = self._ends.get((caller.user_id, query.sort, query.descending, query.marker or ""))
-        return (then, True) if now and then and query.is_past(now, then) else (now, False)
+        now, marker = await self._current_position(caller, query), query.marker or ""
+        if now is None or query.is_by_id or site_number_of(marker) is None:
+            return now, False
+        listed = await self._ends.positions((caller.user_id, query.sort, query.descending, marker))
+        earliest = (max if query.descending else min)([now, *listed])
+        return earliest, earliest != now
 
     async def _current_position(self, caller: Caller, query: ListQuery) -> bytes | None:
         if (marker := query.marker) is None:

@@ -9,6 +9,7 @@ from skerry.directory import Tokens
 from skerry.listing import rows, use
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.collection import Collection
+from skerry.listing.fleet_time import FleetTime
 from skerry.listing.hearings import GAP_S, Debt, Hearings
 from skerry.listing.index import Index
 from skerry.listing.lateness import LAGGING_S, PATIENCE_S, State
@@ -73,6 +74,7 @@ class RegionListing:
         self.collection = Collection(homes.rpc, self.index, self._codec, disk)
         self._lateness, self._polls = self.collection.lateness, self.collection.polls
         self._hearings = Hearings(homes.rpc)
+        FleetTime.of_index(homes.rpc)
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
         self._provisions = Provisions(self._clock, self.index, self._codec)

@@ -1,7 +1,7 @@
 """Listings at a site's node: which source answers a query, and what stands in if that cannot."""
 
 import asyncio
-from collections.abc import AsyncIterator, Container
+from collections.abc import AsyncIterator, Container, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import cast
@@ -151,6 +151,14 @@ class SiteListing:
     def note_write(self, server: Server) -> None:
         """Another site returned this server to this endpoint. It may be DELETED."""
         self._note(server.id, server.project_id, server, server.revision)
+
+    def note_launch(self, project_id: str, ids: Sequence[str], servers: Iterable[Server]) -> None:
+        """The answer to a repeated key may lack some of its servers."""
+        if site_number_of(ids[0]) != self._number:
+            for server in (given := list(servers)):
+                self.note_write(server)
+            if len(given) < len(ids):
+                self.forwarded.add_lost(project_id)
 
     def note_gone(self, server_id: str, project_id: str, revision: int | None) -> None:
         """Another site told a member of this project that the server does not exist."""

@@ -19,6 +19,7 @@ from skerry.listing.arrivals import Floors
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Answered, Indexes, Patience
 from skerry.listing.dates import Dates
 from skerry.listing.filters import Filters
+from skerry.listing.fleet_time import FleetTime
 from skerry.listing.forwarded import Forwarded, Note
 from skerry.listing.kept import KeptRows
 from skerry.listing.merge import Copy, MixedPage, exact_copy, merge, site_in
@@ -56,7 +57,7 @@ SITE_TIMEOUT_S = 3.0
 AGED_AFTER_S = 1.0
 # For rows of this site that turn out to have been deleted since the index heard from it.
 SPARE_ROWS = 3
-# How far this node's clock may be ahead of its index's, and still date a page.
+# How far this node's clock may be ahead of the fleet's time, and still date a page.
 MAX_LEAD_S = 0.5
 
 
@@ -102,7 +103,7 @@ class Sources:
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
         self._kept = KeptRows(homes, indexes, codec, disk)
         self.reuse = Reuse(homes.runtime, indexes)
-        self._dates = Dates(homes, disk)
+        self._dates, self._fleet_time = Dates(homes, disk), FleetTime.of_site(homes, indexes)
         # When this node heard of each site's retirement, after which it no longer names that site.
         self._retired_at: dict[int, float] = {}
         self._read_fleet_map()
@@ -134,12 +135,17 @@ class Sources:
             if not any(copy.left_out >> topology.group(name).number & 1 for copy in copies):
                 # No witness knows that it would be named, so no later poll would make up for it.
                 raise FellSilent(f"{name} fell silent just now. Ask again with the same times.")
-        if wanted.since is not None:
-            return structs.replace(page, wall=wanted.wall_at(self._now()))
-        # A client polls on from a listing's date, so that must not be ahead.
-        wall = min((copy.wall + self._now() - copy.asked_at for copy in copies), default=math.inf)
-        is_ahead = wall < self._homes.runtime.clock.wall() - MAX_LEAD_S
-        return structs.replace(page, wall=wall) if is_ahead else page
+        return structs.replace(page, wall=self._date(wanted, copies))
+
+    def _date(self, wanted: Wanted, copies: list[Copy]) -> float | None:
+        """A client polls on from it, so it must not be ahead. None is this node's clock."""
+        now, polled = self._now(), None if wanted.since is None else wanted.wall_at(self._now())
+        if polled is not None and any(copy.sites != copy.exact for copy in copies):
+            return polled  # An index answered, so the witnesses have checked it.
+        others = (copy.wall + now - copy.asked_at for copy in copies)
+        fleets = self._fleet_time.now()
+        wall = fleets.earliest if fleets else min(others, default=math.inf)
+        return wall if wall < (polled or self._homes.runtime.clock.wall()) - MAX_LEAD_S else polled
 
     async def look_up(self, caller: Caller, server_id: str, with_deleted: bool) -> Listed | None:
         query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
@@ -194,7 +200,7 @@ class Sources:
         may_patch &= query.project_id is not None and wanted.sites != self._own
         indexed = await self._ask(wanted, NO_SITE if may_patch else self._number)
         answered_at, clock = self._now(), (math.inf, self._now())
-        if not indexed.answered and wanted.since is None:
+        if not indexed.answered and not await self._fleet_time.recall() and wanted.since is None:
             clock = await self._dates.neighbours_wall()
         if await self._mirror.sync(began_at) is None:
             return None
@@ -359,7 +365,7 @@ class Sources:
         told = indexed.answered and indexed.answered.answer.floors
         time = (wanted.sought.query.updated_at__gte or 0) / 1000
         if not told:
-            return await self._dates.floors(time, wanted.since)
+            return await self._dates.floors(time, wanted.since, self._fleet_time.now())
         if wanted.sites != self._own:
             return Floors(*told)
         # The last poll may have been answered in a cut, by a clock that no witness saw.
