@@ -47,6 +47,18 @@ It kept the gap, and notes of what had changed since, in the region's own store.
 | Log the notes as records of their own | A batch or a preview can part a record from its note, and 0.5.0 stores no kind that it does not know. It does keep a field. `Deletion`s are logged again once such a site is upgraded. |
 | Log the gap as an entry, as at first | A log keeps only an entry's last change, so a gap that changed would come after the records that it must precede. |
 
+## What clashed with later changes
+
+A model found the first four by testing the operator's tools, and the last by reading. Their tests are in `test_taken_back.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A lowered limit stayed lost, and was passed, if more than it had been reserved since. | It was refused like a new request, and with it the project's other limits and reserves. | A lost one is not refused. The ledger already copes with reserves past its limit. |
+| An affinity group that came back was split over two sites. | While it was missing, its region swept its pin away as a deleted group's, and its site ignored its policy. | An absent record counts as deleted only if it cannot return (`log.may_return`). |
+| Giving a lost role again ended the lost credentials. | A new grant was read as a lost role, and any edit of `enabled` as a disabling. | Each has a stamp of its own. |
+| A user had two credentials of one name. | The name was checked only when the credential was first stored. | It is checked at each attempt. |
+| A lost disabling was dropped if both versions' tags did not fit together. | The merged record was invalid. | The lost tags that do not fit are left out. |
+
 **Cost.** Four kinds of record, a field in each directory record, five calls and one command. While a site is awaited, the region asks it
 every 2 s, every group keeps a small row for each record that is deleted, and each record of that region carries its stamps. They stay
 until its next change after that. A site on 0.5.0 that holds lost changes is as if cut from that region's directory until it is upgraded

@@ -145,6 +145,7 @@ RIGHTS = {
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "quota.post": NODES,
     "outlines.tell": SITES,
+    "outlines.tell_again": REGIONS,
     "listing.push": NODES,
     "listing.confirm": NODES,
     "listing.provide": SITES,

@@ -21,8 +21,11 @@ MOST_COUNTED = 16
 
 def is_deleted(reader: Reader, rule: GroupRule) -> bool:
     """Absence from the directory's copy proves it only once the copy is past its creation."""
-    is_absent = reader.get(ServerGroup, rule.id) is None
-    return is_absent and log.position(reader, rule.origin).settled >= rule.sequence
+    return (
+        reader.get(ServerGroup, rule.id) is None
+        and log.position(reader, rule.origin).settled >= rule.sequence
+        and not log.may_return(reader, rule.origin, ServerGroup, (rule.id,), rule.sequence)
+    )
 
 
 class Members:

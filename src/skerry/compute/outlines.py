@@ -6,6 +6,7 @@ A list of subnets then need not ask every site, and a cut site's aggregates do n
 import asyncio
 from collections import defaultdict
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
@@ -18,13 +19,14 @@ from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record
 from skerry.models.hosts import Aggregate, KnownAggregate, KnownNetwork, SiteSettings
 from skerry.models.restores import HeardRestore
 from skerry.net.rpc import any_node
+from skerry.net.topology import group_of
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import SkerryError
 
 TIMEOUT_S = 2.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
-# In case this site was cut off for so long that it missed the word of a restore.
+# In case the region lost it in some way that it does not know of.
 REPEAT_S = 600.0
 
 
@@ -38,6 +40,8 @@ class Outline(msgspec.Struct, frozen=True):
 
 # Returns the revisions that the region then holds.
 TELL: Procedure[Outline, dict[int, int]] = Procedure("outlines.tell", Outline, dict[int, int])
+# A restored region asks for it, with the revision of its restore.
+TELL_AGAIN: Procedure[int, None] = Procedure("outlines.tell_again", int, None)
 NETWORKS: Procedure[None, dict[str, Network]] = Procedure(
     "outlines.networks", None, dict[str, Network]
 )
@@ -51,12 +55,39 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     homes.serve_write(TELL, _store, lambda peer: peer.role == "site")
     homes.serve_read(NETWORKS, _networks, any_node)
     AdminGate(homes, tokens).read(AGGREGATES, _aggregates)
+    homes.while_leading(partial(_ask_again, homes))
+
+
+async def _ask_again(homes: Homes) -> None:
+    """Until each of its sites has told it since its restore."""
+    if not (restored_at := homes.local.restored_at):
+        return
+
+    async def ask(site: str) -> None:
+        backoff = Backoff(homes.runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
+        while not homes.topology.group(site).retired:
+            if (known := homes.local.get(KnownNetwork, site)) and known.revision > restored_at:
+                return
+            with suppress(SkerryError):
+                return await homes.write(site, TELL_AGAIN, restored_at, TIMEOUT_S)
+            await backoff.pause()
+
+    own = (site for site in homes.topology.enrolled_sites() if site.region == homes.group)
+    await asyncio.gather(*(ask(site.name) for site in own))
+
+
+def _note_restore(tx: Transaction, restored_at: int) -> None:
+    tx.put(HeardRestore(region=group_of(tx.peer.name), restored_at=restored_at))
 
 
 def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
     site, known = tx.peer.site, tx.get(KnownNetwork, tx.peer.site)
     cidr, gateway = outline.network
-    if known is None or (known.cidr, known.gateway) != (cidr, gateway):
+    if (
+        known is None
+        or known.revision <= tx.restored_at
+        or (known.cidr, known.gateway) != (cidr, gateway)
+    ):
         tx.put(KnownNetwork(site=site, cidr=cidr, gateway=gateway))
     held = {}
     for row in tx.query(KnownAggregate).where(site=site).all():
@@ -86,6 +117,7 @@ class Outliner:
         self._homes, self._changed = homes, asyncio.Event()
         self._is_in_doubt = False
         homes.while_leading(self._run)
+        homes.serve_write(TELL_AGAIN, _note_restore, lambda peer: peer.role == "region")
         if not homes.is_worker:
             homes.watch(Aggregate, lambda _: self._changed.set())
             homes.watch(SiteSettings, lambda _: self._changed.set())

@@ -18,7 +18,6 @@ from skerry.directory.rules import lost_credentials
 from skerry.directory.standing import Standing
 from skerry.mapper import Homes, Transaction, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, DuePurge, Grant, LogEntry, Project, User
-from skerry.models.restores import HeardRestore
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
@@ -172,8 +171,6 @@ class Copy:
                 if entry.kind == log.PURGE:
                     floor = int(log.entry_key(entry)[0])
                     tx.put(DuePurge(origin=entry.origin, sequence=entry.sequence, floor=floor))
-                    if not is_region:
-                        tx.put(HeardRestore(origin=entry.origin, sequence=entry.sequence))
                 elif entry.kind == User.schema.name and entry.body is None:
                     self._drop_grants(tx, log.entry_key(entry)[0])
             settled = log.position(tx, batch.origin).settled

@@ -258,6 +258,17 @@ def later_gaps(reader: Reader, batch: LogBatch) -> Gaps | None:
     return None if held and batch.gaps and held.sequence >= batch.gaps.sequence else batch.gaps
 
 
+def may_return(
+    reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key, made_at: int = _END
+) -> bool:
+    """Whether a record that is absent here may be one that a restore lost, and will take back."""
+    held = reader.get(Gaps, origin)
+    if held is None or reader.row(Deletion, *stamps.deletion_key(kind, key)):
+        return False
+    is_behind = position(reader, origin).sequence < held.sequence
+    return is_behind or any(gap.reached < made_at for gap in held.gaps)
+
+
 def is_restoring(reader: Reader) -> bool:
     """At a region: whether it came from a backup, and may not yet speak for its own log."""
     if not reader.restored_at:

@@ -8,8 +8,24 @@ from typing import Any
 
 from skerry.directory.stamps import WHOLE, Version, fields_of, parts_of
 from skerry.mapper import replace
-from skerry.models.directory import ROLES, DirectoryRecord, Grant, Project, User
+from skerry.models.directory import (
+    MAX_FLAVOR_ACCESS,
+    MAX_PROPERTIES,
+    MAX_TAGS,
+    ROLES,
+    DirectoryRecord,
+    Grant,
+    Project,
+    User,
+)
 from skerry.models.size import Size
+
+_MOST_MEMBERS = {
+    "tags": MAX_TAGS,
+    "access": MAX_FLAVOR_ACCESS,
+    "extra_specs": MAX_PROPERTIES,
+    "properties": MAX_PROPERTIES,
+}
 
 
 def merged(kind: type[DirectoryRecord], ours: Version, lost: Version) -> Version:
@@ -53,6 +69,8 @@ def _field(name: str, like: Any, parts: dict[str, Any]) -> Any:
     members = {part[len(stem) :]: each for part, each in parts.items() if part.startswith(stem)}
     if isinstance(like, Size):
         return replace(like, **members)
-    if isinstance(like, tuple):
-        return tuple(members.values())
-    return members if isinstance(like, dict) else parts.get(name, like)
+    if isinstance(like, tuple | dict):
+        # If both versions' members do not fit, ours do, and they come last.
+        fitting = dict([*members.items()][-_MOST_MEMBERS.get(name, len(members)) :])
+        return fitting if isinstance(like, dict) else tuple(fitting.values())
+    return parts.get(name, like)

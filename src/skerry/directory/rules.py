@@ -101,7 +101,7 @@ def vet_again(
 ) -> DirectoryRecord | None:
     """For a change that was vetted once, and that a restore lost."""
     tx = context.tx
-    if isinstance(after, ApplicationCredential) and before is None:
+    if isinstance(after, ApplicationCredential):
         _check_name(tx, after)
     if not isinstance(after, User | Project | Grant):
         return after
@@ -274,7 +274,7 @@ def _credential(context: Context, credential: ApplicationCredential, is_new: boo
 
 def _check_name(tx: Transaction, credential: ApplicationCredential) -> None:
     held = tx.query(ApplicationCredential).where(user_id=credential.user_id)
-    if any(other.name == credential.name for other in held):
+    if any(other.name == credential.name and other.id != credential.id for other in held):
         raise Conflict(f"You already have an application credential named {credential.name!r}.")
 
 

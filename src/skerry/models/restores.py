@@ -71,12 +71,12 @@ class Gaps(Record, kw_only=True, frozen=True):
     gaps: tuple[Gap, ...]
 
 
-@model("heard_restore", home="site", key=("origin",))
+@model("heard_restore", home="site", key=("region",))
 class HeardRestore(Record, kw_only=True, frozen=True):
-    """The end of a region's latest restore, as its log told this site."""
+    """The latest restore of this site's region, as that region told it."""
 
-    origin: int
-    sequence: int
+    region: str
+    restored_at: int
 
 
 @model("set_aside", home="site", key=("origin", "through"))

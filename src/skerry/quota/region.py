@@ -187,7 +187,10 @@ class RegionQuota:
         # A restore can leave more reserved than the limit, and that must be mended step by step.
         excess = books.reserved.beyond(books.ledger.limit)
         edit(books)
-        if not (books.ledger.limit + excess).covers(reserved := books.reserved):
+        # What it lost was acknowledged, and so stands even if it makes more of that.
+        if sets is not None and not (books.ledger.limit + excess).covers(
+            reserved := books.reserved
+        ):
             raise Conflict(
                 f"The project's reserves would come to {reserved.instances} instances, "
                 f"{reserved.cores} cores and {reserved.ram_mb} MB, which is more than its limit. "
