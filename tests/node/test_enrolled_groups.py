@@ -46,11 +46,17 @@ def test_a_site_still_counts_when_most_of_its_nodes_are_new(register, is_of_an_e
         assert is_waited_for(register)
 
 
-@pytest.mark.xfail(strict=True, reason="an unbuilt site that 0.5.0 corrected is still waited for")
-def test_an_unbuilt_site_that_an_earlier_release_corrected_does_not_count(register):
-    site = replace(register.group("oslo").revoking("oslo/node-1"), has_enrolled=None)
+@pytest.mark.parametrize("replaced", [1, 2, 3])
+def test_a_site_that_an_earlier_release_corrected_counts_only_if_it_may_have_served(
+    register, replaced
+):
+    """That release wrote the same rows for a node that had served as for one that had not."""
+    site = replace(register.group("oslo"), has_enrolled=None)
+    for member in site.members[:replaced]:
+        site = site.revoking(member.name)
+        register.db.execute("UPDATE machines SET founds = 0 WHERE name = ?", (member.name,))
     register.db.execute(
         "UPDATE groups SET body = ? WHERE name = 'oslo'", (msgspec.json.encode(site),)
     )
     register.put_group(site)
-    assert not is_waited_for(register)
+    assert is_waited_for(register) == (2 * replaced >= len(site.members))

@@ -9,6 +9,7 @@ import pytest
 from skerry.lab.chaos.history import History, Launch
 from tests.lab.waiting import eventually
 from tests.operations import last_release
+from tests.operations.desk import free_address
 
 SITES = [f"site-{number:03}" for number in range(1, 5)]
 CORES = 24
@@ -71,3 +72,29 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, firs
         launched = list(pool.map(fill, tenants.values(), tenants))
     assert launched == [CORES - len(SITES)] * len(SITES)
     assert desk.attempt("doctor").returncode == 0
+
+
+def test_an_unbuilt_site_that_the_last_release_corrected_is_no_longer_waited_for(
+    make_old_desk, tmp_path
+):
+    desk = make_old_desk(sites=1, hosts=1)
+    rows = [f"late,region-01,node,node-{n},{free_address()},http://{free_address()}" for n in "123"]
+    (inventory := tmp_path / "late.csv").write_text(
+        "\n".join(["site,region,kind,name,address,api", *rows])
+    )
+    addresses = ("--address", free_address(), "--api", f"http://{free_address()}")
+    for words in (
+        ("fleet", "import", inventory),
+        ("group", "replace", "late/node-1", *addresses, "--yes"),
+    ):
+        command = desk.spawn(*words, log=(log := tmp_path / "log"), PYTHONPATH=str(desk.installed))
+        assert command.wait() == 0, log.read_text()
+
+    def is_named():
+        reply = desk.fleet.admin.get("/compute/v2.1/os-hypervisors")
+        return (reply.status, reply.headers.get("Skerry-Unavailable-Sites", "0")) != (200, "0")
+
+    eventually(is_named)
+    desk.install_present()
+    desk.run("restart", SITES[0], "region-01")
+    eventually(lambda: not is_named())

@@ -182,9 +182,17 @@ class Register:
 
     def _has_enrolled(self, name: str) -> bool:
         try:
-            return self.group(name).is_enrolled
+            group = self.group(name)
         except NotFound:
             return False
+        return group.is_enrolled and not self.is_taken_for_enrolled(group)
+
+    def is_taken_for_enrolled(self, group: Group) -> bool:
+        """Whether 0.5.0 left a map in which it counts, though most founders have yet to enrol."""
+        if group.has_enrolled is not None or not group.is_enrolled or group.has_enough_keys:
+            return False
+        waiting = {name for (name,) in self.db.execute("SELECT name FROM machines WHERE founds")}
+        return 2 * sum(member.name in waiting for member in group.members) > len(group.members)
 
     def _note_former_version(self, name: str) -> None:
         self.db.execute(_FORMER)

@@ -39,6 +39,20 @@ class RollingRestart:
                 await self._restart_group(waiting.pop())
 
         await asyncio.gather(*(work() for _ in range(at_once)))
+        if not self.failures:
+            await self._discount_unbuilt()
+
+    async def _discount_unbuilt(self) -> None:
+        """Not before the regions are upgraded, as an older one would drop the verdict."""
+        crew = self._crew
+        if not (unbuilt := list(filter(crew.register.is_taken_for_enrolled, crew.groups()))):
+            return
+        found = await versions.of_nodes(crew, crew.operator.topology.regions())
+        if found and not any(is_older(version, VERSION) for version in found.values()):
+            with crew.register.transaction():
+                for group in unbuilt:
+                    crew.save(crew.group(group.name))
+            await crew.publish()
 
     async def _check_versions(self, groups: list[Group]) -> None:
         """An agent meets only its own site's nodes. Once those are new, a restart is its cure."""
