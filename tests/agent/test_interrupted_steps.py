@@ -2,11 +2,14 @@
 
 import asyncio
 import shutil
+import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.files import GuestFiles
+from skerry.compute.lifecycle import ARRIVING
 from skerry.models.servers import Shape
 from tests.agent.machines import daemon_dead
 from tests.agent.test_libvirt_faults import configure, files_of, within
@@ -92,6 +95,71 @@ def test_a_killed_rebuild_is_listed_with_the_image_of_its_disk(
         host.restart()
         assert host.driver.guests("h") == [rebuild if has_new_disk else guest]
         files_of(host, guest).tidy()
+
+
+def on_disk(host, guest, command):
+    """As the guest would write or read it."""
+    done = subprocess.run(["qemu-io", "-c", f"{command} 900M 64k", files_of(host, guest).disk])
+    return done.returncode == 0
+
+
+def refuse_starts(monkeypatch, shape):
+    from skerry.agent.libvirt.domains import Domains
+
+    def set_or_refuse(domains, host, guest, *rest):
+        if guest.power == "running" and guest.shape == shape:
+            raise GuestFailure("cannot allocate memory")
+        set_power(domains, host, guest, *rest)
+
+    set_power = Domains.set_power
+    monkeypatch.setattr(Domains, "set_power", set_or_refuse)
+
+
+def refuse_records(monkeypatch):
+    def fail(*_):
+        raise OSError("Input/output error")
+
+    monkeypatch.setattr(GuestFiles, "write_record", fail)
+
+
+@pytest.mark.xfail(strict=True, reason="A failure returns to the snapshot")
+def test_a_repeated_resize_that_fails_keeps_what_the_larger_guest_wrote(host, monkeypatch):
+    guest = host.apply(host.new(power="stopped"))
+    resize = replace(interrupted(host, guest, "resize", shape=LARGE), power="running")
+    assert on_disk(host, guest, "write -P 7")
+    refuse_starts(monkeypatch, LARGE)
+    with pytest.raises(GuestFailure, match="cannot allocate"):
+        host.apply(resize)
+    assert on_disk(host, guest, "read -P 7")
+    assert (shapes(host), files_of(host, guest).footprint()) == ([Shape(1, 128, 3)], (3, 0))
+
+
+def test_a_resize_whose_guest_never_started_is_undone(host, monkeypatch):
+    guest = host.apply(host.new())
+    refuse_starts(monkeypatch, LARGE)
+    with pytest.raises(GuestFailure, match="cannot allocate"):
+        host.do(guest, "resize", shape=LARGE)
+    assert (host.driver.guests("h"), files_of(host, guest).footprint()) == ([guest], (1, 0))
+
+
+@pytest.mark.xfail(strict=True, reason="The larger guest runs on, and is listed as the smaller")
+def test_a_resize_that_cannot_be_recorded_leaves_no_larger_guest_running(host, monkeypatch):
+    guest = host.apply(host.new())
+    with monkeypatch.context() as failing, pytest.raises(GuestFailure, match="Input/output"):
+        refuse_records(failing)
+        host.do(guest, "resize", shape=Shape(3, 256, 1))
+    assert host.driver.guests("h") == [guest]
+    assert host.libvirt.lookupByUUIDString(guest.server_id).maxVcpus() == 1
+
+
+@pytest.mark.xfail(strict=True, reason="Its site would erase this disk")
+def test_a_repeated_arrival_has_taken_effect_even_if_its_guest_cannot_start(host, monkeypatch):
+    arrived = replace(host.apply(host.new(power="stopped")), task=ARRIVING)
+    files_of(host, arrived).write_record(arrived)
+    host.restart()
+    refuse_starts(monkeypatch, SMALL)
+    host.apply(replace(arrived, power="running"))
+    assert host.driver.guests("h") == [arrived]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A job is never cancelled")

@@ -3,7 +3,8 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from skerry.compute import claims, left_copies
+from skerry.compute import claims, left_copies, sessions
+from skerry.compute.protocol import Welcome
 from skerry.mapper import replace
 from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
@@ -64,6 +65,42 @@ def test_a_revert_that_an_older_leader_has_rewritten_is_still_one(site, server_i
     assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
 
 
+@pytest.mark.xfail(strict=True, reason="That leader erases a copy when it hears of the failure")
+@pytest.mark.parametrize("ends_by", ["upgrade", "start"])
+def test_an_older_leader_is_not_told_that_a_revert_has_failed(
+    site, server_id, monkeypatch, ends_by
+):
+    migrate(site, server_id)
+    site.misbehave(change_fails_on=(HOST_1,))
+    with monkeypatch.context() as as_0_5_0:
+        as_0_5_0.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
+        site.findings()  # Every agent says hello again.
+        site.admin.act(server_id, "revertResize").expect(202)
+        site.world.run_for(30)
+    assert site.admin.show(server_id).server["status"] == "REVERT_RESIZE"
+    if ends_by == "upgrade":
+        site.fleet.leader(site.name).kill()
+        site.world.run_for(30)
+        assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
+    else:
+        site.misbehave()
+        site.admin.wait_for(server_id, "ACTIVE")
+        assert site.powers_of(server_id) == {HOST_1: "running"}
+
+
+@pytest.mark.xfail(strict=True, reason="The older copy is erased, and the server shows ACTIVE")
+def test_a_drained_guest_that_has_arrived_and_stopped_keeps_both_copies(site, server_id):
+    async def arrive_stopped(host, wanted, *rest):
+        await apply(host, replace(wanted, power="stopped"), *rest)
+
+    apply, site.hypervisor.apply = site.hypervisor.apply, arrive_stopped
+    site.run(site.hosts.drain(None, site.host(HOST_1)))
+    site.world.run_for(5)
+    shown = site.admin.show(server_id).server
+    assert (shown["status"], shown["OS-EXT-STS:power_state"]) == ("VERIFY_RESIZE", 4)
+    assert list(site.powers_of(server_id).values()) == ["stopped", "stopped"]
+
+
 def test_a_revert_whose_guest_does_not_start_keeps_both_copies(site, server_id):
     migrate(site, server_id)
     site.misbehave(change_fails_on=(HOST_1,))
@@ -99,9 +136,11 @@ def test_a_revert_from_a_fenced_host_keeps_that_copy_stopped_until_the_other_run
     site.assert_books_balance()
 
 
+@pytest.mark.xfail(strict=True, reason="The server is left on the older disk")
+@pytest.mark.parametrize("action", [("reboot", {"type": "HARD"}), ("os-stop", None)])
 @pytest.mark.parametrize("fails_by", ["hypervisor", "fence"])
 def test_a_revert_from_a_fenced_host_keeps_that_copy_if_the_other_never_starts(
-    site, server_id, fails_by
+    site, server_id, fails_by, action
 ):
     migrate(site, server_id)
     site.switch_off(HOST_2)
@@ -114,16 +153,38 @@ def test_a_revert_from_a_fenced_host_keeps_that_copy_if_the_other_never_starts(
         site.change(HOST_1, fenced=True)
         site.switch_on(HOST_1)
         site.change(HOST_1, fenced=False)
-    site.admin.wait_for(server_id, "ERROR")
+    site.world.run_for(5)
     site.switch_on(HOST_2)
     site.change(HOST_2, fenced=False)
     site.world.run_for(30)
-    site.admin.act(server_id, "os-resetState", {"state": "active"}).expect(202)
+    site.admin.act(server_id, "os-resetState", {"state": "active"}).expect(202, 409)
     site.world.run_for(30)
-    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "stopped"}
+    assert set(site.powers_of(server_id)) == {HOST_1, HOST_2}
 
     site.misbehave()
-    site.admin.act(server_id, "reboot", {"type": "HARD"}).expect(202)
+    if fails_by == "hypervisor":
+        site.admin.act(server_id, *action).expect(409)
+        site.admin.act(server_id, "confirmResize").expect(204)
+        site.admin.wait_for(server_id, "ACTIVE")
+    site.admin.act(server_id, *action).expect(202)
+    site.world.run_for(10)
+    assert (list(site.powers_of(server_id)), site.host_of(server_id)) == ([HOST_2], HOST_2)
+    site.assert_books_balance()
+
+
+@pytest.mark.xfail(strict=True, reason="The server is left on the older disk")
+def test_a_failed_revert_from_a_fenced_host_can_be_tried_again(site, server_id):
+    migrate(site, server_id)
+    site.switch_off(HOST_2)
+    site.change(HOST_2, fenced=True)
+    site.misbehave(change_fails_on=(HOST_1,))
+    site.admin.act(server_id, "evacuate", {}).expect(200)
+    site.world.run_for(5)
+    site.misbehave()
+    site.admin.act(server_id, "evacuate", {}).expect(200)
+    site.admin.wait_for(server_id, "ACTIVE")
+    site.switch_on(HOST_2)
+    site.change(HOST_2, fenced=False)
     site.world.run_for(10)
     assert site.powers_of(server_id) == {HOST_1: "running"}
     site.assert_books_balance()
