@@ -122,7 +122,6 @@ def refuse_records(monkeypatch):
     monkeypatch.setattr(GuestFiles, "write_record", fail)
 
 
-@pytest.mark.xfail(strict=True, reason="A failure returns to the snapshot")
 def test_a_repeated_resize_that_fails_keeps_what_the_larger_guest_wrote(host, monkeypatch):
     guest = host.apply(host.new(power="stopped"))
     resize = replace(interrupted(host, guest, "resize", shape=LARGE), power="running")
@@ -142,7 +141,6 @@ def test_a_resize_whose_guest_never_started_is_undone(host, monkeypatch):
     assert (host.driver.guests("h"), files_of(host, guest).footprint()) == ([guest], (1, 0))
 
 
-@pytest.mark.xfail(strict=True, reason="The larger guest runs on, and is listed as the smaller")
 def test_a_resize_that_cannot_be_recorded_leaves_no_larger_guest_running(host, monkeypatch):
     guest = host.apply(host.new())
     with monkeypatch.context() as failing, pytest.raises(GuestFailure, match="Input/output"):
@@ -152,7 +150,6 @@ def test_a_resize_that_cannot_be_recorded_leaves_no_larger_guest_running(host, m
     assert host.libvirt.lookupByUUIDString(guest.server_id).maxVcpus() == 1
 
 
-@pytest.mark.xfail(strict=True, reason="Its site would erase this disk")
 def test_a_repeated_arrival_has_taken_effect_even_if_its_guest_cannot_start(host, monkeypatch):
     arrived = replace(host.apply(host.new(power="stopped")), task=ARRIVING)
     files_of(host, arrived).write_record(arrived)
@@ -162,7 +159,6 @@ def test_a_repeated_arrival_has_taken_effect_even_if_its_guest_cannot_start(host
     assert host.driver.guests("h") == [arrived]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A job is never cancelled")
 def test_a_boot_that_was_written_off_while_it_waited_for_its_daemon_never_runs(host, monkeypatch):
     import libvirt
 

@@ -58,5 +58,8 @@ class Driver(Protocol):
         not fit must be refused, whatever the records say. The call is cancelled when a newer
         instruction comes, and must have taken effect wholly or not at all once `settle` returns.
 
+        A failure never discards what a guest may have written. The site would erase an arrival that
+        failed, so one whose guest may have run has succeeded, with whatever power it was left.
+
         A driver must refuse `wanted.options` that it cannot honour, not ignore them.
         """

@@ -19,6 +19,12 @@ def leave(tx: Transaction, server: Server, claim: Claim) -> Server:
     return replace(server, left_on=(claim.host, *server.left_on))
 
 
+def stop(tx: Transaction, claim: Claim) -> None:
+    """For a copy on a fenced host that keeps its claim, as the server may yet stay on it."""
+    assert claim.guest is not None
+    claims.instruct(tx, claim, _stopped(claim.guest))
+
+
 def keep(tx: Transaction, tombstone: Claim, found: Guest) -> None:
     if found.is_on:
         claims.instruct(tx, tombstone, _stopped(found))
@@ -34,7 +40,7 @@ def erase(tx: Transaction, server: Server) -> Server:
 
 
 def are_replaced(reader: Reader, server: Server) -> bool:
-    """Whether its guest is the newer. A revert's is the older copy until it has started."""
+    """A copy that a failed revert left is kept until the server's own has started again."""
     if server.power != "stopped":
         return server.power != "absent"
     left = (reader.get(Claim, host, server.id) for host in server.left_on)

@@ -26,6 +26,8 @@ class Welcome(msgspec.Struct, frozen=True):
     # Attaching yields the instructions up to this revision, and exchanges those after it.
     revision: int
     ratios: Ratios
+    # False from a leader of 0.5.0, which erases a copy if it hears that a revert has failed.
+    keeps_both_copies: bool = False
 
 
 class Inventory(msgspec.Struct, frozen=True):

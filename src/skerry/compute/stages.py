@@ -6,6 +6,7 @@ Each takes a server and returns its next state, which the caller saves.
 from skerry.compute import claims, history
 from skerry.compute.lifecycle import (
     ARRIVING,
+    RETURNING,
     STATUS_AT_REST,
     STEPS,
     Step,
@@ -113,7 +114,7 @@ def leave_for(tx: Transaction, server: Server, target: Host) -> Server:
 def arrive(tx: Transaction, server: Server, move: Move) -> Server:
     """Start the guest at the target. On the way back it has a disk there, or it must fail."""
     target = claims.claim_on(tx, move.target, server.id)
-    server = replace(server, task=REVERTING if move.goes_back else ARRIVING)
+    server = replace(server, task=RETURNING if move.goes_back else ARRIVING)
     server = instructed(tx, server, target, kept_power(server), move.new_flavor)
     return replace(server, task=ARRIVING)
 

@@ -8,6 +8,7 @@ would not match its disk afterwards.
 import contextlib
 import os
 import time
+from collections.abc import Callable
 from functools import cached_property
 from pathlib import Path
 from xml.etree import ElementTree
@@ -128,8 +129,10 @@ class Domains:
             _destroy(domain)
             _drop_saved_memory(domain)
 
-    def set_power(self, host: str, guest: Guest, files: GuestFiles) -> None:
-        """A guest that is off takes its shape from `guest`."""
+    def set_power(
+        self, host: str, guest: Guest, files: GuestFiles, before_running: Callable[[], None]
+    ) -> None:
+        """A guest that is off takes its shape from `guest`. `before_running` may refuse."""
         domain = self._own(host, guest.server_id)
         if domain is None and self._find(guest.server_id):
             raise GuestFailure("A domain that is not this host's has the server's id.")
@@ -143,11 +146,13 @@ class Domains:
                 domain.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
             _drop_saved_memory(domain)
             if domain.state()[0] == libvirt.VIR_DOMAIN_PMSUSPENDED:
+                before_running()
                 domain.pMWakeup()
             if guest.power != "running":
                 # Or a daemon that died while it saved the guest would let it run on.
                 domain.suspend()
             elif domain.state()[0] == libvirt.VIR_DOMAIN_PAUSED:
+                before_running()
                 domain.resume()
             if guest.power == "suspended":
                 domain.managedSave()

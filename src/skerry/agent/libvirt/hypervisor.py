@@ -2,7 +2,10 @@
 
 A guest exists exactly when its record does, and the record is written after all else. So an
 instruction that a kill interrupted comes again, and each of its steps is safe to repeat. Whatever
-has no record is removed at the next start. A guest has one job at a time, which is never cancelled.
+has no record is removed at the next start. A guest has one job at a time, which is never cancelled,
+but fails where it would start a guest for an instruction that has been called off.
+
+A failed step is undone only if its guest cannot have run since the step first began.
 
 A fence may write that instruction off. So a guest is listed at the size that it really has, while
 its record keeps the size that the step began with. Nothing is undone, as it may have run since.
@@ -52,6 +55,7 @@ _HARD_REBOOT = STEPS["hard_reboot"].task
 _RESTARTS = (*_SHUTS_DOWN, _HARD_REBOOT, _REBUILD)
 # The directories of an absolute path, but not of a URL.
 _DIRECTORIES = re.compile(r"""(?<![\w/.\]-])(?:/[^\s/'"]+)+/""")
+_CALLED_OFF = "The step was called off."
 _NO_ROOM = "The guest does not fit on its host."
 
 log = logging.getLogger(__name__)
@@ -83,6 +87,8 @@ class LibvirtHypervisor:
         self._abandoned: set[Key] = set()
         # Those to be removed or set aside, which must not start again after the machine's restart.
         self._unwanted: set[Key] = set()
+        # Those that may have run since their latest step first began.
+        self._may_have_run: set[Key] = set()
         self._awaiting_image: dict[str, int] = {}
         self._neighbours: Neighbours | None = None
         self._address: str | None = None
@@ -161,6 +167,8 @@ class LibvirtHypervisor:
     async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:
         cuts_power = then is not None and (then.power == "absent" or then.task == _HARD_REBOOT)
         await asyncio.sleep(0)  # For a job whose caller has just been cancelled to hear of that.
+        if then is not None and _gives_up(then) and (host, server_id) in self._abandoned:
+            self._unwanted.add((host, server_id))
         if cuts_power and (host, server_id) in self._abandoned:
             with suppress(GuestFailure):
                 await self._daemon.call(Domains.cut_power, host, server_id)
@@ -175,9 +183,13 @@ class LibvirtHypervisor:
         blueprint: Blueprint | None = None,
     ) -> None:
         key = host, wanted.server_id
+        had_arrived = self._has_arrived(key, wanted)
         try:
             await self._apply(key, wanted, setup, blueprint)
         except GuestFailure as failure:
+            if had_arrived or (self._has_arrived(key, wanted) and key in self._may_have_run):
+                log.warning("%s stays on %s after a failure: %s", key[1], host, failure)
+                return
             self._has_news |= key in self._true_shapes  # A report tells no size.
             # The cause becomes the server's fault, which its tenant reads.
             told = _DIRECTORIES.sub("", str(failure).replace(str(self._directory), ""))
@@ -185,10 +197,15 @@ class LibvirtHypervisor:
                 log.warning("%s on %s: %s", wanted.server_id, host, failure)
             raise GuestFailure(told) from None
 
+    def _has_arrived(self, key: Key, wanted: Guest) -> bool:
+        found = self._guests.get(key)
+        is_recorded = found is not None and found.generation == wanted.generation
+        return is_recorded and wanted.task == ARRIVING
+
     async def _apply(
         self, key: Key, wanted: Guest, setup: Setup | None, blueprint: Blueprint | None
     ) -> None:
-        if wanted.power == "absent" or wanted.task == SETTING_ASIDE:
+        if _gives_up(wanted):
             self._unwanted.add(key)
             await self._daemon.wait()
             await self.settle(*key)
@@ -298,7 +315,10 @@ class LibvirtHypervisor:
         self, key: Key, found: Guest | None, wanted: Guest, draft: Draft | None
     ) -> None:
         self._unwanted.discard(key)
+        self._may_have_run.add(key)
         try:
+            if found is None or not await self._is_repeated_growth(key, wanted):
+                self._may_have_run.discard(key)
             if draft is not None:
                 await in_thread(draft)
                 # A flavor with no disk gets its image's size.
@@ -308,8 +328,29 @@ class LibvirtHypervisor:
                 self._jobs[key] = room, self._jobs[key][1]
             await self._change(key, found, wanted, has_new_disks=draft is not None)
         except GuestFailure:
-            await (self._restore(key, wanted) if found else self._clear_away(key))
+            stays = found is not None or await self._has_run_on_arrival(key, wanted)
+            await (self._restore(key, wanted) if stays else self._clear_away(key))
             raise
+
+    async def _is_repeated_growth(self, key: Key, wanted: Guest) -> bool:
+        has_grown = self._files(key).has_grown
+        return wanted.task == _RESIZE and await in_thread(has_grown, wanted.generation)
+
+    async def _has_run_on_arrival(self, key: Key, wanted: Guest) -> bool:
+        if not self._has_arrived(key, wanted):
+            return False
+        with suppress(GuestFailure):
+            await self._power.cut(key)  # A start that passed its deadline may yet happen.
+        return key in self._may_have_run
+
+    def _before_step_runs(self, key: Key) -> None:
+        if key in self._abandoned:
+            raise GuestFailure(_CALLED_OFF)
+        self._may_have_run.add(key)
+
+    def _before_old_guest_runs(self, key: Key) -> None:
+        if key in self._unwanted:
+            raise GuestFailure(_CALLED_OFF)
 
     async def _change(
         self, key: Key, found: Guest | None, wanted: Guest, has_new_disks: bool
@@ -349,7 +390,7 @@ class LibvirtHypervisor:
                 self._guests[key] = replace(wanted, power="stopped")
                 await self._record(key, self._guests[key])
                 await in_thread(files.tidy)
-        await self._power.set(key, wanted, files)
+        await self._power.set(key, wanted, files, partial(self._before_step_runs, key))
         await self._record(key, wanted)
 
     async def _restore(self, key: Key, failed: Guest) -> None:
@@ -358,17 +399,26 @@ class LibvirtHypervisor:
         with suppress(GuestFailure):
             await in_thread(files.tidy)
         with suppress(GuestFailure):
-            if await in_thread(files.has_grown, failed.generation):
-                await self._power.cut(key)
-                await in_thread(files.undo_growth)
-            elif failed.task == _REVERT:
-                await in_thread(files.extend_disk, guest.shape.disk_gb)
+            if failed.task in (_RESIZE, _REVERT):
+                await self._restore_size(key, failed)
             if failed.task != _STOP:
-                await self._power.set(key, guest, files)
+                await self._power.set(key, guest, files, partial(self._before_old_guest_runs, key))
         with suppress(GuestFailure):
             await self._look(key)
         with suppress(GuestFailure):
             await self._record(key, self._guests[key])
+        with suppress(GuestFailure):
+            await self._compare_size(key)
+
+    async def _restore_size(self, key: Key, failed: Guest) -> None:
+        shape, files = self._guests[key].shape, self._files(key)
+        if await self._daemon.call(Domains.size, *key) not in (None, replace(shape, disk_gb=0)):
+            await self._power.cut(key)
+        if await in_thread(files.has_grown, failed.generation):
+            await self._power.cut(key)
+            await in_thread(files.keep_growth if key in self._may_have_run else files.undo_growth)
+        elif failed.task == _REVERT:
+            await in_thread(files.extend_disk, shape.disk_gb)
 
     async def _clear_away(self, key: Key) -> None:
         """A failed launch frees its room, so it must not be reported while a domain may run."""
@@ -386,6 +436,7 @@ class LibvirtHypervisor:
         self._guests.pop(key, None)
         self._true_shapes.pop(key, None)
         self._snapshot_bytes.pop(key, None)
+        self._may_have_run.discard(key)
         self._unwanted.discard(key)
 
     async def _set_aside(self, key: Key, stopped: Guest) -> None:
@@ -400,7 +451,8 @@ class LibvirtHypervisor:
             return
         if power is None and guest.power == "running":
             try:
-                return await self._power.set(key, guest, self._files(key))
+                before_running = partial(self._before_old_guest_runs, key)
+                return await self._power.set(key, guest, self._files(key), before_running)
             except GuestFailure as failure:
                 log.warning("cannot start %s again: %s", key[1], failure)
         seen = replace(guest, power=power or "stopped")
@@ -477,6 +529,10 @@ class LibvirtHypervisor:
 
     def _files(self, key: Key) -> GuestFiles:
         return GuestFiles(self._directory.joinpath("guests", *key))
+
+
+def _gives_up(wanted: Guest) -> bool:
+    return wanted.power == "absent" or wanted.task == SETTING_ASIDE
 
 
 def _check_supported(wanted: Guest, blueprint: Blueprint) -> None:

@@ -42,7 +42,9 @@ class PowerSwitch:
         self._changes = asyncio.Semaphore(MAX_CHANGES)
         self._waiting_to_press = 0
 
-    async def set(self, key: Key, guest: Guest, files: GuestFiles) -> None:
+    async def set(
+        self, key: Key, guest: Guest, files: GuestFiles, before_running: Callable[[], None]
+    ) -> None:
         if guest.power == "stopped":
             await self.cut(key)
         if key in self._calls:
@@ -53,7 +55,7 @@ class PowerSwitch:
                 return
             if not await _take(turns := self._changes, within_s):
                 raise GuestFailure("Its host is held up by other guests. Nothing was done.")
-        call = self._begin(key, turns, Domains.set_power, key[0], guest, files)
+        call = self._begin(key, turns, Domains.set_power, key[0], guest, files, before_running)
         await self._finish(call, lambda waited_s: waited_s >= within_s)
 
     async def shut_down(self, key: Key, is_wanted: Callable[[], bool]) -> None:
