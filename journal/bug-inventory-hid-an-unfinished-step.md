@@ -16,10 +16,14 @@ Holding the inventory back until every job had ended was not tried: one frozen g
 A first version also named removals and stops of superseded copies. Each comparison orders such a stop anew, so a slow one
 was called off for ever.
 
-**What remains.** The written-off guest may run for a moment before it is removed, as on any host that was fenced while
-running. The last test of `tests/agent/test_interrupted_steps.py` shows that, and is expected to fail. A node of 0.5.0 ignores the new field.
+The written-off guest still ran for a moment before it was removed, and a leader of 0.5.0, which ignores the new field, had freed a resize's
+quota by then. So the job now fails instead. libvirt makes each guest paused, and the driver asks just before it lets it run whether the
+step has been called off. A resize then returns to its old size. A guest that is to be removed or set aside is not started again at all.
+
+**What remains.** An agent that cannot reach its site does not hear of the fence, and carries on. Only a host that is off should be fenced.
 
 **Cost.** One optional field in the inventory, and one more session after such a step. A restored site waits for
 that session, or for a fence.
 
-**Tests.** `tests/compute/test_unfinished_steps.py`, and `test_a_step_goes_on_when_its_daemon_is_back` for the driver.
+**Tests.** `tests/compute/test_unfinished_steps.py`, and for the driver `test_a_step_goes_on_when_its_daemon_is_back` and
+`test_a_boot_that_was_written_off_while_it_waited_for_its_daemon_never_runs`.

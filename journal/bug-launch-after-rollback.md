@@ -18,6 +18,15 @@ next begins as after a restore: it waits for every host or its fence, and recoun
 **Not fixed.** A loss that only silent hosts saw. An idle agent hears the revision every 2 s and stores it within 2 more, so that takes a loss of
 a few seconds, or agents whose disks went back too. It is noticed when such a host returns. A host that is newer than the disks is not waited for.
 
+**Why it cannot be.** Take a site that is cut off and holds rights for five servers. In one history a host dies, and then the site loses
+power. In another, five servers are first launched on that host, and every other disk at the site then goes back. Each machine that can
+be reached holds the same bytes in both, so the site must answer a launch alike. It has to accept in the first, or one dead host stops a
+cut site. Accepting in the second passes the quota.
+
+A copy of the revision at the region would not see launches during a cut. Addresses set aside for each host would protect those that the
+site chooses, but not fixed ones, nor the quota. Holding back what the silent host could have taken leaves a small project nothing. Making
+a neighbour store each revision before a host obeys it would close the gap of 4 s, but not the case above, and a dead neighbour would hold up boots.
+
 **Cost.** After a whole site's power cut, launches and steps wait for the agents, and for up to 20 s if a host is dead. An agent syncs one
 small file at most every 2 s. A power cut while a site runs both 0.5.0 and this release can be taken for a loss, which costs a recount.
 

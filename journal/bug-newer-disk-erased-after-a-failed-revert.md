@@ -6,14 +6,20 @@
 where the guest failed to start, so it went to ERROR. The dead host came back, and within 10 s its copy was erased, with nobody acting.
 That was the only disk with what had been written since the move.
 
-**Cause.** The leader erases a copy that was left behind once the server has a guest elsewhere, as an evacuation may have built one
+A first fix kept that copy until a step of the server had succeeded. A model, reading the code, then found that the hard reboot which
+clears an ERROR, or even a stop, was such a step. It took the older disk and erased the newer, with its host back in service.
+
+**Cause.** A revert from a fenced host gave up the newer copy's claim before the older had started, so a failure had nothing to go back to.
+The leader erases a copy that was left behind once the server has a guest elsewhere, as an evacuation may have built one
 and never reported it. But a revert's guest is there from the start, so finding it proves nothing.
 
-**Fix.** A stopped guest replaces only copies that were left by an evacuation which builds afresh (`left_copies.are_replaced`). One that a
-revert left waits until the server's guest is found started, or a step of it succeeds.
+**Fix.** It is now a revert like any other. The fenced host keeps its claim, and is told to stop the guest if it ever returns. That copy is
+erased once the older has started. After a failure the server awaits confirmation on the newer, as it did before.
 
 **Not taken.** Keeping the copy while the server is in ERROR. An admin can reset that state without starting anything.
 
-**Cost.** The host that came back takes no new guests until that server is rebooted, rebuilt or deleted.
+**Cost.** After such a failure, the older disk is started by another evacuation, where a hard reboot did it. The fenced host cannot be removed
+until then.
 
-**Test.** `test_a_revert_from_a_fenced_host_keeps_that_copy_if_the_other_never_starts` in `tests/compute/test_erasing_last.py`.
+**Test.** `test_a_revert_from_a_fenced_host_keeps_that_copy_if_the_other_never_starts` in `tests/compute/test_erasing_last.py`,
+and the one after it.

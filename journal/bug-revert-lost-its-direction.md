@@ -7,7 +7,16 @@ with the record rewritten as that leader does, a revert whose guest failed to st
 
 **Cause.** 0.5.0 does not know `Move.goes_back`, and drops it.
 
-**Fix.** `with_its_direction` tells a revert by its status and task, which 0.5.0 keeps. It costs nothing. If the leader of
-0.5.0 itself takes the failure, it keeps one copy, as that release always does.
+**Fix.** `with_its_direction` tells a revert by its status and task, which 0.5.0 keeps.
 
-**Test.** `test_a_revert_that_an_older_leader_has_rewritten_is_still_one` in `tests/compute/test_erasing_last.py`.
+A leader of 0.5.0 that took the failure itself still erased that disk. So it is not told. A leader's welcome says whether it keeps both
+copies, and a return to the former host has a task of its own. Under a leader that does not say so, the agent tries the start again
+until it works or another leader takes over.
+
+**Cannot be fixed here.** A revert that 0.5.0 begins erases the newer copy first. That removal looks like a deletion, and the agent that gets it
+knows nothing of the other host. Nor can an agent hold back the answer that 0.5.0 gives for a fenced host.
+
+**Cost.** Such a guest stays off, in REVERT_RESIZE, until it starts or its site's leader is upgraded. `skerry restart` upgrades the leader before the
+agents, and an agent of 0.5.0 still reports the failure.
+
+**Test.** `test_a_revert_that_an_older_leader_has_rewritten_is_still_one` in `tests/compute/test_erasing_last.py`, and the one after it.
