@@ -11,6 +11,7 @@ from simulation.planted import (
     Bug,
     in_access,
     in_deadlines,
+    in_disks,
     in_fleet,
     in_guests,
     in_listings,
@@ -27,6 +28,7 @@ BUGS = {
         *in_fleet.BUGS,
         *in_access.BUGS,
         *in_guests.BUGS,
+        *in_disks.BUGS,
         *in_listings.BUGS,
         *in_quota.BUGS,
         *in_repairs.BUGS,
@@ -35,7 +37,7 @@ BUGS = {
         *in_deadlines.IN_STORE,
     )
 }
-MOST_SEEDS = {"store": 3000, "fleet": 600, "quota": 600, "guests": 600}
+MOST_SEEDS = {"store": 3000, "fleet": 600, "quota": 600, "guests": 600, "disks": 600}
 
 
 def hunt(bug: Bug, jobs: int) -> tuple[int, Verdict | None]:

@@ -33,7 +33,8 @@ def assert_passes(seed):
 
 
 @pytest.mark.parametrize(
-    ("scenario", "count"), [("store", 80), ("failover", 30), ("fleet", 3), ("quota", 1)]
+    ("scenario", "count"),
+    [("store", 80), ("failover", 30), ("fleet", 3), ("quota", 1), ("disks", 3)],
 )
 def test_a_quick_set_of_seeds_breaks_no_promise(scenario, count):
     tallies = [assert_passes(Seed(scenario, number)).tally for number in range(count)]

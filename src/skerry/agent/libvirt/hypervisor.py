@@ -190,7 +190,8 @@ class LibvirtHypervisor:
             if had_arrived or (self._has_arrived(key, wanted) and key in self._may_have_run):
                 log.warning("%s stays on %s after a failure: %s", key[1], host, failure)
                 return
-            self._has_news |= key in self._true_shapes  # A report tells no size.
+            # A report tells no size, and the site heeds none that is listed during a move.
+            self._has_news |= key in self._true_shapes or wanted.task in (_RESIZE, _REVERT)
             # The cause becomes the server's fault, which its tenant reads.
             told = _DIRECTORIES.sub("", str(failure).replace(str(self._directory), ""))
             if told != str(failure):
