@@ -9,8 +9,8 @@ with the record rewritten as that leader does, a revert whose guest failed to st
 
 **Fix.** `with_its_direction` tells a revert by its status and task, which 0.5.0 keeps.
 
-A leader of 0.5.0 that took the failure itself still erased that disk. So it is not told. A leader's welcome says whether it keeps both
-copies, and a return to the former host has a task of its own. Under a leader that does not say so, the agent tries the start again
+A leader of 0.5.0 that took the failure itself still erased that disk. So it is not told. A leader's welcome says that it is
+newer than that, and a return to the former host has a task of its own. Under a leader that does not say so, the agent tries the start again
 until it works or another leader takes over.
 
 **Cannot be fixed here.** A revert that 0.5.0 begins erases the newer copy first. That removal looks like a deletion, and the agent that gets it

@@ -1,8 +1,14 @@
 """What a site must know of a real guest's disk and image, and what it does when it cannot."""
 
+import pytest
 from msgspec.structs import replace
 
+from skerry.compute import sessions
+from skerry.compute.protocol import Welcome
+from skerry.compute.reconcile import CHANGED_IN_0_5_0
+from skerry.compute.stages import in_error
 from skerry.models.hosts import Host
+from skerry.models.servers import Server, Shape
 from tests.compute.sites import HOST_1, HOST_2, new_flavor
 from tests.compute.test_real_hosts import SOUND, real_image, refusal, set_drivers
 
@@ -30,6 +36,40 @@ def test_the_disk_that_such_a_flavor_once_gave_is_claimed_and_is_no_error(make_s
     set_drivers(site, SOUND, SOUND)
     assert site.host(host).used.disk_gb == 3
     assert site.tenant.show(server_id).server["status"] == "ACTIVE"
+
+
+def test_an_older_leader_is_not_told_the_size_of_such_a_disk(make_site, monkeypatch):
+    site = real_site(make_site)
+    server_id = site.tenant.boot(1, site.name, flavorRef=new_flavor(site.fleet, "none", disk=0))
+    ((host, guest),) = site.guests_of(server_id).items()
+    site.hypervisor._place(host, replace(guest, shape=replace(guest.shape, disk_gb=3)))
+    site.hypervisor.sized_by_image = lambda _: [server_id]
+    with monkeypatch.context() as as_0_5_0:
+        as_0_5_0.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
+        set_drivers(site, SOUND, SOUND)
+        assert site.host(host).used.disk_gb == 0
+    site.findings()  # Every agent says hello again.
+    assert site.host(host).used.disk_gb == 3
+
+
+@pytest.mark.parametrize(("ram_mb", "status"), [(512, "ACTIVE"), (1024, "ERROR")])
+def test_a_change_that_an_older_leader_found_is_judged_again(make_site, ram_mb, status):
+    def fail_as_0_5_0(tx):
+        tx.put(in_error(tx, tx.get(Server, server_id), CHANGED_IN_0_5_0))
+
+    site = real_site(make_site)
+    server_id = site.tenant.boot(1, site.name, flavorRef=new_flavor(site.fleet, "none", disk=0))
+    ((host, guest),) = site.guests_of(server_id).items()
+    site.hypervisor._place(host, replace(guest, shape=Shape(1, ram_mb, 3)))
+
+    async def write():
+        await leader.program.homes.write_now(fail_as_0_5_0)
+
+    leader = site.fleet.leader(site.name)
+    leader.run(write())
+    for _ in range(2):
+        set_drivers(site, SOUND, SOUND)
+        assert site.tenant.show(server_id).server["status"] == status
 
 
 def test_a_rebuild_is_refused_on_a_host_that_a_launch_would_not_take(make_site):

@@ -2,6 +2,8 @@
 
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import Guest, Ratios
@@ -17,6 +19,11 @@ def fits(wanted: Shape, held: Shape, free: Shape) -> bool:
     return (free.at_least(Shape()) + held).covers(wanted)
 
 
+def unsized(guest: Guest) -> Guest:
+    """As a flavor with no disk has it."""
+    return replace(guest, shape=replace(guest.shape, disk_gb=0))
+
+
 class Driver(Protocol):
     @property
     def hosts(self) -> list[HostSpec]: ...
@@ -30,6 +37,9 @@ class Driver(Protocol):
 
     def unfinished(self, host: str) -> list[str]:
         """The servers whose guests may yet appear or grow, even if their calls were cancelled."""
+
+    def sized_by_image(self, host: str) -> list[str]:
+        """The servers whose last instruction gave no size for their disks."""
 
     def allow_overcommit(self, ratios: Ratios) -> None: ...
 

@@ -26,8 +26,9 @@ class Welcome(msgspec.Struct, frozen=True):
     # Attaching yields the instructions up to this revision, and exchanges those after it.
     revision: int
     ratios: Ratios
-    # False from a leader of 0.5.0, which erases a copy if it hears that a revert has failed.
-    keeps_both_copies: bool = False
+    # A leader of 0.5.0 erases a copy if it hears that a revert has failed. And it puts a server in
+    # ERROR if it hears the size of a disk that the flavor leaves to the image.
+    is_after_0_5_0: bool = False
 
 
 class Inventory(msgspec.Struct, frozen=True):

@@ -23,7 +23,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from skerry.agent.driver import GuestFailure, fits
+from skerry.agent.driver import GuestFailure, fits, unsized
 from skerry.agent.libvirt.config_drive import config_drive
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
@@ -82,6 +82,8 @@ class LibvirtHypervisor:
         self._guests: dict[Key, Guest] = {}
         # The true size of each guest that an interrupted step has left unlike its record.
         self._true_shapes: dict[Key, Shape] = {}
+        # Those whose records give no size for their disks, as their last instructions gave none.
+        self._sized_by_image: set[Key] = set()
         # The room that each guest's job may come to need, and the job. Its result is its error.
         self._jobs: dict[Key, tuple[Shape, asyncio.Task[str | None]]] = {}
         self._abandoned: set[Key] = set()
@@ -123,6 +125,8 @@ class LibvirtHypervisor:
         guest = self._files(key).read_record()
         if guest is None:
             return await self._remove(key)
+        if not guest.shape.disk_gb:
+            self._sized_by_image.add(key)
         measured = await self._measured(key, guest)
         # A resize that a kill interrupted comes again, and must find the size that it began with.
         self._guests[key] = guest if self._snapshot_bytes.get(key) else measured
@@ -155,6 +159,9 @@ class LibvirtHypervisor:
     def unfinished(self, host: str) -> list[str]:
         jobs = self._jobs.items()
         return [key[1] for key, (room, _) in jobs if key[0] == host and room != Shape()]
+
+    def sized_by_image(self, host: str) -> list[str]:
+        return sorted(key[1] for key in self._sized_by_image if key[0] == host)
 
     def allow_overcommit(self, ratios: Ratios) -> None:
         self._ratios = ratios
@@ -362,7 +369,7 @@ class LibvirtHypervisor:
             true_gb = self._true_shapes.get(key, found.shape).disk_gb
             if true_gb > old_gb and not await in_thread(files.has_grown, wanted.generation):
                 old_gb = true_gb
-            if wanted.task == _RESIZE and new_gb < old_gb:
+            if wanted.task == _RESIZE and 0 < new_gb < old_gb:
                 raise GuestFailure("A real guest's disk cannot shrink.")
             grows = wanted.task == _RESIZE and new_gb > old_gb
             if grows:
@@ -380,7 +387,7 @@ class LibvirtHypervisor:
         if has_new_disks:
             if found:
                 # This makes sure of room for the next record, before the old disk goes.
-                await in_thread(files.write_record, found)
+                await self._write_record(key, found)
                 await in_thread(files.note_rebuild, replace(wanted, power="stopped"))
             else:
                 # A domain, or its saved memory, may have outlived the disk that it belongs to.
@@ -389,10 +396,10 @@ class LibvirtHypervisor:
             if found or wanted.task == ARRIVING:
                 # A rebuild's old disk is gone, and what an arrival writes must outlive a kill.
                 self._guests[key] = replace(wanted, power="stopped")
-                await self._record(key, self._guests[key])
+                await self._record_step(key, self._guests[key])
                 await in_thread(files.tidy)
         await self._power.set(key, wanted, files, partial(self._before_step_runs, key))
-        await self._record(key, wanted)
+        await self._record_step(key, wanted)
 
     async def _restore(self, key: Key, failed: Guest) -> None:
         """Return to the record after a failure, or else record how the guest was left."""
@@ -436,6 +443,7 @@ class LibvirtHypervisor:
         await in_thread(self._files(key).remove)
         self._guests.pop(key, None)
         self._true_shapes.pop(key, None)
+        self._sized_by_image.discard(key)
         self._snapshot_bytes.pop(key, None)
         self._may_have_run.discard(key)
         self._unwanted.discard(key)
@@ -463,11 +471,22 @@ class LibvirtHypervisor:
             log.info("%s on %s is now %s", key[1], key[0], seen.power)
             # First in memory, since a full disk is one reason why a guest pauses.
             self._guests[key], self._has_news = seen, True
-            await in_thread(self._files(key).write_record, seen)
+            await self._write_record(key, seen)
+
+    async def _write_record(self, key: Key, guest: Guest) -> None:
+        stored = unsized(guest) if key in self._sized_by_image else guest
+        await in_thread(self._files(key).write_record, stored)
+
+    async def _record_step(self, key: Key, wanted: Guest) -> None:
+        if wanted.shape.disk_gb:
+            self._sized_by_image.discard(key)
+        else:
+            self._sized_by_image.add(key)
+        await self._record(key, wanted)
 
     async def _record(self, key: Key, guest: Guest) -> None:
         measured = await self._measured(key, guest)
-        await in_thread(self._files(key).write_record, measured)
+        await self._write_record(key, measured)
         self._guests[key] = measured
         self._has_news |= measured != guest
         if key in self._true_shapes:
