@@ -14,14 +14,19 @@ loss itself. The leader steps down when it hears, and the next one begins as aft
 That shows nothing while the replica stays away. So after any vouch a site also [asks its hosts](bug-launch-after-rollback.md)
 what they have seen, before it launches.
 
-**What remains.** A region has no hosts, so there the mistake shows only when that replica returns, and only if it had learnt that the lost
-entries were committed. At a site, the same holds for a loss that no host saw.
-`tests/quota/test_mistaken_vouch.py` is expected to fail: the region forgets a lowered limit, and pays beyond it.
+A region has no hosts, so it forgot a lowered limit and paid beyond it, or paid the same rights twice. It now asks every other group how far its log had come,
+and each site when its ledgers last spoke (`directory/vouched.py`). It decides nothing meanwhile, and begins as after a restore if any has seen more than it holds.
+A limit always has such a witness, as it is [confirmed only once it is copied](bug-restore-drops-a-fresh-limit.md).
+
+**What remains.** A loss that no answering group or host saw shows only when the absent replica returns, and only if it had learnt that the lost
+entries were committed. For a region that is a payment to a site that is now cut, which the last test in `tests/quota/test_mistaken_vouch.py` shows, or a
+pin or a key's claim and nothing else. To the groups that answer, such a payment looks exactly like a true vouch beside a cut site. So only a wait for that site would close it.
 
 **Not taken.** Treating every vouch as a restore would close that. But after a power cut a host is often dead too, and a
-restored site launches nothing until each has reported, so an honest vouch would no longer end the wait.
+restored site launches nothing until each has reported, so an honest vouch would no longer end the wait. A restored region likewise makes no rights until every site has answered.
 
 **Cost.** One election, and a restore's recount, after a mistaken vouch. After any vouch for a site, launches wait for its agents, and for up to 20 s if a host is dead.
+After any vouch for a region, its directory, quotas, pins and claims wait for a round trip to every group, and for 5 to 7 s if one is silent. A site's stolen key can turn that vouch into a recount.
 
-**Tests.** `test_a_group_acts_as_restored_once_when_its_loss_is_known` in `tests/store/test_vouching.py`, and
+**Tests.** `tests/quota/test_mistaken_vouch.py`, `test_a_group_acts_as_restored_once_when_its_loss_is_known` in `tests/store/test_vouching.py`, and
 `test_a_host_shows_that_a_vouch_was_mistaken_while_the_other_replica_stays_away` in `tests/compute/test_restored_guests.py`.

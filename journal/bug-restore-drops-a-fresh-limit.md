@@ -18,7 +18,7 @@ the region was restored.
 | The fleet map | The operator's directory has it. |
 | A site's opening; an affinity group's pin; rights | The sites give them again after a restore. |
 
-A key's claim is [still forgotten](../docs/lifecycle.md#idempotency-keys), back to the backup.
+A key's claim was forgotten too, and is [now given again](bug-restore-forgets-claims.md).
 
 **Cost.** Setting a limit makes at least three more calls, and may wait out the feed's pause of 0.4 s. In `tests/waits`, where the nearer copies are frozen, it takes 8 round
 trips, up from 1. A lower limit takes 10, up from 6, and a reserve 8, up from 7. While no other group can copy, a limit gets 504, though it takes effect.

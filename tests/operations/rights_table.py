@@ -123,6 +123,7 @@ RIGHTS = {
     "directory.find_named": NODES,
     "directory.check_token": NODES,
     "directory.position": NODES | OPERATOR,
+    "directory.seen": REGIONS,
     "directory.take_back": REGIONS,
     "directory.how_far_set_aside": REGIONS,
     "directory.read_set_aside": REGIONS,
@@ -141,6 +142,7 @@ RIGHTS = {
     "compute.withdraw_key": PEER | SITES,
     "compute.claim_key": SITES,
     "compute.release_key": SITES,
+    "compute.landed_keys": REGIONS,
     "compute.find_key": SITES,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "quota.post": NODES,

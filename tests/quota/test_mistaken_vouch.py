@@ -1,17 +1,15 @@
-"""An operator vouches for a region, one of whose disks has gone back."""
+"""An operator vouches for a region, one of whose disks may have gone back."""
 
 import pytest
 
-from simulation.fleet.client import COMPUTE
 from skerry.store.operations import VOUCH, Vouch
+from tests.quota.probes import fill
 
 REGION = "region-01"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the absent replica knows")
-def test_a_region_that_forgot_a_lower_limit_does_not_pay_beyond_it(make_fleet):
-    fleet = make_fleet(sites=2)
-    tenant = fleet.new_tenant("web", cores=4)
+def vouch_after(fleet, change, is_mistaken=True):
+    """Only the replica that stays away keeps the change, if the vouch is mistaken."""
     absent, (forgetful, behind) = fleet.leader(REGION), fleet.followers(REGION)
     fleet.world.run_for(5)
     forgetful.power_off()
@@ -19,13 +17,67 @@ def test_a_region_that_forgot_a_lower_limit_does_not_pay_beyond_it(make_fleet):
     forgetful.start()
     fleet.world.run_for(5)
     behind.kill()
-    limits = f"{COMPUTE}/os-quota-sets/{tenant.project_id}"
-    fleet.admin.put(limits, {"quota_set": {"cores": 1}}).expect(200)
+    change()
     fleet.world.run_for(5)
     absent.kill(), forgetful.power_off()
-    forgetful.drive.restore(image)
+    if is_mistaken:
+        forgetful.drive.restore(image)
     forgetful.start(), behind.start()
     fleet.world.run_for(3)
     fleet.operator.run(fleet.operator.program.rpc.call(forgetful.name, VOUCH, Vouch(False), 3.0))
-    fleet.world.run_for(30)
+
+
+def went_back(fleet):
+    return bool(fleet.leader(REGION).program.homes.local.restored_at)
+
+
+@pytest.mark.parametrize("later_s", [0, 1, 2, 30])
+def test_a_region_that_forgot_a_lower_limit_does_not_pay_beyond_it(make_fleet, later_s):
+    fleet = make_fleet(sites=2)
+    tenant = fleet.new_tenant("web", cores=4)
+    vouch_after(fleet, lambda: fleet.admin.set_limits(tenant.project_id, cores=1).expect(200))
+    fleet.world.run_for(later_s)
     assert tenant.launch(4, "site-002").status in (403, 503)
+    fleet.world.run_for(20)
+    assert len(fill(tenant, "site-002")) == 1
+
+
+def test_a_region_that_forgot_only_what_it_paid_does_not_pay_it_again(make_fleet):
+    fleet = make_fleet(sites=5)
+    tenant = fleet.new_tenant("web", cores=4)
+    vouch_after(fleet, lambda: tenant.launch(4, "site-004").expect(202))
+    for _ in range(4):
+        assert tenant.launch(1, "site-005").status in (403, 503)
+        fleet.world.run_for(5)
+    assert went_back(fleet)
+
+
+@pytest.mark.parametrize("cut", [(), ("site-004",)])
+def test_a_true_vouch_needs_no_recount_and_waits_for_no_cut_site(make_fleet, cut):
+    fleet = make_fleet(sites=5)
+    tenant, fresh = fleet.new_tenant("web", cores=8), fleet.new_tenant("fresh", cores=4)
+
+    def change():
+        fleet.admin.set_limits(tenant.project_id, cores=6).expect(200)
+        tenant.launch(4, "site-005").expect(202)
+        for site in cut:
+            fleet.cut(site)
+
+    vouch_after(fleet, change, is_mistaken=False)
+    fleet.world.run_for(10)
+    fresh.launch(4, "site-005").expect(202)
+    assert not went_back(fleet)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only silent machines know")
+def test_nor_does_it_pay_again_what_it_paid_to_a_site_that_is_now_cut(make_fleet):
+    fleet = make_fleet(sites=5)
+    tenant = fleet.new_tenant("web", cores=4)
+
+    def change():
+        tenant.launch(4, "site-004").expect(202)
+        fleet.cut("site-004")
+
+    vouch_after(fleet, change)
+    fleet.world.run_for(30)
+    assert tenant.launch(1, "site-005").status in (403, 503)

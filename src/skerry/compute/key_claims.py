@@ -15,6 +15,7 @@ from itertools import chain
 
 import msgspec
 
+from skerry.compute.claim_recovery import require_claims, serve_landed_keys
 from skerry.directory.placement import project_region
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
@@ -71,6 +72,7 @@ def _leads_to(held: KeyClaim, later: KeyClaim) -> bool:
 
 
 def _claim(tx: Transaction, ask: Claiming) -> KeyClaim | None:
+    require_claims(tx)
     held = _held(tx, ask.wanted)
     if held and held.revision != ask.ended and not _leads_to(held, ask.wanted):
         return held
@@ -103,6 +105,7 @@ class KeyClaims:
         self._homes, self._has_untold = homes, asyncio.Event()
         homes.serve_write(WITHDRAW, _withdraw, _is_site)
         homes.serve_read(FIND, self._find_landed, self._is_another_site)
+        serve_landed_keys(homes)
         homes.while_leading(self._keep_telling)
         if not homes.is_worker:
             homes.watch(UntoldKey, lambda _: self._has_untold.set())

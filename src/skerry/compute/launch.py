@@ -153,6 +153,7 @@ class Launches:
             server_ids=made.server_ids,
             reservation_id=made.reservation_id,
             sealed_password=sealed,
+            named_no_site=attempt is not None,
         )
         if launch.is_untold:
             tx.put(UntoldKey(project_id=project_id, key=key, entry=entry, attempt=attempt or 0))

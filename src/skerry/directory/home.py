@@ -28,6 +28,7 @@ from skerry.directory.procedures import (
     may_read,
 )
 from skerry.directory.tokens import Tokens
+from skerry.directory.vouched import require_checked
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, NameClaim
 from skerry.net.topology import group_of
@@ -136,6 +137,7 @@ class DirectoryHome:
 
 
 def require_restored(reader: Reader) -> None:
+    require_checked(reader)
     if log.is_restoring(reader):
         raise Unavailable(
             "The home region was restored from a backup, and is taking back its later changes from "

@@ -15,6 +15,7 @@ from skerry.api.routing import Routes
 from skerry.api.services import Services
 from skerry.compute.affinity import serve_pins
 from skerry.compute.canvass import serve_region_room
+from skerry.compute.claim_recovery import ClaimRecovery
 from skerry.compute.key_claims import serve_key_claims
 from skerry.compute.key_life import KeyLife
 from skerry.compute.outlines import serve_outlines
@@ -22,6 +23,7 @@ from skerry.compute.service import Compute
 from skerry.compute.settings import unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.directory.taking_back import serve_taking_back
+from skerry.directory.vouched import serve_vouch_checks
 from skerry.listing import RegionListing, SiteListing
 from skerry.listing.witness import Witness
 from skerry.mapper import Homes, Transaction
@@ -92,6 +94,7 @@ async def start_node(
     tokens = Tokens(homes, signing_key)
     directory = Directory(homes, tokens, password_cost=password_cost)
     serve_taking_back(homes)
+    serve_vouch_checks(homes)
     monitoring = Monitoring(homes, tokens)
     shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode
@@ -101,6 +104,7 @@ async def start_node(
         serve_pins(homes, tokens)
         serve_region_room(homes)
         serve_key_claims(homes)
+        ClaimRecovery(homes)
         KeyLife(homes)
         serve_outlines(homes, tokens)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)

@@ -12,6 +12,7 @@ ledger has, the sites burn what is idle, so that no launch elsewhere can take it
 from msgspec.structs import astuple
 
 from skerry.directory.log import is_restoring
+from skerry.directory.vouched import is_in_doubt
 from skerry.mapper import Reader, replace
 from skerry.models.directory import Project
 from skerry.models.quota import (
@@ -82,7 +83,7 @@ def uncounted_sites(reader: Reader, ledger: Ledger) -> list[str]:
 
 
 class Ledgers:
-    """They are silent while a restored directory is taking back its projects and their limits."""
+    """They are silent while the region is finding what it may have forgotten."""
 
     def __init__(self, name: str, atlas: Atlas) -> None:
         self._name, self._atlas = name, atlas
@@ -91,7 +92,7 @@ class Ledgers:
         project_id = envelope.project_id
         is_homed_here = self._atlas.ledger_of(project_id) == self._name
         is_known = is_homed_here and step.tx.row(Project, project_id) and not is_restoring(step.tx)
-        if is_known and self._atlas.is_site(sender):
+        if is_known and self._atlas.is_site(sender) and not is_in_doubt(step.tx):
             books = Books(step, self._atlas, project_id)
             for note in envelope.notes:
                 books.hear(sender, envelope, note)
@@ -99,6 +100,9 @@ class Ledgers:
 
     def wake(self, step: Step, project_id: str) -> None:
         if is_restoring(step.tx):
+            return
+        if is_in_doubt(step.tx):
+            step.wakes[project_id] = step.now + REMIND_S
             return
         books = Books(step, self._atlas, project_id)
         if step.tx.row(Project, project_id):

@@ -166,6 +166,14 @@ class LocalReplica(Protocol):
         There may then have been no running replica to notice that their disks went back.
         """
 
+    @property
+    def vouched_term(self) -> int:
+        """Of the operator's latest word that nothing was lost. 0 if none, or a loss is accepted."""
+
+    @property
+    def last_written(self) -> int:
+        """For `before_leading`: the last transaction's revision. Elections take revisions too."""
+
     def admit_loss(self, evidence: str) -> None:
         """At the leader: the group has lost writes. The next one begins as after a restore."""
 

@@ -25,7 +25,7 @@ from skerry.store.founding import leap
 from skerry.store.interface import AppliedView, Change, Status, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import NO_EFFECT, Effect, Machine, decode_effect, encode_effect
-from skerry.store.messages import LOSS_ACCEPTED, LOSS_SHOWN, Message
+from skerry.store.messages import LOSS_ACCEPTED, LOSS_SHOWN, VOUCHED, Message
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
@@ -115,6 +115,19 @@ class Replica:
     @property
     def follows_blackout(self) -> bool:
         return self.raft.may_have_forgotten
+
+    @property
+    def vouched_term(self) -> int:
+        known = self.raft.state.incarnations
+        term = known.get(VOUCHED, 0)
+        return term if term > known.get(LOSS_ACCEPTED, 0) else 0
+
+    @property
+    def last_written(self) -> int:
+        log, index = self.raft.log, self.machine.applied
+        while index > log.base.index and not log.entry(index).data:
+            index -= 1
+        return index + self.machine.tables.revision_lead
 
     def admit_loss(self, evidence: str) -> None:
         logger.error("the group has lost writes, and begins as after a restore: %s", evidence)

@@ -1,0 +1,116 @@
+"""A region that went back in time has forgotten the claims of keyed launches (`key_claims.py`).
+
+It outwaits the launches that may still be acting on one, and asks every site which have landed.
+It takes no claim until it has asked once. A silent site is asked until it answers, but holds
+nobody up, as one is always cut.
+"""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from skerry.compute.key_life import ROWS_A_STEP
+from skerry.directory.placement import project_region
+from skerry.directory.vouched import require_checked
+from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.models.servers import KeyClaim, LaunchKey, RecoveredClaims
+from skerry.net.topology import group_of
+from skerry.runtime import errands
+from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
+
+RETRY_S, PAGE_TIMEOUT_S = 1.0, 3.0
+# Their pages must fit among the transactions that a store has in flight.
+SITES_AT_ONCE = 16
+
+
+class Page(msgspec.Struct, frozen=True):
+    claims: list[KeyClaim]
+    cursor: str | None
+
+
+_LANDED = Procedure[str | None, Page]("compute.landed_keys", str | None, Page)
+
+
+def require_claims(reader: Reader) -> None:
+    require_checked(reader)
+    if reader.restored_at and not reader.row(RecoveredClaims, reader.restored_at):
+        raise Unavailable("It was restored, and is asking the sites which keys they have.")
+
+
+def serve_landed_keys(homes: Homes) -> None:
+    """For site nodes."""
+
+    def landed(reader: Reader, cursor: str | None) -> Page:
+        rows, cursor = reader.query(LaunchKey).page(ROWS_A_STEP, cursor)
+        region = group_of(reader.peer.name)
+        claims = [
+            # With no entry site, no later attempt can take it for an earlier one of its own.
+            KeyClaim(
+                project_id=row.project_id,
+                key=row.key,
+                fingerprint=row.fingerprint,
+                entry="",
+                sent_to=homes.site,
+                attempt=0,
+            )
+            for row in rows
+            if row.named_no_site and project_region(homes.topology, row.project_id) == region
+        ]
+        return Page(claims, cursor)
+
+    homes.serve_read(_LANDED, landed, lambda peer: peer.role == "region")
+
+
+class ClaimRecovery:
+    """For region nodes."""
+
+    def __init__(self, homes: Homes) -> None:
+        self._homes, self._turns = homes, asyncio.Semaphore(SITES_AT_ONCE)
+        homes.while_leading(self._run)
+
+    async def _run(self) -> None:
+        homes, heard = self._homes, set[str]()
+
+        async def hear(site: str) -> None:
+            try:
+                async with self._turns:
+                    await self._learn_from(site)
+            except SkerryError as error:
+                if OTHER_VERSION not in error.message:
+                    return
+            heard.add(site)
+
+        while restored_at := homes.local.restored_at:
+            before = homes.local.get(RecoveredClaims, restored_at)
+            if before and not before.unheard:
+                return
+            await asyncio.sleep(RETRY_S if before or heard else errands.TIMEOUT_S + RETRY_S)
+            served = [site.name for site in homes.topology.served_sites()]
+            sites = [name for name in served if before is None or name in before.unheard]
+            await asyncio.gather(*(hear(name) for name in sites if name not in heard))
+            unheard = tuple(name for name in sites if name not in heard)
+            if before is None or unheard != before.unheard:
+                with suppress(SkerryError):
+                    await homes.write_now(partial(_note_progress, unheard))
+
+    async def _learn_from(self, site: str) -> None:
+        homes, cursor = self._homes, None
+        while True:
+            page = await homes.read(site, _LANDED, cursor, PAGE_TIMEOUT_S)
+            claims = [claim for claim in page.claims if claim.sent_to == site]
+            # One in a transaction, as `key_life.py` knows a row by its revision.
+            await asyncio.gather(*(homes.write_now(partial(_store, claim)) for claim in claims))
+            if (cursor := page.cursor) is None:
+                return
+
+
+def _store(claim: KeyClaim, tx: Transaction) -> None:
+    held = tx.get(KeyClaim, claim.project_id, claim.key, claim.fingerprint)
+    if held is None or held.revision <= tx.restored_at:
+        tx.put(claim)
+
+
+def _note_progress(unheard: tuple[str, ...], tx: Transaction) -> None:
+    tx.put(RecoveredClaims(restored_at=tx.restored_at, unheard=unheard))

@@ -1,0 +1,56 @@
+"""A keyed launch with no site is repeated through another site after its region's restore."""
+
+import pytest
+
+from skerry.compute import claim_recovery
+from tests.compute.sites import listed
+from tests.quota.test_restored_projects import by_restore
+
+REGION = "region-01"
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    """Its fourth and fifth sites have no node of the region, and each has rights in hand."""
+    fleet = make_fleet(sites=5)
+    for site in ("site-004", "site-005"):
+        fleet.tenant.boot(1, site)
+    fleet.world.run_for(10)
+    return fleet
+
+
+def test_a_repeat_is_refused_or_gets_its_first_answer(fleet, monkeypatch):
+    monkeypatch.setattr(claim_recovery, "ROWS_A_STEP", 2)
+    go_back = by_restore(fleet, REGION)
+    first = {key: fleet.tenant.at("site-004").boot(key=key) for key in "abcde"}
+    go_back()
+    for _ in range(3):
+        reply = fleet.tenant.at("site-005").launch(key="e").expect(202, 503)
+        assert reply.status == 503 or reply.id == first["e"]
+        fleet.world.run_for(3)
+    for key, server_id in first.items():
+        assert fleet.tenant.at("site-001").launch(key=key).expect(202).id == server_id
+    assert len(listed(fleet.tenant)) == 7
+
+
+def test_a_cut_site_holds_up_no_new_key_and_gives_its_own_when_it_heals(fleet):
+    go_back = by_restore(fleet, REGION)
+    first = fleet.tenant.at("site-004").boot(key="k")
+    fleet.cut("site-004")
+    go_back()
+    fleet.world.run_for(10)
+    fleet.tenant.at("site-005").launch(key="new").expect(202)
+    fleet.leader(REGION).kill()
+    fleet.heal()
+    fleet.world.run_for(15)
+    assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the cut site knows of the key")
+def test_a_repeat_makes_no_second_server_while_that_site_is_still_cut(fleet):
+    go_back = by_restore(fleet, REGION)
+    fleet.tenant.at("site-004").boot(key="k")
+    fleet.cut("site-004")
+    go_back()
+    fleet.world.run_for(10)
+    fleet.tenant.at("site-005").launch(key="k").expect(503)
