@@ -13,13 +13,17 @@ clears an ERROR, or even a stop, was such a step. It took the older disk and era
 The leader erases a copy that was left behind once the server has a guest elsewhere, as an evacuation may have built one
 and never reported it. But a revert's guest is there from the start, so finding it proves nothing.
 
-**Fix.** It is now a revert like any other. The fenced host keeps its claim, and is told to stop the guest if it ever returns. That copy is
-erased once the older has started. After a failure the server awaits confirmation on the newer, as it did before.
+**Fix.** It is now a revert like any other. A fenced host at either end keeps its claim, and is told to stop the guest if it ever returns. The newer
+copy is erased once the older has started. After any failure the server awaits confirmation on the newer, with both copies. The former host's
+copy is stopped whenever it is found running then.
+
+**Failed try.** At first only the newer copy kept its claim. Seed 342 of `disks` fenced both hosts and brought back the older, whose disk an
+evacuation would then have replaced with a blank one.
 
 **Not taken.** Keeping the copy while the server is in ERROR. An admin can reset that state without starting anything.
 
-**Cost.** After such a failure, the older disk is started by another evacuation, where a hard reboot did it. The fenced host cannot be removed
-until then.
+**Cost.** After such a failure, the older disk is started by another evacuation, where a hard reboot did it. A revert whose former host is fenced
+ends in VERIFY_RESIZE, where it ended ACTIVE. A fenced host cannot be removed while it holds one end of such a move.
 
 **Test.** `test_a_revert_from_a_fenced_host_keeps_that_copy_if_the_other_never_starts` in `tests/compute/test_erasing_last.py`,
-and the one after it.
+and the two after it.

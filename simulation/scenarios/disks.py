@@ -87,7 +87,8 @@ class DisksScenario:
             raise Violation("what runs is charged", f"{cores} cores run, and {limits}")
         for machine in self._machines:
             held_gb = sum(files.active.size_gb for files in machine.files.values() if files.active)
-            if held_gb > (host := self._host(machine)).used.disk_gb:
+            # A host that keeps an evacuated server's disk takes no guests, and claims none for it.
+            if held_gb > (host := self._host(machine)).used.disk_gb and not host.tombstones:
                 raise Violation("what runs is charged", f"{held_gb} GB are held on {host}")
 
     def _wait(self, seconds: float) -> None:

@@ -8,6 +8,7 @@ from skerry.compute.protocol import Welcome
 from skerry.mapper import replace
 from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
+from tests.compute.test_restore import back_up, restore
 
 # A dead host reads as up for the first of these, and as down after the second.
 DEAD_FOR = pytest.mark.parametrize("dead_for_s", [1, 25])
@@ -154,28 +155,33 @@ def test_a_revert_from_a_fenced_host_keeps_that_copy_if_the_other_never_starts(
     site.switch_on(HOST_2)
     site.change(HOST_2, fenced=False)
     site.world.run_for(30)
-    site.admin.act(server_id, "os-resetState", {"state": "active"}).expect(202, 409)
+    site.admin.act(server_id, "os-resetState", {"state": "active"}).expect(409)
     site.world.run_for(30)
-    older = {HOST_1: "stopped"} if fails_by == "hypervisor" else {}
-    assert site.powers_of(server_id) == {HOST_2: "running", **older}
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
 
     site.misbehave()
-    if fails_by == "hypervisor":
-        site.admin.act(server_id, *action).expect(409)
-        site.admin.act(server_id, "confirmResize").expect(204)
-        site.admin.wait_for(server_id, "ACTIVE")
+    site.admin.act(server_id, *action).expect(409)
+    site.admin.act(server_id, "confirmResize").expect(204)
+    site.admin.wait_for(server_id, "ACTIVE")
     site.admin.act(server_id, *action).expect(202)
     site.world.run_for(10)
     assert (list(site.powers_of(server_id)), site.host_of(server_id)) == ([HOST_2], HOST_2)
     site.assert_books_balance()
 
 
-def test_a_failed_revert_from_a_fenced_host_can_be_tried_again(site, server_id):
+@pytest.mark.parametrize("fails_by", ["hypervisor", "fence"])
+def test_a_failed_revert_from_a_fenced_host_can_be_tried_again(site, server_id, fails_by):
     migrate(site, server_id)
     site.switch_off(HOST_2)
     site.change(HOST_2, fenced=True)
     site.misbehave(change_fails_on=(HOST_1,))
+    if fails_by == "fence":
+        site.switch_off(HOST_1)
     site.admin.act(server_id, "evacuate", {}).expect(200)
+    if fails_by == "fence":
+        site.change(HOST_1, fenced=True)
+        site.switch_on(HOST_1)
+        site.change(HOST_1, fenced=False)
     site.world.run_for(5)
     site.misbehave()
     site.admin.act(server_id, "evacuate", {}).expect(200)
@@ -185,6 +191,30 @@ def test_a_failed_revert_from_a_fenced_host_can_be_tried_again(site, server_id):
     site.world.run_for(10)
     assert site.powers_of(server_id) == {HOST_1: "running"}
     site.assert_books_balance()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_copy_that_a_revert_started_just_before_its_fence_is_stopped_and_kept(
+    site, server_id, is_restored
+):
+    migrate(site, server_id)
+    site.switch_off(HOST_1)
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.world.run_for(3)
+    started = claims.claim_on(site.store, HOST_1, server_id).guest
+    assert started.is_on
+    site.hypervisor._place(HOST_1, started)
+    site.misbehave(change_ms=3000)
+    site.change(HOST_1, fenced=True)
+    backup = back_up(site)
+    site.world.run_for(10)
+    if is_restored:
+        restore(site, backup)
+    site.switch_on(HOST_1)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(30)
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
+    assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
 
 
 def test_a_revert_that_starts_neither_copy_goes_on_awaiting_confirmation(site):

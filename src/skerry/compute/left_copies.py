@@ -20,7 +20,7 @@ def leave(tx: Transaction, server: Server, claim: Claim) -> Server:
 
 
 def stop(tx: Transaction, claim: Claim) -> None:
-    """For a copy on a fenced host that keeps its claim, as the server may yet stay on it."""
+    """For one end of a move. It keeps its claim, as the server may yet stay on it."""
     assert claim.guest is not None
     claims.instruct(tx, claim, _stopped(claim.guest))
 
@@ -37,14 +37,6 @@ def erase(tx: Transaction, server: Server) -> Server:
         if (claim := tx.get(Claim, host, server.id)) and claim.guest and claim.is_left_copy:
             claims.instruct(tx, claim, claims.removal_of(tx, claim.guest))
     return replace(server, left_on=())
-
-
-def are_replaced(reader: Reader, server: Server) -> bool:
-    """A copy that a failed revert left is kept until the server's own has started again."""
-    if server.power != "stopped":
-        return server.power != "absent"
-    left = (reader.get(Claim, host, server.id) for host in server.left_on)
-    return all(claim.evacuated_at for claim in left if claim and claim.is_left_copy)
 
 
 def to_return_to(reader: Reader, server: Server) -> Claim | None:
