@@ -24,6 +24,8 @@ A model that tested these fixes found two faults in them.
 
 **What remains.** The list lacks an aggregate that its site made during a cut or a moment before it, and those of a silent site whose region is silent too,
 as all are from a cut site. `Skerry-Unavailable-Sites` still counts them. `tests/api/compute/test_aggregates_in_a_cut.py` is expected to fail.
+Other sites see the same whether or not the cut one has made an aggregate. So either their list is refused whenever a site is silent, or a cut site refuses every change to its aggregates, as 0.5.0 did not.
+The second would still leave the list at a cut site short.
 A keyed launch that named a host and no site gets 400 if it is repeated after that host's removal, as its site is then unknown. It makes
 no second server, and has a test that is expected to fail.
 

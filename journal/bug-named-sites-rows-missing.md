@@ -22,4 +22,7 @@ its last save's interval is missing if its site is cut and every index node rest
 | Keep every project's rows at every site that it uses | The WAN cannot carry that at the peak ([the measurement](absence-at-a-cut-site.md)). |
 | An index saves each change before it lists it | Every index would sync all of the fleet's writes, and a server that was launched after the last push would still be missing. |
 
+No fix is complete. A site cannot hold what was launched elsewhere in its last moments of contact, nor an index what a site launched in its own, so some listing that names a site must lack a server or be refused.
+Refusing is ruled out at the cut site by promise 3, and elsewhere because one cut site must not stop the others.
+
 **Tests.** `tests/listing/test_restarts.py`. The first two of `tests/listing/test_open_bugs.py` are expected to fail.

@@ -159,6 +159,8 @@ RIGHTS = {
     "listing.leftovers": PEER,
     "listing.page_ended": PEER,
     "listing.page_end": PEER,
+    "listing.last_contact": PEER,
+    "listing.told": PEER,
     "listing.fleet_time": NODES,
     "listing.witness": REGIONS,
     "listing.reached": REGIONS,

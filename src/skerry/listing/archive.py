@@ -1,7 +1,8 @@
 """Sites' last known rows on an index node's disk, in case it restarts with no peer to ask.
 
 A saved copy is used only for a site that nobody can supply. No monotonic clock spans a reboot, so
-its age is given as years: too great rather than too small, and any live copy outranks it.
+its age is given as years: too great rather than too small, and any live copy outranks it. If a
+peer's is of an earlier revision, the saved one replaces it and takes its age.
 
 One that was saved during a cut may be followed by a heal that this node slept through. So it counts
 as the last that is known of its site only if the witnesses know of no index that got further.
@@ -16,14 +17,13 @@ from contextlib import suppress
 from skerry.listing import files
 from skerry.listing.merge import UNKNOWN_AGE_S
 from skerry.listing.publisher import index_nodes
+from skerry.listing.reach import ask_witnesses
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.site_copy import SiteCopy, Update
 from skerry.listing.upstream import Intake
-from skerry.listing.witness import REACHED, RECALL, Bench, Revisions, highest
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
-from skerry.runtime.errors import SkerryError
 
 # In one pass. Sites past the bound are saved in haste, and the others in the background.
 MAX_LAGGING_SAVES = 32
@@ -55,7 +55,7 @@ class Archive:
             matches = map(_NAME.fullmatch, sorted(await self._disk.names()))
             self._saved = {int(match[1]): _NEVER for match in matches if match}
         sites = [site for site in intake.lateness.lacking() if site in self._saved]
-        reached = await self._ask_witnesses() if sites else {}
+        reached = (await ask_witnesses(intake.rpc) if sites else None) or {}
         for site in sites:
             if update := await self._read(site):
                 is_last = update.as_of == -math.inf and (
@@ -65,6 +65,8 @@ class Archive:
                 )
                 age_s = LAST_KNOWN_AGE_S if is_last else UNKNOWN_AGE_S
                 update.as_of = self._runtime.clock.monotonic() - age_s
+                if (held := intake.index.copies.get(site)) and held.revision < update.revision:
+                    update.as_of = max(update.as_of, held.as_of)
                 if site in intake.lateness.live_sites:
                     intake.index.apply(update)
 
@@ -80,26 +82,6 @@ class Archive:
         calls = (rpc.call(peer, SAVED_LAST, update.site, SILENT_S) for peer in peers)
         saved = await asyncio.gather(*calls, return_exceptions=True)
         return all(revision == update.revision for revision in saved)
-
-    async def tell_witnesses(self) -> None:
-        rpc, copies = self._intake.rpc, self._intake.index.copies
-        while True:
-            await asyncio.sleep(2 * SILENT_S)
-            oldest = self._runtime.clock.monotonic() - UNKNOWN_AGE_S
-            reached = {site: copy.revision for site, copy in copies.items() if copy.as_of > oldest}
-            for name in Bench.of(rpc.topology).names:
-                rpc.start(name, REACHED, reached, BOUND_S)
-
-    async def _ask_witnesses(self) -> Revisions:
-        """Nothing, unless most of them answer."""
-        rpc, bench, heard = self._intake.rpc, Bench.of(self._intake.rpc.topology), []
-
-        async def ask(name: str) -> None:
-            with suppress(SkerryError):
-                heard.append((await rpc.call(name, RECALL, bench.digest, SILENT_S)).reached)
-
-        await asyncio.gather(*map(ask, bench.names))
-        return highest(heard) if len(heard) >= bench.majority else {}
 
     async def keep(self) -> None:
         """Save each site once it passes the bound or returns, and else in turn if it changed."""

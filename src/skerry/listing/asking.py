@@ -262,6 +262,12 @@ class Indexes:
         calls = product(far, (PAGE.name, POLL.name, LOOK_UP.name))
         return any(self._rpc.answered_at.get(call, -math.inf) > moment for call in calls)
 
+    def sites_heard_within(self, seconds: float) -> set[str]:
+        """At a node: where the index nodes stand whose links have spoken."""
+        rpc, names = self._rpc, (name for _, members in self._read_lines() for name in members)
+        heard = (rpc.topology.member(name) for name in names if rpc.has_heard_within(name, seconds))
+        return {member.site for member in heard if member}
+
     def _regions(self) -> Iterator[tuple[str, list[str]]]:
         """The near ones, and then the next that this node has a link to and may find alive."""
         rpc, lines = self._rpc, self._read_lines()
@@ -302,7 +308,7 @@ class Indexes:
         return self._lines
 
 
-def _merit(method: Method[Request, Answer], answer: Answer) -> tuple[int, ...]:
+def _merit(method: Method[Request, Answer], answer: Answer) -> tuple[float, ...]:
     """More sites held, and then fewer of them past the bound. An outdated node holds none.
 
     For one server, only the revision of its site counts.
@@ -310,7 +316,7 @@ def _merit(method: Method[Request, Answer], answer: Answer) -> tuple[int, ...]:
     if method is LOOK_UP:
         return tuple(answer.ages.revisions.values())
     held, stale = _held_and_stale(answer)
-    return held, -stale
+    return held, -stale, -answer.unsure_for_s
 
 
 def _held_and_stale(answer: Answer) -> tuple[int, int]:

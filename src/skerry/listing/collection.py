@@ -24,6 +24,7 @@ from skerry.listing.protocol import (
     Subscribed,
 )
 from skerry.listing.publisher import Publisher, index_nodes
+from skerry.listing.reach import settle_doubts, tell_witnesses
 from skerry.listing.rounds import BOUND_S, MARGIN_S, RESEND_S, ROUND_S, SILENT_S, until_next
 from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
 from skerry.listing.shelf import EVERY_PROJECT
@@ -156,8 +157,9 @@ class Collection:
         if archive:
             await archive.recall()
         self.is_ready = True
+        self._rpc.runtime.spawn(tell_witnesses(self._intake), "tell how far the index has got")
+        self._rpc.runtime.spawn(settle_doubts(self._intake), "ask how far other indexes have got")
         if archive:
-            self._rpc.runtime.spawn(archive.tell_witnesses(), "tell how far the index has got")
             await archive.keep()
 
     async def _publish_late(self, late: list[FollowedSite], wait_s: float) -> list[FollowedSite]:

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from enum import IntEnum, auto
 
 from skerry.listing.index import Index, Key
+from skerry.listing.merge import UNKNOWN_AGE_S
 from skerry.listing.rounds import BOUND_S, DOUBTED_S, LEASE_S, ROUND_S, SILENT_S
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.site_copy import Mark
@@ -28,7 +29,7 @@ class State(IntEnum):
     """Each has the effects of those before it."""
 
     LEVEL = auto()
-    # It has an old copy, and too few peers have answered. Endpoints prefer another node.
+    # Too few peers or witnesses have answered about an old copy. Endpoints prefer another node.
     UNCOMPARED = auto()
     # A peer has offered newer rows of an old copy. It answers no poll.
     BEHIND = auto()
@@ -53,6 +54,8 @@ class Lateness:
         self.served_sites: set[int] = set()
         # For each peer, when the last comparison that it answered was sent.
         self.compared_at: dict[str, float] = {}
+        # For each site, when the witnesses were last asked and knew of no later copy.
+        self.confirmed_at: dict[int, float] = {}
         self._started_at = self._now()
         self._heard_at = -math.inf
         # When the last silence of each length ended.
@@ -78,6 +81,27 @@ class Lateness:
     def cut_off_at(self, for_s: float = BOUND_S) -> float:
         """When this node had last been cut off or frozen for that long, which may be now."""
         return self._now() if self._now() - self._heard_at > for_s else self._back_at[for_s]
+
+    def doubted(self) -> list[int]:
+        """The sites that have been silent since before this node was last away. See `reach.py`."""
+        held, back_at = self._index.watermarks, max(self._started_at, self._back_at[BOUND_S])
+        # Rows from a disk that are not known to be the last say so by their age.
+        oldest = self._now() - UNKNOWN_AGE_S
+        return [
+            site
+            for site in self.lacking(DOUBTED_S)
+            if oldest < held.get(site, oldest) < back_at > self.confirmed_at.get(site, -math.inf)
+        ]
+
+    def unsure_for_s(self, asking_site: str) -> float:
+        """For how long other index nodes may have been getting later rows than its old ones."""
+        if self._doubts_others(asking_site):
+            return math.inf
+        in_touch_at = max([self._heard_at, *self.confirmed_at.values()])
+        return max(self._now() - in_touch_at - BOUND_S, 0)
+
+    def _doubts_others(self, asking_site: str) -> bool:
+        return any(self.live_sites[site] != asking_site for site in self.doubted())
 
     def note_offer(self, key: Key, offer: Mark) -> None:
         """A peer has a state that this node could not apply."""
@@ -110,7 +134,7 @@ class Lateness:
             answered = sum(at >= max(since, now - LEASE_S) for at in peers)
             if answered < min(len(peers), max(len(peers) // 2, 1)):
                 return State.UNCOMPARED
-        return State.LEVEL
+        return State.UNCOMPARED if self._doubts_others(asking_site) else State.LEVEL
 
     def _is_away(self, asking_site: str) -> bool:
         """From when it hears no other site, until it has caught up with its peers.

@@ -42,7 +42,7 @@ class Copy:
     exact: int = 0
     # The sites that are named as unavailable whatever their age.
     doubted: int = 0
-    # It had heard of later changes than it has, so it does not show that any server is absent.
+    # Later rows may have been listed, so it shows no server to be absent from a site that it names.
     is_outdated: bool = False
     # Of a poll: the sites that it may name.
     left_out: int = 0
@@ -105,8 +105,9 @@ def merge(
             ends.append(query.position(copy.servers[-1]))
         oldest_ms, late = copy.date(won, now)
         age_ms, unknown, stale = max(age_ms, oldest_ms), unknown & ~won, stale | late
-        is_blind |= copy.is_outdated or any(
-            copy.age_ms(site, now) >= UNKNOWN_AGE_S * 1000 for site in _numbers(late)
+        is_blind |= any(
+            copy.is_outdated or copy.age_ms(site, now) >= UNKNOWN_AGE_S * 1000
+            for site in _numbers(late)
         )
     if notes := [note for note in notes if not _winner(winners, note.site).has(note, now)]:
         servers = _overlay(servers, notes, sought)

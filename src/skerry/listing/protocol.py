@@ -160,6 +160,8 @@ class Answer(msgspec.Struct, array_like=True):
     span_s: float = -math.inf
     # Of a page: this node's wall clock when the request arrived.
     wall: float = math.inf
+    # For so long, other index nodes may have been getting later rows of the sites that it names.
+    unsure_for_s: float = 0.0
 
 
 class SitePage(msgspec.Struct, array_like=True):
@@ -209,6 +211,8 @@ class Kept(msgspec.Struct, array_like=True):
     asked_at: float
     # When the node's standing request failed, if none has been answered since.
     lapsed_at: float = math.inf
+    # When an index last sent these rows, or said that they are outdated.
+    told_at: float = -math.inf
 
     @property
     def is_current(self) -> bool:

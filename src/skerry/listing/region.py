@@ -57,6 +57,7 @@ class _Standing(NamedTuple):
     watermarks: dict[int, float]
     revisions: dict[int, int]
     state: State
+    unsure_for_s: float
 
     @property
     def is_behind(self) -> bool:
@@ -174,6 +175,7 @@ class RegionListing:
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
         ages = _date(dated, arrived_at, standing)
         answer = Answer(self._rpc.name, standing.is_behind, ages, b"", found.is_all)
+        answer.unsure_for_s = standing.unsure_for_s
         answer.wall = self._clock.wall() - (self._clock.monotonic() - arrived_at)
         if request.held_digest is not None:
             answer.digest = _digest(found.rows)
@@ -225,7 +227,9 @@ class RegionListing:
         totals = await self._searcher.in_slices(project_id, use.by_site(shelf)) if shelf else []
         ages = _date({site_in(total.id) for total in totals}, arrived_at, standing)
         packed = self._codec.pack_rendered(totals)
-        return Answer(self._rpc.name, standing.is_behind, ages, packed, True, is_rendered=True)
+        answer = Answer(self._rpc.name, standing.is_behind, ages, packed, True, is_rendered=True)
+        answer.unsure_for_s = standing.unsure_for_s
+        return answer
 
     async def _serve_provide(self, peer: Identity, request: Provide) -> Provided:
         arrived_at, site = self._clock.monotonic(), self._rpc.topology.group(peer.site).number
@@ -271,7 +275,8 @@ class RegionListing:
             # An age may be overstated. The asker then names every site, or asks another node.
             past_bound = self._clock.monotonic() - PATIENCE_S
             watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
-        return _Standing(held.to_bytes(held.bit_length() // 8 + 1), watermarks, revisions, state)
+        sites, unsure_for_s = held.to_bytes(held.bit_length() // 8 + 1), self._lateness.unsure_for_s
+        return _Standing(sites, watermarks, revisions, state, unsure_for_s(asker.site))
 
     def _age_of_available_ms(self) -> float:
         now = self._clock.monotonic()

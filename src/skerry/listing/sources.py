@@ -296,11 +296,19 @@ class Sources:
         )
 
     async def _with_kept(self, answered: Answered | None, sought: Sought, sites: int) -> list[Copy]:
-        """The index's copy, and this node's own if the index lacks any of those sites."""
-        copies = [answered.copy] if answered else []
-        if sites & self._served_elsewhere & ~(answered.copy.sites if answered else 0):
-            copies += await self._kept.copies(sought)
-        return copies
+        """The index's copy, and this node's own if the index may lack rows of those sites."""
+        sites &= self._served_elsewhere
+        if answered is None:
+            return await self._kept.copies(sought) if sites else []
+        copy, unsure_for_s = answered.copy, answered.answer.unsure_for_s
+        if unsure_for_s and copy.date(copy.sites & sites, self._now())[1]:
+            is_outdated = unsure_for_s == math.inf or await self._kept.contact.was_kept_after(
+                copy.asked_at - unsure_for_s
+            )
+            copy = replace(copy, is_outdated=is_outdated)
+        if copy.is_outdated or sites & ~copy.sites:
+            return [copy, *await self._kept.copies(sought)]
+        return [copy]
 
     async def _poll(
         self, request: PageRequest, patience: Patience, wanted: Wanted

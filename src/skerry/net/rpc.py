@@ -111,6 +111,9 @@ class Rpc(Server):
     def is_down(self, member: str) -> bool:
         return self._dialer.health(member) is Health.DOWN
 
+    def has_heard_within(self, member: str, seconds: float) -> bool:
+        return any(link.has_spoken_within(seconds) for link in self._dialer.open.get(member, ()))
+
     def is_crowded(self, member: str, since: float) -> bool:
         """Whether it has sent several large frames since then, behind which others had to wait."""
         channels = self._dialer.open.get(member, ())

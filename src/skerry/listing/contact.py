@@ -1,0 +1,93 @@
+"""When a site's node lost contact with the index, and whether its site kept it for longer.
+
+Old rows show that a server is absent only if they are as late as anything that the site has seen.
+One node can be frozen or lose its uplink while the others go on listing, so each that has lost
+contact asks the others when they last heard from an index elsewhere, and remembers the latest.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from contextlib import suppress
+
+from skerry.listing.asking import Indexes
+from skerry.listing.neighbours import ask_neighbours
+from skerry.listing.rounds import BOUND_S, SILENT_S
+from skerry.mapper import Homes
+from skerry.net.channel import LONG_WAIT_S, PATIENCE_S
+from skerry.net.rpc import Method
+from skerry.net.topology import Identity
+from skerry.runtime.errors import SkerryError
+
+# A link on which a request waits is probed, so a sound one speaks this often.
+QUIET_S = LONG_WAIT_S / 2 + PATIENCE_S
+STALL_S = 2 * SILENT_S
+
+# How long ago the site is known to have heard from an index elsewhere.
+LAST_CONTACT: Method[None, float] = Method("listing.last_contact", None, float)
+
+
+class Contact:
+    def __init__(self, homes: Homes, indexes: Indexes, on_lapse: Callable[[], None]) -> None:
+        self._rpc, self._now = homes.rpc, homes.runtime.clock.monotonic
+        self._indexes, self._on_lapse = indexes, on_lapse
+        # No earlier than when this node's standing request stopped being heard, if it has.
+        self.lapsed_at = math.inf
+        self._awake_at = self._heard_at = self._now()
+        self._woke_at = self._site_heard_at = self._compared_at = -math.inf
+        if not homes.is_worker:
+            homes.rpc.serve(LAST_CONTACT, self._serve, homes.rpc.own_group)
+            homes.runtime.spawn(self._run(), "watch this site's contact with the index")
+
+    def lapse(self, at: float) -> None:
+        self.lapsed_at = min(self.lapsed_at, at)
+
+    def renew(self) -> None:
+        self.lapsed_at, self._heard_at = math.inf, self._now()
+
+    def notice_stall(self) -> None:
+        """What waited in a socket meanwhile says nothing of the present."""
+        if (now := self._now()) > self._awake_at + STALL_S:
+            self.lapse(self._awake_at + SILENT_S)
+            self._woke_at = now
+            self._on_lapse()
+        self._awake_at = now
+
+    async def was_kept_after(self, moment: float) -> bool:
+        """Whether the site heard from an index elsewhere after that, or may have."""
+        asked_at = self._now()
+        with suppress(SkerryError):
+            return (
+                asked_at - await self._rpc.call(self._rpc.name, LAST_CONTACT, None, BOUND_S)
+                > moment
+            )
+        return True
+
+    async def _serve(self, peer: Identity, _request: None) -> float:
+        self.notice_stall()
+        if peer.name == self._rpc.name and self._compared_at < self._woke_at:
+            await self._compare()
+        return self._now() - self._site_heard_at
+
+    async def _compare(self) -> None:
+        asked_at = self._now()
+        ages_s = await ask_neighbours(self._rpc, LAST_CONTACT, None)
+        self._site_heard_at = max(self._site_heard_at, asked_at - min(ages_s, default=math.inf))
+        self._compared_at = asked_at
+
+    async def _run(self) -> None:
+        while True:
+            since = self._now()
+            await asyncio.sleep(SILENT_S)
+            if self.lapsed_at < math.inf:
+                await self._compare()
+            self.notice_stall()
+            now = self._now()
+            heard = self._indexes.sites_heard_within(now - since)
+            if heard:
+                self._heard_at = now
+            if heard - {self._rpc.site} and since > self._woke_at + SILENT_S:
+                self._site_heard_at = max(self._site_heard_at, since)
+            if self.lapsed_at == math.inf and now > self._heard_at + QUIET_S:
+                self.lapse(self._heard_at + QUIET_S)
+                self._on_lapse()
