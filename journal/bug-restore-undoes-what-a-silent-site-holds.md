@@ -24,7 +24,7 @@ A model that tested this fix found three faults in it, the last by reading.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A new project that had taken a renamed one's name came back as `NAME-ID`. | Records come in the order of their last changes, so the taker could come first. | A record whose name is taken lets go of any that another needs, and tries again after the rest. That also settles a swap. |
-| A lost enabling was dropped after an edit of the user's description. | Any edit of a disabled account counted as disabling it. | A change says which parts its request set. One from a node of 0.5.0 cannot, and still counts. |
+| A lost enabling was dropped after an edit of the user's description. | Any edit of a disabled account counted as disabling it. | A change says which parts its request set. |
 | A lost limit was dropped if the backup's project had no copy of its limit, as in 0.5.0. | Filling in the copy counted as a change, and a merge into an absent limit gave none. | Filling in leaves no stamp, and the merge takes the lost limit's parts. |
 
 **What cannot be fixed.** Until the site returns, the fleet answers as if the change had not been made. The region cannot tell a
@@ -38,7 +38,7 @@ It kept the gap, and notes of what had changed since, in the region's own store.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A second restore, while the site was still silent, lost its changes. | The gap and the notes went with the region's disks. | The gaps travel with every batch of the log, the stamps inside the records, and a deleted record leaves a `Deletion`. So a restore takes them back like the rest. A site that alone heard of a restore gives that gap back too. |
-| A field that was since set to the value that it had took the lost value. | Only a difference left a note. | A request names the parts that it sets. One through a node of 0.5.0 cannot, so there only a difference or a disabling counts. |
+| A field that was since set to the value that it had took the lost value. | Only a difference left a note. | A request names the parts that it sets. An edit through a node of 0.5.0 cannot, and is refused meanwhile. Such a node can still make, delete and revoke. |
 | A credential that was made after a lost demotion stayed lost. | The demotion was made again at the present, to end the tokens that were issued meanwhile, and so came after every credential. | A grant keeps when the role was first lost. A later credential lives if its role is still held. |
 | A site that returned on 0.5.0 dropped its changes. | It sets nothing aside, and has no call that reads its records. | No region gives that log to a copy that ends in a gap and does not say that it sets aside. A new follower's batch is refused by an old leader. |
 

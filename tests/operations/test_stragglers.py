@@ -6,7 +6,8 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import log, merging
+from skerry.directory import editor, log, merging
+from skerry.directory.procedures import Change
 from skerry.directory.stamps import Version
 from skerry.directory.taking_back import Word
 from skerry.mapper import replace
@@ -464,3 +465,22 @@ def test_every_kind_of_request_holds_though_it_changed_nothing(make_office):
     assert "reader" in [each["id"] for each in admin.get(roles_path(tenant)).json["roles"]]
     ledger = office.fleet.leader(REGION).program.homes.local.get(Ledger, tenant.project_id)
     assert (ledger.limit.cores, ledger.reserves[OTHER].cores) == (4, 2)
+
+
+def test_an_edit_that_cannot_say_what_it_sets_is_refused_while_a_site_is_awaited(
+    make_office, monkeypatch
+):
+    """As from a node of 0.5.0, which may still revoke and delete."""
+    office = make_office()
+    admin, tenant = office.fleet.admin.at(OTHER), office.fleet.new_tenant("edited")
+    user, body = f"{USERS}/{tenant.user_id}", {"user": {"email": "first"}}
+    edit_user(admin, tenant, email="first")
+    lose_with(office, SITE, lambda: edit_user(admin.at(SITE), tenant, email="lost"))
+    with monkeypatch.context() as patch:
+        patch.setattr(editor, "Change", lambda *fields: Change(*fields[:5]))
+        assert b"Nothing was done" in admin.request("PATCH", user, body).expect(503).body
+        admin.delete("/identity/v3/auth/tokens", {"X-Subject-Token": tenant.token}).expect(204)
+        admin.delete(f"{roles_path(tenant)}/member").expect(204)
+    bring_back(office, SITE)
+    monkeypatch.setattr(editor, "Change", lambda *fields: Change(*fields[:5]))
+    admin.request("PATCH", user, body).expect(200)

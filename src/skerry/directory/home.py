@@ -10,7 +10,7 @@ from functools import partial
 
 import msgspec
 
-from skerry.directory import log, rules, set_aside
+from skerry.directory import log, rules, set_aside, stamps
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
@@ -82,6 +82,12 @@ class DirectoryHome:
         if before is None and after is None:
             raise NotFound(f"There is no such {_noun(kind)}.")
         after = (rules.vet_again if is_again else rules.vet)(context, before, after)
+        is_edit = before is not None and after is not None and stamps.is_stamped(kind)
+        if is_edit and change.sets is None and stamps.open_gaps(tx, self._origin):
+            raise Unavailable(
+                "The home region awaits changes that its restore lost, and one of them could undo "
+                "an edit from a node of 0.5.0. Nothing was done. Use another site, or upgrade."
+            )
 
         old_name, new_name = (r.unique_name if r else None for r in (before, after))
         if new_name != old_name:
@@ -90,11 +96,9 @@ class DirectoryHome:
             if new_name is not None and self._is_home(new_name):
                 holder = Holder(key[0], context.sequence)
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
-        sets = change.sets
-        if sets is None:
-            # It may have disabled an account that the restore had left so, and that must hold.
-            sets = () if getattr(after, "enabled", True) else ("enabled",)
-        body = log.append(tx, self._origin, kind, key, after, None if is_again else sets)
+        body = log.append(
+            tx, self._origin, kind, key, after, None if is_again else change.sets or ()
+        )
         for record in rules.casualties(context, before, after):
             if self._is_home(log.key_of(record)[0]):
                 log.append(tx, self._origin, type(record), log.key_of(record), None)
