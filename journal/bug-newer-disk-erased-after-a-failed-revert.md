@@ -20,6 +20,9 @@ copy is stopped whenever it is found running then.
 **Failed try.** At first only the newer copy kept its claim. Seed 342 of `disks` fenced both hosts and brought back the older, whose disk an
 evacuation would then have replaced with a blank one.
 
+`test_storm.py` fences a host without switching its guests off, and excused such a guest only by its tombstone. It now also excuses one that
+has obeyed nothing since that fence, and whose claim tells it to stop or be removed. The two copies ran together there before this change too.
+
 **Not taken.** Keeping the copy while the server is in ERROR. An admin can reset that state without starting anything.
 
 **Cost.** After such a failure, the older disk is started by another evacuation, where a hard reboot did it. A revert whose former host is fenced

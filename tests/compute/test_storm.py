@@ -5,7 +5,7 @@ import random
 import pytest
 
 from simulation.fleet.client import IMAGE_ID
-from skerry.models.hosts import Address, Claim
+from skerry.models.hosts import SETTING_ASIDE, Address, Claim
 from skerry.models.servers import History, Server, UnconfirmedResize
 from tests.compute.sites import cores_used
 
@@ -27,6 +27,8 @@ class Storm:
         self.hosts = [host.name for host in site.hypervisor.hosts]
         self.servers = []
         self.ever_fenced = set()
+        # A fence here switches nothing off, so these run on until their hosts obey another order.
+        self.ran_at_a_fence = set()
 
     def step(self):
         site, chance = self.site, self.chance
@@ -64,6 +66,7 @@ class Storm:
             site.agent.kill()
             site.change(host, fenced=True)
             self.ever_fenced.add(host)
+            self.ran_at_a_fence |= {(host, guest) for guest in site.hypervisor.guests(host)}
             if chance.random() < 0.7:
                 site.run(site.hosts.evacuate(None, site.host(host)))
             site.change(host, fenced=False)
@@ -79,7 +82,13 @@ class Storm:
             running = [h for h, g in site.guests_of(server_id).items() if g.power == "running"]
             claims = [site.store.get(Claim, host, server_id) for host in running]
             assert None not in claims
-            assert sum(not claim.tombstone for claim in claims) <= 1
+            assert sum(not self.is_written_off(claim) for claim in claims) <= 1
+
+    def is_written_off(self, claim):
+        """By a fence. One end of a revert keeps its claim, and is told to stop or be removed."""
+        guest = self.site.hypervisor.guest(claim.host, claim.server_id)
+        is_given_up = claim.is_removal or (claim.guest and claim.guest.task == SETTING_ASIDE)
+        return claim.tombstone or bool(is_given_up and (claim.host, guest) in self.ran_at_a_fence)
 
 
 def run_storm(site, seed):
