@@ -180,6 +180,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A large page hid every other site](bug-large-page-hides-sites.md)
 - [A launch that was shed on its way to a site got 503](bug-shed-launch-got-503.md)
 - [A ledger gave away a reserve whose site had not said what it holds](bug-unheard-reserve-given-away.md)
+- [A listing that waited out a cut gave a quarter of its rows](bug-short-page-at-a-heal.md)
 - [A login that raced a change got a lasting token for a disabled project](bug-token-for-disabled-project.md)
 - [A lost connection to libvirt failed a step](bug-lost-daemon-failed-a-step.md)
 - [A lost disk was replaced by a blank one, and the server read ACTIVE](bug-blank-disk.md)
@@ -196,10 +197,12 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A rebuild accepted a host that a launch would refuse](bug-rebuild-chose-by-other-rules.md)
 - [A refused launch left its key's route or its group's pin behind](bug-refused-launch-binds.md)
 - [A region that had missed a revocation spoke for a site that had stored it](bug-region-witness-behind-the-site.md)
+- [A region's restore dropped a limit that had just been confirmed](bug-restore-drops-a-fresh-limit.md)
 - [A region's restore dropped a reserve that had just been confirmed](bug-restore-drops-a-fresh-reserve.md)
 - [A removed host came back with guests that had been deleted](bug-removed-host-returns.md)
 - [A replacement lost its outer addresses, and a cut site stopped a rotation](bug-replacement-and-rotation-stumble.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](bug-strange-and-unreadable-files.md)
+- [A resize or a move that failed late discarded what its guest had written](bug-failed-step-discarded-writes.md)
 - [A resize that a kill and a fence interrupted left a guest larger than its server](bug-interrupted-resize-unlisted.md)
 - [A restart left waiting requests unanswered](bug-restart-left-requests-unanswered.md)
 - [A restarted node of a cut site refused a poll of its own zone](bug-cut-site-refuses-own-poll.md)
@@ -208,6 +211,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A restore reused the numbers of instructions](bug-restore-reuses-numbers.md)
 - [A restore that failed left its disks full](bug-failed-restore-fills-disks.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](bug-restored-ledger.md)
+- [A restored region forgot where keyed launches had gone](bug-restore-forgets-claims.md)
 - [A restored region undid what only a silent site held](bug-restore-undoes-what-a-silent-site-holds.md)
 - [A restored region undid what other groups still held](bug-restore-undoes-what-others-hold.md)
 - [A restored site trusted the fences in its backup](bug-restore-trusts-old-fences.md)
@@ -218,6 +222,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A rotation of the authority gave up on an agent that it had itself cut off](bug-rotation-gave-up-on-an-agent.md)
 - [A rotation of token keys gave a revoked node its key back](bug-rotation-unrevokes-tokens.md)
 - [A row of the table of waits passed by luck](bug-recount-row-counted-handshakes.md)
+- [A search found a name free by rows that were not the last](bug-name-free-by-old-rows.md)
 - [A search said that a name was free](bug-name-wrongly-free.md)
 - [A second evacuation started a stopped server](bug-evacuation-starts-stopped-server.md)
 - [A server that moved since the backup ran twice, or gave its address away](bug-moved-server-runs-twice.md)
@@ -235,11 +240,14 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
 - [After a restore, an order outranked a guest that the site had never seen](bug-orders-outrank-unheard-guests.md)
 - [After a restore, any action could grow a guest unchecked](bug-restored-guest-grows.md)
+- [After a rotation, a key no longer told two passwords apart](bug-keyed-password-after-rotation.md)
 - [An accepted loss skipped a restore's steps](bug-accepted-loss-skips-restore-steps.md)
 - [An affinity batch tried one host, and an empty group ignored where a launch entered](bug-affinity-launches.md)
+- [An agent that was upgraded before its site put healthy servers in ERROR](bug-agent-ahead-of-its-site.md)
 - [An application credential worked again once its user was enabled or given the role again](bug-credential-comes-back.md)
 - [An election in the only region gave an admin a token for one site](bug-local-admin-token-after-election.md)
 - [An endpoint did not show its own writes](bug-endpoint-forgets-writes.md)
+- [An endpoint listed only part of a batch that it had forwarded](bug-old-endpoint-lists-one-of-a-batch.md)
 - [An evacuation trusted a fence that came with a backup](bug-evacuation-trusted-the-backups-fence.md)
 - [An index node's troubles named healthy sites](bug-index-troubles-named-healthy-sites.md)
 - [An interrupted restore could not be finished](bug-interrupted-restore.md)
@@ -254,13 +262,12 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Failures on machines that were short of CPU](bug-starved-fleet.md)
 - [Faults showed tenants their host's paths](bug-faults-showed-host-paths.md)
 - [Four commands acted on a state that had passed](bug-commands-go-by-an-earlier-state.md)
+- [Four refusals of a launch were wrong](bug-wrong-refusals-of-launches.md)
 - [Guards were checked by the command, and not where its change was made](bug-guards-checked-too-early.md)
 - [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](bug-large-aggregates-and-feeds.md)
 - [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
 - [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
 - [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
-- [Open: after a rotation, a key no longer tells two passwords apart](bug-keyed-password-after-rotation.md)
-- [Open: during an upgrade, an endpoint lists one server of a large batch that it forwarded](bug-old-endpoint-lists-one-of-a-batch.md)
 - [Open: some work has no bound](bug-work-without-a-bound.md)
 - [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
 - [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)
