@@ -12,12 +12,12 @@
 | An admin's listing stated an age of 5,001 ms. | The wait for hosts' statuses was added even when there was no time for one. | No wait is made then, and one that passes the bound gives 503. |
 | A client that moved to a cut site whose clocks were all a minute behind lost changes, as did one that left a site whose clocks were ahead. | A cut site had only its own clocks. | Every node learns the time on which most witnesses agree, and counts on by its monotonic clock (`listing/fleet_time.py`). That bounds its `Date`, and how far back a poll reaches. |
 | With one index node an hour behind, a poller that was told to start over got 400 again until that hour had passed. Found by reading the code. | A listing's `Date` was the earlier of two clocks, however wrong. | It goes by the witnesses' time. The second clock serves only a node that does not know that. |
+| A cut site booted with its clocks ten minutes slow, and a poller that kept to one node lost changes. | A restart forgot every time that had been given out. | A node saves the earliest that the time can be, and the latest that it will give before its next save. A `Date` counts on from the first, and a poll from before the second lists the whole zone. |
 
-**Still open.** A site whose nodes have all restarted during a cut has only their wall clocks, and no way to measure how long they were off (`tests/listing/test_open_bugs.py`).
-It sees the same whether they are right or a minute slow, and it must answer polls of its zone. Listing everything each time would give 400 for the whole cut at any site that has ever forgotten a deletion.
-A region's node that has enrolled and not started is still a witness. Its test in `tests/listing/test_poll_clocks.py` is expected to fail.
+**Still open.** A region's node that has enrolled and not started is still a witness. Its test in `tests/listing/test_poll_clocks.py` is expected to fail.
 
 **Cost.** A site whose clocks are all wrong answers no poll while it is in touch. A poll of its own zone makes one more call, inside its node. At a cut site it repeats 12 s more of changes, and 0.4% of the cut's length, so it gets 400 for up to 20 s after a restore.
-Each node makes one more call a minute, and an index node one to each witness.
+After a cut site's nodes have all restarted, polls repeat as much as they were off, and list the whole zone for up to two minutes, or until slow clocks have caught up.
+A site's node makes one more call and saves one small file a minute, and an index node calls each witness.
 
 **Tests.** `tests/listing/test_poll_clocks.py`.

@@ -8,6 +8,7 @@ import pytest
 from experiments.listing.stand_ins import Wan
 from simulation.world.network import End
 from skerry.listing import region, reuse
+from skerry.listing.publisher import Publisher
 
 HERE, THERE = "site-004", "site-003"
 
@@ -71,6 +72,22 @@ def test_a_page_that_was_cut_short_keeps_its_next_link_when_it_is_reused(fleet, 
     for _ in range(3):
         assert every_page(fleet.heavy.at(HERE)) == fleet.made
         fleet.world.run_for(1.5)
+
+
+@pytest.mark.parametrize("site", [HERE, THERE])
+@pytest.mark.parametrize("order", ["", "sort_key=display_name"])
+def test_no_page_is_empty_while_rows_follow(fleet, monkeypatch, site, order):
+    tenant, text = fleet.heavy.at(HERE), random.Random(1).randbytes
+    kept, *others = (
+        tenant.boot(site=site, name="web", metadata={str(n): text(127).hex() for n in range(120)})
+        for _ in range(12)
+    )
+    fleet.world.run_for(10)
+    monkeypatch.setattr(Publisher, "publish", lambda *_: None)
+    for server_id in others:
+        tenant.put(f"/compute/v2.1/servers/{server_id}", {"server": {"name": "db"}}).expect(200)
+    reply = tenant.list(f"name=web&{order}").expect(200)
+    assert [row["id"] for row in reply.json["servers"]] == [kept]
 
 
 def delay_pages(monkeypatch, delay_s):

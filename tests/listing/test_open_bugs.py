@@ -3,9 +3,7 @@
 import pytest
 
 from tests.listing.test_absence import CUT, NODES, found, open_shop, open_till, outgrow_the_bound
-from tests.listing.test_changes import Poller, come_and_go
 from tests.listing.test_faults import reboot_every_index_node
-from tests.listing.test_restarts import restart
 
 
 def open_bug(reason):
@@ -47,19 +45,3 @@ def test_a_marker_that_has_changed_skips_nothing_at_another_site(fleet):
     fleet.world.run_for(2)
     reply = tenant.at("site-002").list(f"{order}&marker={first}")
     assert reply.status == 400 or second.encode() in reply.body
-
-
-@open_bug("a cut site whose nodes have all restarted cannot know that its clocks are far behind")
-def test_a_poller_can_move_to_a_cut_site_that_restarted_with_slow_clocks(fleet):
-    come_and_go(fleet.tenant, CUT)  # Which leaves rights there for another.
-    for node in fleet.nodes(CUT):
-        node.wall_skew_s = -60
-    fleet.world.run_for(100)
-    poller = Poller(fleet, fleet.tenant.at("site-001"), f"availability_zone={CUT}")
-    fleet.cut(CUT)
-    for node in fleet.nodes(CUT):
-        restart(node)
-    fleet.world.run_for(10)
-    gone = come_and_go(fleet.tenant, CUT)
-    poller.client = fleet.tenant.at(CUT)
-    assert poller.poll(after_s=15).status != 200 or gone in poller.seen

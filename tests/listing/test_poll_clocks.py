@@ -95,6 +95,46 @@ def test_a_poller_can_move_from_a_cut_site_whose_clocks_are_far_ahead(fleet, que
     assert poller.seen == {gone: "DELETED"}
 
 
+def reboot_with_clocks(fleet, skew_s):
+    for node in fleet.nodes(SITE):
+        node.power_off()
+    set_clocks(fleet, skew_s)
+    for node in fleet.nodes(SITE):
+        node.start()
+    fleet.world.run_for(10)
+
+
+@pytest.mark.parametrize("polled_at", [SITE, "site-001"])
+@pytest.mark.parametrize("wait_s", [25, 700])
+def test_a_cut_site_that_boots_with_slow_clocks_hides_no_change(fleet, polled_at, wait_s):
+    poller, node = Poller(fleet, fleet.tenant.at(SITE), ZONE), fleet[f"{SITE}/node-1"]
+    poller._since = date_of(fleet.tenant.at(polled_at).list(ZONE), fleet.endpoint(polled_at))
+    fleet.cut(SITE)
+    reboot_with_clocks(fleet, -600)
+    for _ in range(2):
+        gone = come_and_go(fleet.tenant, SITE)
+        reply = poller.poll(after_s=wait_s)
+        poller._since = date_of(reply, node)
+        assert poller.latest[gone] == "DELETED"
+    fleet.world.run_for(1000)
+    poller._since = date_of(poller.poll(), node)
+    poller.poll().expect(200)
+    assert poller.latest == {}
+
+
+@pytest.mark.parametrize("query", [ZONE, f"{ZONE}&changes-since=2000-01-01"])
+def test_a_poller_can_move_from_a_cut_site_that_booted_with_fast_clocks(fleet, query):
+    poller, node = Poller(fleet, fleet.tenant.at("site-001"), ZONE), fleet[f"{SITE}/node-1"]
+    fleet.cut(SITE)
+    reboot_with_clocks(fleet, 600)
+    poller._since = date_of(fleet.tenant.at(node).list(query), node)
+    set_clocks(fleet, 0)
+    gone = come_and_go(fleet.tenant, SITE)
+    fleet.heal()
+    poller.poll(after_s=15).expect(200)
+    assert poller.seen[gone] == "DELETED"
+
+
 @pytest.mark.parametrize("slow", ["region-01/node-1", "region-01/node-2"])
 def test_one_slow_index_does_not_keep_a_poller_from_starting_over(fleet, slow):
     fleet[slow].wall_skew_s = -3600

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from skerry.listing import deletions, files
 from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
-from skerry.listing.fleet_time import Span
+from skerry.listing.fleet_time import FleetTime
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.witness import MAX_AHEAD_S, MAX_BEHIND_S
 from skerry.mapper import Homes
@@ -41,6 +41,7 @@ class _Dated(NamedTuple):
     # Its clock has shown a later time than the poll's, and then gone back.
     was_set_back: bool = False
     voters: tuple[str, ...] = ()
+    given_before: float = -math.inf
 
 
 class _Asked(NamedTuple):
@@ -56,7 +57,8 @@ WALL = Method[None, float]("listing.wall", None, float)
 
 
 class Dates:
-    def __init__(self, homes: Homes, disk: Disk | None) -> None:
+    def __init__(self, homes: Homes, fleet_time: FleetTime, disk: Disk | None) -> None:
+        self._fleet_time = fleet_time
         self._homes, self._rpc, self._clock = homes, homes.rpc, homes.runtime.clock
         self._applied, self._revision = Arrivals(), FROM_THE_START
         self._by_wall, self._latest_wall = Arrivals(), -math.inf
@@ -70,11 +72,13 @@ class Dates:
             homes.rpc.serve(FLOOR, self._serve_floor, homes.rpc.own_group)
             homes.runtime.spawn(self._keep(disk), "date this site's changes")
 
-    async def floors(self, time: float, since: float, fleets: Span | None) -> Floors:
+    async def floors(self, time: float, since: float) -> Floors:
         # The time may be from another site's clock, and witnesses let this one be that far behind.
         time, since = time - MAX_BEHIND_S, since - MAX_BEHIND_S
         # In a cut it may be further behind still.
-        lag_s = fleets.latest + MAX_AHEAD_S - MAX_BEHIND_S - self._clock.wall() if fleets else 0
+        fleets = self._fleet_time.now()
+        latest = fleets.latest if fleets and fleets.is_bounded else -math.inf
+        lag_s = latest + MAX_AHEAD_S - MAX_BEHIND_S - self._clock.wall()
         members = self._homes.topology.group(self._homes.site).members
         names = [member.name for member in members if member.token_keys]
         replies = await asyncio.gather(*(self._ask(name, time, since, lag_s) for name in names))
@@ -89,7 +93,9 @@ class Dates:
             )
         # A saved time is by a clock that nobody checked, so most must agree with it.
         saved = sorted((each.saved_floor for each in dated), reverse=True)[len(voters) // 2]
-        floor = max(saved, *(each.floor for each in dated))
+        # The clocks may have come back wrong from a restart, and then cannot place an older time.
+        is_placed = latest > -math.inf or all(time > each.given_before for each in heard.values())
+        floor = max(saved, *(each.floor for each in dated)) if is_placed else saved
         return Floors(floor, floor)
 
     async def floor_if_set_back(self, time: float, since: float) -> int | None:
@@ -136,7 +142,8 @@ class Dates:
         saved_floor = lost if lost and wall + asked.lag_s < time else FROM_THE_START
         was_set_back = self._set_back_from >= time
         voters = self._homes.replica.status().voters
-        return _Dated(floor, saved_floor, self._clock.wall(), was_set_back, voters)
+        given_before = self._fleet_time.given_before
+        return _Dated(floor, saved_floor, self._clock.wall(), was_set_back, voters, given_before)
 
     async def _keep(self, disk: Disk | None) -> None:
         self._date()

@@ -9,6 +9,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from skerry.listing.forwarded import Note
 from skerry.listing.protocol import NO_AGES, Ages
 from skerry.listing.query import BOUND_MS, Freshness, Rendered
@@ -118,6 +120,16 @@ def merge(
     freshness = Freshness(age_ms, BOUND_MS, tuple([site.name for site in named]))
     age_of = partial(_age_of, winners, notes, now)
     return AgedPage(servers, freshness, cursor, age_of, is_blind, query.cursor_after)
+
+
+def after_empty(empty: MixedPage, page: MixedPage, elapsed_s: float) -> MixedPage:
+    """A page that also answers for the empty one before it. Its age may be past the bound."""
+    first, then = empty.freshness, page.freshness
+    age_ms = max(first.age_ms and first.age_ms + at_most_ms(elapsed_s), then.age_ms)
+    named = tuple(dict.fromkeys(first.unavailable_sites + then.unavailable_sites))
+    is_blind = empty.is_blind or page.is_blind
+    freshness = Freshness(age_ms, BOUND_MS, named)
+    return replace(page, freshness=freshness, is_blind=is_blind, wall=empty.wall)
 
 
 def site_in(server_id: str) -> int:

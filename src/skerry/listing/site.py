@@ -17,7 +17,7 @@ from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import LAST_REVISION, Forwarded
 from skerry.listing.markers import Markers, without_marker
-from skerry.listing.merge import MixedPage, site_in
+from skerry.listing.merge import MixedPage, after_empty, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.plans import Route, plan_of, route_of
 from skerry.listing.protocol import (
@@ -34,7 +34,7 @@ from skerry.listing.rounds import ROUND_S
 from skerry.listing.search import Sought
 from skerry.listing.sources import FellSilent, Sources, Wanted
 from skerry.mapper import Homes
-from skerry.mapper.ages import AgedPage, Freshness, at_most_ms, some_of
+from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms, some_of
 from skerry.mapper.fleet import FleetReader, Source
 from skerry.mapper.plan import Plan
 from skerry.models.servers import Server, site_number_of
@@ -176,10 +176,22 @@ class SiteListing:
         lost_at = self.forwarded.lost_at(query.project_id)
         while True:
             with suppress(FellSilent):
-                page = await self._page(caller, query, filters, showing)
-                if self._clock.monotonic() - page.freshness.age_ms / 1000 >= lost_at:
+                page = await self._page_with_rows(caller, query, filters, showing)
+                age_ms = page.freshness.age_ms
+                if age_ms <= BOUND_MS and self._clock.monotonic() - age_ms / 1000 >= lost_at:
                     return page
             await asyncio.sleep(ROUND_S)
+
+    async def _page_with_rows(
+        self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
+    ) -> MixedPage:
+        """Stock clients stop at an empty page, and later changes can take every row off one."""
+        page = await self._page(caller, query, filters, showing)
+        while page.cursor and not page.rows:
+            began_at = self._clock.monotonic()
+            later = await self._page(caller, replace(query, marker=page.cursor), filters, showing)
+            page = after_empty(page, later, self._clock.monotonic() - began_at)
+        return page
 
     async def _page(
         self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing

@@ -103,7 +103,8 @@ class Sources:
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
         self._kept = KeptRows(homes, indexes, codec, disk)
         self.reuse = Reuse(homes.runtime, indexes)
-        self._dates, self._fleet_time = Dates(homes, disk), FleetTime.of_site(homes, indexes)
+        self._fleet_time = FleetTime.of_site(homes, indexes, disk)
+        self._dates = Dates(homes, self._fleet_time, disk)
         # When this node heard of each site's retirement, after which it no longer names that site.
         self._retired_at: dict[int, float] = {}
         self._read_fleet_map()
@@ -373,7 +374,7 @@ class Sources:
         told = indexed.answered and indexed.answered.answer.floors
         time = (wanted.sought.query.updated_at__gte or 0) / 1000
         if not told:
-            return await self._dates.floors(time, wanted.since, self._fleet_time.now())
+            return await self._dates.floors(time, wanted.since)
         if wanted.sites != self._own:
             return Floors(*told)
         # The last poll may have been answered in a cut, by a clock that no witness saw.
