@@ -15,6 +15,8 @@
 | A cut site booted with its clocks ten minutes slow, and a poller that kept to one node lost changes. | A restart forgot every time that had been given out. | A node saves the earliest that the time can be, and the latest that it will give before its next save. A `Date` counts on from the first, and a poll from before the second lists the whole zone. |
 
 **Still open.** A region's node that has enrolled and not started is still a witness. Its test in `tests/listing/test_poll_clocks.py` is expected to fail.
+It costs refusals only. The map does not say whether a node has started, and two majorities must meet, so the witnesses cannot be chosen by who answers. Two ways were weighed and not built. Counting only a region's first three nodes
+would weaken every region of five. A mark in the map that `promote` clears could be dropped by a node of 0.5.0, and witnesses with different maps refuse every poll.
 
 **Cost.** A site whose clocks are all wrong answers no poll while it is in touch. A poll of its own zone makes one more call, inside its node. At a cut site it repeats 12 s more of changes, and 0.4% of the cut's length, so it gets 400 for up to 20 s after a restore.
 After a cut site's nodes have all restarted, polls repeat as much as they were off, and list the whole zone for up to two minutes, or until slow clocks have caught up.
