@@ -45,6 +45,14 @@ def through(fleet, number):
     return fleet.tenant.at(f"site-00{number}")
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(2, 80))
+def test_copies_that_follow_different_pins_let_each_other_land(make_fleet, seed):
+    test_copies_that_race_through_every_site_all_get_one_server(
+        make_fleet(seed), ["site-001"], True
+    )
+
+
 @pytest.mark.parametrize("grouped", [False, True])
 @pytest.mark.parametrize("full", [(), ("site-001",), ("site-001", "site-002")])
 def test_copies_that_race_through_every_site_all_get_one_server(fleet, full, grouped):

@@ -5,6 +5,7 @@ key, the refusal must also hold for every copy of the request (`attempts.py`).
 """
 
 from skerry.compute import canvass
+from skerry.compute.affinity import Overtaken
 from skerry.compute.attempts import Attempts, serve_routes
 from skerry.compute.key_claims import KeyClaims
 from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch
@@ -48,7 +49,7 @@ class Siting:
 
     async def launch_keyed_at(self, site: str, launch: Launch, project_id: str) -> Launched:
         """For one that names no site, and follows its affinity group there."""
-        attempts = await self._attempts(launch, project_id)
+        attempts, has_sent = await self._attempts(launch, project_id), False
         while True:
             if attempts.site == site:
                 outcome = await attempts.send()
@@ -57,6 +58,9 @@ class Siting:
                 if outcome != DECLINED_BEFORE:
                     await attempts.give_up()
                     raise NoCapacity(outcome)
+                has_sent = True
+            elif has_sent:
+                raise Overtaken  # Two copies that follow different pins would withdraw each other.
             elif not await attempts.withdraw():
                 if first := await attempts.recall(attempts.site):
                     return first
