@@ -127,6 +127,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A table of who may wait for whom](table-of-waits.md)
 - [Power cuts and a first install, on separate machines](separate-machines.md)
 - [The check of 0.5.0: aimed schedules, power cuts and new seeds](check-of-0.5.0.md)
+- [Five doubts that 0.5.0's records left](leads-left-by-0.5.0.md)
 - [The final check: faults under the full peak](final-check.md)
 - [Figures from earlier commits](earlier-figures.md)
 - [The figures of 0.3.0](figures-of-0.3.0.md)
@@ -246,6 +247,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [An agent that was upgraded before its site put healthy servers in ERROR](bug-agent-ahead-of-its-site.md)
 - [An application credential worked again once its user was enabled or given the role again](bug-credential-comes-back.md)
 - [An election in the only region gave an admin a token for one site](bug-local-admin-token-after-election.md)
+- [An empty page ended a stock client's listing](bug-empty-page-with-a-link.md)
 - [An endpoint did not show its own writes](bug-endpoint-forgets-writes.md)
 - [An endpoint listed only part of a batch that it had forwarded](bug-old-endpoint-lists-one-of-a-batch.md)
 - [An evacuation trusted a fence that came with a backup](bug-evacuation-trusted-the-backups-fence.md)
@@ -284,6 +286,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [The simulator outgrew its machine, and then hung](bug-simulator-outgrew-its-machine.md)
 - [The test for leaks weighed a cache](bug-leak-test-weighed-a-cache.md)
 - [Three answers misled stock clients](bug-answers-that-mislead-clients.md)
+- [Two copies of a keyed launch withdrew each other until both were refused](bug-keyed-copies-withdrew-each-other.md)
 - [Two pulls of one copy ended each other for ever](bug-pulls-end-each-other.md)
 - [Two replaced nodes came back and served as their site](bug-replaced-nodes-return-and-serve.md)
 - [Whether a site had enrolled was guessed](bug-enrolment-was-guessed.md)
