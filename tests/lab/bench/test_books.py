@@ -54,6 +54,13 @@ def test_a_link_that_passes_over_a_vm_is_noticed(books):
     assert "b is missing" in books.fault_in_listing([shown("c")], 100, "a", 10, True)
 
 
+@pytest.mark.parametrize("marker", ["c", "unknown"])
+def test_a_link_excuses_no_gap_in_its_page_and_no_empty_page(books, marker):
+    books.live["c"] = Vm("c", 0, 2, sent_at=8, acked_at=9)
+    assert "b is missing" in books.fault_in_listing([shown("c"), shown()], 2, marker, 10, True)
+    assert "c is missing" in books.fault_in_listing([], 2, marker, 10, True)
+
+
 def test_a_poll_that_loses_a_launch_is_noticed(books):
     assert books.fault_in_poll([shown("b")], since=3, true_at=7, every_site_fresh=True) is None
     assert books.fault_in_poll([], since=3, true_at=5.5, every_site_fresh=True) is None

@@ -9,7 +9,7 @@ import operator
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import chain, takewhile
+from itertools import takewhile
 
 import msgspec
 
@@ -127,8 +127,8 @@ class Books:
     ) -> str | None:
         """`true_at` is when the request was sent, less the age that the answer gave.
 
-        However short it is, a page answers for every VM up to its `next` link's `marker`, and with
-        no link for all.
+        However short it is, a page answers for every VM up to its last row and its `next` link's
+        `marker`, and with no link or no row for all.
         """
         ids = {row.id for row in rows}
         if len(ids) != len(rows) or len(rows) > limit:
@@ -136,11 +136,9 @@ class Books:
         if (fault := self._fault_in_rows(rows, true_at, is_poll=False)) or not every_site_fresh:
             return fault
         newer_than = -NEVER
-        if marker:
-            from_end = chain([marker], (row.id for row in reversed(rows)))
-            known = (self.live.get(each) or self._gone.get(each) for each in from_end)
-            last = next(filter(None, known), None)
-            newer_than = last.acked_at + CLOCK_SKEW_S if last else NEVER
+        if marker and rows:
+            from_end = (row.id for row in reversed(rows))
+            newer_than = min(self._first_ack([marker]), self._first_ack(from_end)) + CLOCK_SKEW_S
         for vm in reversed(self.live.values()):
             if vm.acked_at < newer_than:
                 break
@@ -180,6 +178,11 @@ class Books:
             elif vm.gone_at < true_at or (row.status == "BUILD" and vm.active_at < true_at):
                 return f"{vm.id} is listed as {row.status}, which is older than the stated age"
         return None
+
+    def _first_ack(self, ids: Iterable[str]) -> float:
+        """Of the first of these that is known."""
+        known = (self.live.get(each) or self._gone.get(each) for each in ids)
+        return next((vm.acked_at for vm in known if vm), NEVER)
 
     def _fits(self, used: Iterable[int]) -> bool:
         return all(map(operator.le, used, self._limits))
