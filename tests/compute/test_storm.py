@@ -28,7 +28,7 @@ class Storm:
         self.servers = []
         self.ever_fenced = set()
         # A fence here switches nothing off, so these run on until their hosts obey another order.
-        self.ran_at_a_fence = set()
+        self.given_up = set()
 
     def step(self):
         site, chance = self.site, self.chance
@@ -66,9 +66,10 @@ class Storm:
             site.agent.kill()
             site.change(host, fenced=True)
             self.ever_fenced.add(host)
-            self.ran_at_a_fence |= {(host, guest) for guest in site.hypervisor.guests(host)}
             if chance.random() < 0.7:
                 site.run(site.hosts.evacuate(None, site.host(host)))
+            guests = site.hypervisor.guests(host)
+            self.given_up |= {(host, each) for each in guests if self.is_told_to_end(host, each)}
             site.change(host, fenced=False)
             site.agent.start()
         else:
@@ -87,8 +88,13 @@ class Storm:
     def is_written_off(self, claim):
         """By a fence. One end of a revert keeps its claim, and is told to stop or be removed."""
         guest = self.site.hypervisor.guest(claim.host, claim.server_id)
-        is_given_up = claim.is_removal or (claim.guest and claim.guest.task == SETTING_ASIDE)
-        return claim.tombstone or bool(is_given_up and (claim.host, guest) in self.ran_at_a_fence)
+        return claim.tombstone or (
+            (claim.host, guest) in self.given_up and self.is_told_to_end(claim.host, guest)
+        )
+
+    def is_told_to_end(self, host, guest):
+        claim = self.site.store.get(Claim, host, guest.server_id)
+        return claim and claim.guest and (claim.is_removal or claim.guest.task == SETTING_ASIDE)
 
 
 def run_storm(site, seed):
