@@ -56,3 +56,19 @@ The host kept the machine waiting for CPU in the first two runs of 0.5.0 and the
 | Cores | 5.91, 4.65, 5.00 | 6.18, 4.82, 4.65 |
 
 Only the poll's cost stands out from the noise. These rows do not show [the round trip of a keyed launch that names no site](bug-keyed-twin-through-another-site.md).
+
+## With the fixes to searches by name, the fleet's time and limits
+
+| | `25d7d09` | 0.5.0 |
+|---|---|---|
+| Launch at its own site, p50 | 4.4, 4.4, 4.2 | 4.2, 3.9, 4.3 |
+| Its p99 | 47.9, 48.4, 46.1 | 46.1, 45.2, 49.9 |
+| Status, p50 | 1.5, 1.5, 1.4 | 1.4, 1.3, 1.5 |
+| Its p99 | 5.4, 6.0, 5.6 | 5.0, 4.5, 5.0 |
+| A listing of 100, p50 | 33.1, 33.1, 32.5 | 32.1, 31.5, 32.1 |
+| Its p99 | 79.0, 82.3, 79.8 | 83.1, 80.6, 81.5 |
+| **A poll's first page, p50** | 142.6, 144.0, 149.9 | 35.2, 35.5, 34.8 |
+| Its p99 | 276, 293, 296 | 97, 73, 78 |
+| Cores | 5.06, 5.06, 4.89 | 4.46, 4.21, 4.50 |
+
+Beside the poll's cost, the fleet takes about 13% more CPU, a listing about 1 ms more, and a status 0.6 ms more at p99.
