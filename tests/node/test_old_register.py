@@ -1,3 +1,4 @@
+import asyncio
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,6 +10,7 @@ from skerry.net.topology import Group
 from skerry.node.install.old_register import OldRegister, refuse_old_register
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
+from skerry.node.operator import HAS_RUN, operate
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "inventory.csv"
 
@@ -78,4 +80,29 @@ def test_a_change_that_an_earlier_release_left_unpublished_is_published_once(lat
         "UPDATE groups SET body = CAST(json_remove(CAST(body AS TEXT), '$.must_open') AS BLOB)"
     )
     latest.mark_published(latest.groups(unpublished=True))
+    assert not latest.groups(unpublished=True)
+
+
+@pytest.mark.parametrize("changes_meanwhile", [0, 1])
+def test_publishing_ends_though_the_home_drops_a_field_that_it_does_not_know(
+    latest, changes_meanwhile
+):
+    sent = []
+
+    async def store_as_an_earlier_release(token, name, overwrite):
+        sent.append(group := overwrite(None))
+        assert len(sent) <= 1 + changes_meanwhile, "The same group was published again."
+        if len(sent) <= changes_meanwhile:
+            change(latest)
+        return replace(group, has_enrolled=None)
+
+    async def publish():
+        async with operate(latest.path) as operator:
+            operator._memberships.change = store_as_an_earlier_release
+            await operator.publish()
+
+    change(latest)
+    (latest.path / HAS_RUN).touch()
+    asyncio.run(publish())
+    assert sent[-1] == latest.group("oslo")
     assert not latest.groups(unpublished=True)

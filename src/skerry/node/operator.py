@@ -79,13 +79,19 @@ class Operator:
         return published
 
     async def _publish(self, name: str) -> Group:
+        sent: dict[int, Group] = {}
+
         def overwrite(current: Group | None) -> Group:
             if current and not self._even_if_old:
                 refuse_old_register(self.register, [current])
-            return self.register.group(name)
+            group = self.register.group(name)
+            sent[group.version] = group
+            return group
 
         async with self._turns:
-            group = await self._memberships.change(None, name, overwrite)
+            stored = await self._memberships.change(None, name, overwrite)
+        # A home of an earlier release stores it without the fields that it does not know.
+        group = sent.get(stored.version, stored)
         self.register.mark_published([group])
         return group
 
