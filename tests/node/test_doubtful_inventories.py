@@ -68,3 +68,19 @@ def test_a_changed_position_is_refused(read, tmp_path):
         assert register.add(at(4)) == register.add(read(EXAMPLE)) == []
         with pytest.raises(Conflict, match="another position"):
             register.add(at(90))
+
+
+@pytest.mark.parametrize(
+    "sizes", ["64;262144;931.513", "64;262144;931,513", "64;262,144;931.513", "64.000;262144;900"]
+)
+def test_a_size_that_may_have_decimals_is_not_read_as_thousands(read, sizes):
+    with pytest.raises(Invalid, match=r"line 2: .* decimals or thousands"):
+        read(HEADER.replace(",", ";"), f"oslo;host;a;{sizes}")
+
+
+@pytest.mark.parametrize(
+    "sizes", ["262.144;4.000", "262,144;4,000", "262144;4,000.00", "512;4 000"]
+)
+def test_a_mark_that_the_row_settles_separates_thousands(read, sizes):
+    (machine,) = read(HEADER.replace(",", ";"), f"oslo;host;a;64;{sizes}").machines
+    assert machine.hosts[0].disk_gb == 4000

@@ -24,8 +24,8 @@ COLUMNS = (
     *("region", "address", "wan_address", "api", "vcpus", "ram_mb", "disk_gb", "x_ms", "y_ms"),
 )
 KINDS = ("node", "region_node", "index_node", "host")
-# Sizes are whole, so a mark before each last three digits can only be a thousands separator.
 _WHOLE_NUMBER = re.compile(r"\+?(\d+|[1-9]\d{0,2}([ ,.'\u2019\u00a0\u202f])\d{3}(?:\2\d{3})*)")
+_MAY_HAVE_DECIMALS = re.compile(r"\+?\d{1,3}([.,])\d{3}")
 _ZERO_DECIMALS = re.compile(r"[.,]0{1,2}$")
 _MAY_BE_DIGITS = ("site", "name", "region", "vcpus", "ram_mb", "disk_gb", "x_ms", "y_ms")
 # A size that no host has, and then what may be the rest of it.
@@ -210,6 +210,13 @@ def _whole_number(row: Row, column: str) -> int:
     match = _WHOLE_NUMBER.fullmatch(_ZERO_DECIMALS.sub("", row[column]))
     if not match or not (number := int(re.sub(r"\D", "", match[1]))):
         raise ValueError(f"`{column}` is {row[column]!r}; a host needs a whole number above 0")
+    # No host has under 1,000 MB, so the same mark in its memory can only separate thousands.
+    doubt = _MAY_HAVE_DECIMALS.fullmatch(row[column])
+    if doubt and doubt[1] not in _ZERO_DECIMALS.sub("", row["ram_mb"]):
+        raise ValueError(
+            f"`{column}` is {row[column]!r}, where {doubt[1]!r} may mark decimals or thousands; "
+            "write a whole number in digits alone"
+        )
     return number
 
 
