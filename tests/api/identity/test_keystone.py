@@ -194,3 +194,12 @@ def test_a_tenant_finds_its_own_account_by_name_and_no_other(cloud, kind):
     assert len(cloud.tenant.get(f"{V3}/{kind}?name=demo").expect(200).json[kind]) == 1
     for query in ("", "name=admin", "name=nobody"):
         cloud.tenant.get(f"{V3}/{kind}?{query}").expect(403)
+
+
+def test_openstacksdk_cannot_take_a_refused_check_of_a_role_for_its_absence(cloud):
+    sdk, user = {"User-Agent": "openstacksdk/4.27.0 keystoneauth1/5"}, cloud.new_tenant("checked")
+    roles = f"{V3}/projects/{user.project_id}/users/{user.user_id}/roles"
+    cloud.tenant.request("HEAD", f"{roles}/member").expect(403)
+    cloud.tenant.request("HEAD", f"{roles}/member", headers=sdk).expect(303)
+    cloud.admin.request("HEAD", f"{roles}/member", headers=sdk).expect(204)
+    cloud.admin.request("HEAD", f"{roles}/admin", headers=sdk).expect(404)
