@@ -199,3 +199,35 @@ def test_an_endpoint_that_asks_and_reads_as_the_last_release_did_lists_its_batch
     metadata = {f"{number:03}": "v" * 250 for number in range(32)}
     tenant.launch(1, "site-002", min_count=300, metadata=metadata).expect(202)
     assert len(ids(tenant.list())) == 300
+
+
+@pytest.mark.parametrize(
+    "asked_at",
+    [HERE, pytest.param(THERE, marks=pytest.mark.xfail(strict=True, reason="It has no note."))],
+)
+def test_it_lists_the_end_of_a_stop_that_it_has_shown(fleet, asked_at):
+    tenant = fleet.tenant.at(HERE)
+    for _ in range(5):
+        server_id = fleet.tenant.at(THERE).boot(site=THERE)
+        fleet.world.run_for(2)
+        fleet.tenant.at(asked_at).act(server_id, "os-stop").expect(202)
+        while tenant.show(server_id).json["server"]["status"] != "SHUTOFF":
+            pass
+        assert server_id in ids(tenant.list("status=SHUTOFF"))
+
+
+def test_ansible_cannot_take_tags_that_a_cut_refused_for_set(fleet):
+    tenant, sdk = fleet.tenant.at(HERE), {"User-Agent": "openstacksdk/4.13.0"}
+    path = f"/compute/v2.1/servers/{tenant.boot(site=THERE)}/tags"
+    tenant.request("PUT", path, {"tags": None}, headers=sdk).expect(400)
+    fleet.cut(THERE)
+    fleet.world.run_for(10)
+    tenant.request("PUT", path, {"tags": ["a"]}, headers=sdk).expect(303)
+    tenant.request("PUT", path, {"tags": None}, headers=sdk).expect(400)
+
+
+@pytest.mark.xfail(strict=True, reason="Escaped, the name is longer than a pattern may be.")
+def test_a_name_of_the_most_dots_can_be_sought(fleet):
+    tenant, name = fleet.tenant.at(HERE), "." * 255
+    server_id = tenant.boot(site=THERE, name=name)
+    assert ids(tenant.list(f"name={name}")) == [server_id]

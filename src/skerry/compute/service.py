@@ -162,10 +162,12 @@ class Compute:
         home = await self._home_of(server_id)
         about = About(caller.token, server_id)
         try:
-            return await self._homes.read(home, actions.SHOW, about, SHOW_TIMEOUT_S)
+            server = await self._homes.read(home, actions.SHOW, about, SHOW_TIMEOUT_S)
         except NotFound as error:
             self._listing.note_gone(server_id, caller.project_id, error.details.get("revision"))
             raise
+        self._listing.note_read(server)
+        return server
 
     async def user_data(self, caller: Caller, server_id: str) -> str | None:
         about = About(caller.token, server_id)

@@ -59,6 +59,10 @@ class Forwarded:
         self.put(note)
         self.on_added(note)
 
+    def has_older(self, server: Server) -> bool:
+        note = self._notes.get((server.project_id, server.id))
+        return note is not None and note.revision < server.revision
+
     def add_lost(self, project_id: str) -> None:
         """For a write whose rows this endpoint was not given."""
         self.put(note := _lost(project_id, self._clock.monotonic()))

@@ -152,6 +152,11 @@ class SiteListing:
         """Another site returned this server to this endpoint. It may be DELETED."""
         self._note(server.id, server.project_id, server, server.revision)
 
+    def note_read(self, server: Server) -> None:
+        """Only in place of an older note, so that reads never push a write's note out."""
+        if self.forwarded.has_older(server):
+            self.note_write(server)
+
     def note_launch(self, project_id: str, ids: Sequence[str], servers: Iterable[Server]) -> None:
         """The answer to a repeated key may lack some of its servers."""
         if site_number_of(ids[0]) != self._number:
