@@ -1,8 +1,9 @@
-"""A site's leader loses its way to the WAN, and its followers keep theirs."""
+"""A leader loses its way to a region, and its followers keep theirs."""
 
 import pytest
 
 from simulation.fleet import COMPUTE
+from skerry.directory.placement import home_of
 
 SITE = "site-004"
 
@@ -39,3 +40,44 @@ def test_a_cut_and_its_healing_move_no_leader(make_fleet):
         fleet.world.run_for(15)
     assert fleet.leader(SITE) is leader
     assert leader.runtime.counts["store_terms_led"] == 1
+
+
+def delete_a_user_across(fleet, deaf):
+    """Those of region-02's nodes lose region-01, which then deletes a user."""
+    topology = fleet.leader("region-01").program.homes.topology
+    tenants = (fleet.new_tenant(f"leaver-{number}") for number in range(30))
+    leaver = next(t for t in tenants if home_of(topology, t.user_id).name == "region-01")
+    fleet.world.run_for(3)
+    far = [node.name for node in fleet.nodes("region-01")]
+    fleet.world.internet.partition([node.name for node in deaf], far)
+    fleet.admin.at(SITE).delete(f"/identity/v3/users/{leaver.user_id}").expect(204)
+    fleet.world.run_for(5)
+    for site in fleet.sites:
+        leaver.at(site).get(f"{COMPUTE}/flavors").expect(401)
+
+
+def test_a_regions_leader_that_alone_lost_the_other_region_hides_no_revocation(make_fleet):
+    fleet = make_fleet(sites=8, regions=2, hosts=1)
+    leader, followers = fleet.leader("region-02"), fleet.followers("region-02")
+    delete_a_user_across(fleet, [leader])
+    fleet.world.run_for(10)
+    assert fleet.leader("region-02") in followers
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-region-leader-hides-revocations.md")
+def test_sites_that_reach_both_regions_hear_of_a_revocation_while_those_are_apart(make_fleet):
+    fleet = make_fleet(sites=8, regions=2, hosts=1)
+    delete_a_user_across(fleet, fleet.nodes("region-02"))
+
+
+def test_a_cut_between_regions_and_its_healing_move_no_leader(make_fleet):
+    fleet = make_fleet(sites=8, regions=2, hosts=1)
+    regions = ("region-01", "region-02")
+    leaders = [fleet.leader(region) for region in regions]
+    for cut_s in (3, 7, 20):
+        fleet.world.internet.partition(*([n.name for n in fleet.nodes(r)] for r in regions))
+        fleet.world.run_for(cut_s)
+        fleet.heal()
+        fleet.world.run_for(15)
+    assert [fleet.leader(region) for region in regions] == leaders
+    assert [leader.runtime.counts["store_terms_led"] for leader in leaders] == [1, 1]

@@ -3,7 +3,7 @@
 Each leader keeps one long poll open for each source. Every region holds every log, so while a
 source is silent the nearest other that answers stands in; `log.py` makes the overlap harmless.
 
-A site's leader that hears no region has a follower read for it. If that goes on working, the site
+A leader that hears no other region has a follower read for it. If that goes on working, the group
 is not cut and only the leader is. It then hands over, as quotas and listings need the WAN too.
 """
 
@@ -90,16 +90,19 @@ class _Subscription:
     source: str | None
     """None for this site's region, whichever that is by now."""
     heard_at: float
+    stood_in_at: float = 0.0
+
+    @property
+    def answered_at(self) -> float:
+        return max(self.heard_at, self.stood_in_at)
 
 
 class FeedReader:
     def __init__(self, homes: Homes, copy: Copy) -> None:
         self._homes, self._copy = homes, copy
         self._subscriptions: list[_Subscription] = []
-        self._stood_in_at = 0.0
         homes.while_leading(self._follow_all)
-        if homes.rpc.identity.role == "site":
-            homes.rpc.serve(_READ_FOR_LEADER, self._read_for_leader, homes.rpc.own_group)
+        homes.rpc.serve(_READ_FOR_LEADER, self._read_for_leader, homes.rpc.own_group)
         homes.runtime.gauges["directory_feed_silence_seconds"] = self._silence_s
 
     async def _follow_all(self) -> None:
@@ -118,8 +121,7 @@ class FeedReader:
                 for subscription in wanted:
                     tasks.create_task(self._follow(subscription))
                     tasks.create_task(self._stand_in(subscription))
-                    if subscription.source is None:
-                        tasks.create_task(self._lean_on_followers(subscription))
+                    tasks.create_task(self._lean_on_followers(subscription))
         finally:
             if self._subscriptions is wanted:
                 self._subscriptions = []
@@ -146,7 +148,7 @@ class FeedReader:
             with suppress(SkerryError):
                 regions = other_regions(homes, self._source(subscription))
                 region, ahead = await first_region(homes, regions, origins)
-                self._stood_in_at = self._now()
+                subscription.stood_in_at = self._now()
                 if ahead:
                     read = partial(homes.read, region, READ_LOG, timeout_s=POLL_TIMEOUT_S)
                     await self._pull(subscription, read)
@@ -168,7 +170,7 @@ class FeedReader:
             return batches
 
         while True:
-            while (wait_s := OVERDUE_S - self._silence_s()) > 0:
+            while (wait_s := subscription.answered_at + OVERDUE_S - self._now()) > 0:
                 helped_since = math.inf
                 await asyncio.sleep(max(wait_s, PACE_S / 4))
             try:
@@ -209,10 +211,9 @@ class FeedReader:
         await asyncio.sleep(RETRY_S * self._homes.runtime.random.uniform(0.5, 1.5))
 
     def _silence_s(self) -> float:
-        """On a leader: how long since the quietest source, or any stand-in, answered."""
+        """On a leader: how long since the quietest source, or its stand-in, answered."""
         now = self._now()
-        heard_at = min((each.heard_at for each in self._subscriptions), default=now)
-        return now - max(heard_at, self._stood_in_at)
+        return now - min((each.answered_at for each in self._subscriptions), default=now)
 
     def _now(self) -> float:
         return self._homes.runtime.clock.monotonic()
