@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 
 from skerry.directory import log, rules, set_aside, stamps
+from skerry.directory.ageing import Ageing
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
@@ -39,6 +40,8 @@ class DirectoryHome:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._topology, self._tokens = homes.topology, tokens
         self._origin = homes.topology.group(homes.group).number
+        self._ageing = Ageing(homes.runtime.clock.monotonic)
+        homes.while_leading(self._ageing.last_one_term)
         homes.serve_read(FETCH, self._fetch, may_read)
         homes.serve_read(CLAIMANT, self._claimant, may_read)
         homes.serve_read(READ_LOG, self._read_log, may_read)
@@ -126,7 +129,8 @@ class DirectoryHome:
         if token is None and tx.peer.role not in ("operator", "region"):
             raise Forbidden("A site may change the directory only with a user's token.")
         caller = None if token is None else self._tokens.check(token)
-        return rules.Context(tx, self._topology, caller, log.next_sequence(tx, self._origin))
+        sequence = log.next_sequence(tx, self._origin)
+        return rules.Context(tx, self._topology, caller, sequence, self._ageing.old_below(sequence))
 
     def _is_home(self, id_or_name: str) -> bool:
         return home_of(self._topology, id_or_name).number == self._origin

@@ -49,6 +49,8 @@ class Context:
     """None for a peer whose certificate carries an admin's rights."""
     sequence: int
     """The one that this change will get."""
+    old_below: int
+    """Changes before this one are older than any token, whatever the date is set to."""
 
     @property
     def is_admin(self) -> bool:
@@ -121,7 +123,8 @@ def casualties(
     tx = context.tx
     if isinstance(after, Revocation):
         revocations = tx.query(Revocation).where(user_id=after.user_id)
-        return [old for old in revocations if _has_lapsed(tx, old)]
+        spent = [r for r in revocations if r.sequence < context.old_below and _has_lapsed(tx, r)]
+        return [*spent[:MAX_REVOCATIONS_PER_USER]]
     owned: tuple[type[DirectoryRecord], ...]
     if after is None and isinstance(before, User):
         owned = (Grant, KeyPair, ApplicationCredential, Revocation)
