@@ -70,6 +70,20 @@ def is_bound_elsewhere(reader: Reader, server: Server, host: str) -> bool:
     return any(name != host for name in Members(reader, rule, server.id).binding_hosts())
 
 
+def check_may_build(reader: Reader, server: Server, host: str) -> None:
+    """For a server with no guest. After a restore, its claim may be older than the others'."""
+    rule = server.group
+    if rule is None or is_deleted(reader, rule):
+        return
+    here = reader.query(Claim).where(group_id=rule.id, host=host).limit(rule.max_per_host + 1)
+    is_crowded = rule.policy == "anti-affinity" and here.count() > rule.max_per_host
+    if is_crowded or is_bound_elsewhere(reader, server, host):
+        raise Conflict(
+            f"Instance {server.id} has no guest, and one on its host would break its group's "
+            f"{rule.policy} policy. Nothing was done. Delete it, and launch another."
+        )
+
+
 def left_behind(reader: Reader, host: str) -> list[str]:
     """The servers on this fenced host whose affinity group now runs on another."""
     grouped = reader.query(Claim).where(host=host).keep(lambda claim: bool(claim.group_id))
