@@ -10,8 +10,10 @@ from skerry.lab.chaos.checks.verdict import check_history
 from skerry.lab.chaos.driver import FIRST_FAMILY_TENANT, RESERVING_TENANT, Driver
 from skerry.lab.chaos.faults import Faults
 from skerry.lab.chaos.habits import Habits
+from skerry.lab.chaos.history import IDLE_SPAN_S
+from skerry.lab.chaos.levers import CROWD_FOR_S
 from skerry.lab.chaos.recorder import Order
-from skerry.lab.chaos.run import SETTLE_S, Plan, run_chaos, under_load
+from skerry.lab.chaos.run import SETTLE_S, SHORTEST_IDLE_SPAN_S, Plan, run_chaos, under_load
 from tests.lab.crowding import needs_two_cores
 from tests.lab.waiting import eventually
 
@@ -26,6 +28,32 @@ from skerry.mapper import Reader
 get = Reader.get
 Reader.get = lambda r, kind, *key: None if kind.__name__ == "Revocation" else get(r, kind, *key)
 """
+# A crowd brings workers only if the machine has most of a core to spare. A second is sure to.
+YIELD_TO_A_SECOND_CROWD = f"""
+import time
+from skerry.node.workers.pool import Pool
+def handle(pool, request, respond, usual=Pool.handle):
+    if request.headers.get("host") == "crowd" and not pool.wanted:
+        now = time.monotonic()
+        if now - vars(pool).setdefault("first_crowd_at", now) > {CROWD_FOR_S + 1}:
+            pool.want(2)
+    usual(pool, request, respond)
+Pool.handle = handle
+"""
+
+
+@pytest.fixture
+def make_lab(make_real_fleet, tmp_path):
+    """Each of its processes runs `prelude` first."""
+
+    def make(prelude, **settings):
+        with pytest.MonkeyPatch.context() as at_start:
+            if prelude:
+                (tmp_path / "sitecustomize.py").write_text(prelude)
+                at_start.setenv("PYTHONPATH", str(tmp_path))
+            return make_real_fleet(**settings).lab
+
+    return make
 
 
 @pytest.mark.slow
@@ -37,14 +65,16 @@ def test_a_fleet_keeps_its_promises_through_faults(make_real_fleet, tmp_path):
     assert "cut" in {episode.kind for episode in verdict.run.episodes}
     assert verdict.findings.counts["served at a cut site: change"] > 0
     assert check_history(tmp_path).findings == verdict.findings
+    began, ended = verdict.run.paced
+    assert began + len(verdict.run.idle_percents) * IDLE_SPAN_S > ended - SHORTEST_IDLE_SPAN_S
 
 
 @pytest.mark.slow
 @needs_two_cores
-def test_a_fleet_keeps_its_promises_while_workers_come_and_go(make_real_fleet, tmp_path):
-    lab = make_real_fleet(loss=1.0, **SMALL).lab
+def test_a_fleet_keeps_its_promises_while_workers_come_and_go(make_lab, tmp_path):
+    lab = make_lab(YIELD_TO_A_SECOND_CROWD, loss=1.0, **SMALL)
     plan = Plan(seed=1, seconds=25, faults=("kill_workers",))
-    verdict = run_chaos(lab.folder.path, tmp_path, plan)
+    verdict = run_chaos(lab.folder.path, tmp_path / "history", plan)
     assert verdict.is_clean, str(verdict)
     assert any(outage.name.startswith("workers of") for outage in verdict.run.outages)
 
@@ -127,14 +157,11 @@ async def strand_until_a_call_lands(faults, site, strand=Faults.strand_calls):
 @pytest.mark.slow
 @pytest.mark.parametrize("is_planted", [False, True], ids=["as shipped", "with no deadlines"])
 def test_a_call_that_lands_after_its_504_and_a_later_change_is_caught(
-    make_real_fleet, tmp_path, monkeypatch, is_planted
+    make_lab, tmp_path, monkeypatch, is_planted
 ):
-    with monkeypatch.context() as at_start:
-        if is_planted:
-            (tmp_path / "sitecustomize.py").write_text(COUNT_TIMEOUTS_FROM_ARRIVAL)
-            at_start.setenv("PYTHONPATH", str(tmp_path))
-            monkeypatch.setattr(Faults, "strand_calls", strand_until_a_call_lands)
-        lab = make_real_fleet(**SMALL).lab
+    if is_planted:
+        monkeypatch.setattr(Faults, "strand_calls", strand_until_a_call_lands)
+    lab = make_lab(COUNT_TIMEOUTS_FROM_ARRIVAL if is_planted else "", **SMALL)
     plan = Plan(seed=1, seconds=5, load=0.2, faults=("strand_calls",), refills_hosts=False)
     verdict = run_chaos(lab.folder.path, tmp_path / "history", plan)
     assert verdict.findings.counts["changes acknowledged after a 504 for their VM"] > 0
@@ -146,13 +173,10 @@ def test_a_call_that_lands_after_its_504_and_a_later_change_is_caught(
 @pytest.mark.slow
 @pytest.mark.parametrize("is_planted", [False, True], ids=["as shipped", "with no revocations"])
 def test_a_load_of_the_family_a_reserve_and_tokens_are_checked_through_a_cut(
-    make_real_fleet, tmp_path, monkeypatch, is_planted
+    make_lab, tmp_path, is_planted
 ):
-    with monkeypatch.context() as at_start:
-        if is_planted:
-            (tmp_path / "sitecustomize.py").write_text(OVERLOOK_REVOCATIONS)
-            at_start.setenv("PYTHONPATH", str(tmp_path))
-        lab = make_real_fleet(hosts=4, host_size=(640, 2621440, 10000)).lab
+    prelude = OVERLOOK_REVOCATIONS if is_planted else ""
+    lab = make_lab(prelude, hosts=4, host_size=(640, 2621440, 10000))
     plan = Plan(1, seconds=5, load=0.2, fullness=0.05, kind="full", faults=("cut",))
     verdict = run_chaos(lab.folder.path, tmp_path / "history", plan)
     assert any(FIRST_FAMILY_TENANT <= n < RESERVING_TENANT for n in verdict.run.projects.values())

@@ -52,6 +52,8 @@ MARGIN_S = 2.0
 OVERRUN_S = 120.0
 # The last round's counts stand, whatever landed during it.
 MAX_CLOSING_ROUNDS = 3
+# The end of the load cuts the last span short, and the kernel counts in ticks.
+SHORTEST_IDLE_SPAN_S = 1.0
 
 Say = Callable[[str], None]
 
@@ -207,7 +209,7 @@ class _Recording:
         watching = asyncio.gather(
             self._witness.take_censuses(Random(plan.seed)),
             self._witness.revoke_tokens() if plan.faults else asyncio.sleep(0),
-            self._note_idle_cpu(),
+            self._note_idle_cpu(began),
         )
         if action:
             await asyncio.sleep(MARGIN_S)
@@ -234,14 +236,16 @@ class _Recording:
                 f"The load fell behind, and left out {skipped:,} calls. Give more --processes."
             )
 
-    async def _note_idle_cpu(self) -> None:
+    async def _note_idle_cpu(self, began: float) -> None:
         """Of the cores that this process may use, which a lab is taken to share."""
         psutil.cpu_times_percent(percpu=True)
-        await self._habits.rest(IDLE_SPAN_S)
+        now, percents = self._recorder.now, self._run.idle_percents
         while not self._habits.is_ending:
-            cores = psutil.cpu_times_percent(percpu=True)
-            self._run.idle_percents.append(fmean(cores[n].idle for n in os.sched_getaffinity(0)))
-            await self._habits.rest(IDLE_SPAN_S)
+            since = began + len(percents) * IDLE_SPAN_S
+            await self._habits.rest(since + IDLE_SPAN_S - now())
+            if now() - since >= SHORTEST_IDLE_SPAN_S:
+                cores = psutil.cpu_times_percent(percpu=True)
+                percents.append(fmean(cores[n].idle for n in os.sched_getaffinity(0)))
 
     async def _end(self) -> None:
         late: list[Subject] = []
