@@ -72,6 +72,8 @@ class Census:
         self._undecided: deque[_Round] = deque(maxlen=MAX_UNDECIDED)
         self._silent: list[str] = []
         self._blamed: list[str] = []
+        # When each group was first asked since it last answered.
+        self._asked_at: dict[str, float] = {}
         self._next_at = -math.inf
         self._failures, self._failed_at = 0, -math.inf
         self._patience_s, self._logged_at = PATIENCE_S, -math.inf
@@ -98,6 +100,7 @@ class Census:
 
     def hear(self, sender: str, answer: Counted | Standing) -> None:
         """A later reading serves the earlier rounds too."""
+        self._asked_at.pop(sender, None)
         if not self._number - 2 * MAX_OPEN <= answer.census <= self._number:
             return
         if not self._rounds or answer.census < self._rounds[0].number:
@@ -162,10 +165,13 @@ class Census:
         tickets |= {site: max(t, tickets.get(site, 0)) for site, t in self._uncounted.items()}
         ends_at = now + self._patience_s + lag_s
         self._rounds.append(_Round(self._number, now, ends_at, Tally(tickets), awaited, is_wide))
+        if now > self._next_at + MOST_PATIENCE_S:
+            self._asked_at.clear()
         self._uncounted, self._next_at = {}, now + gap_s
         picture.runtime.counts["quota_censuses"] += 1
         incarnation = picture.entry(picture.centre).incarnation
         for group in awaited:
+            self._asked_at.setdefault(group, now)
             # A lone asker would pay in each round what the last one had just brought it, and one
             # that is being paid would lose the part of a launch that it has.
             keeps = group in self._askers and (len(self._askers) == 1 or self._coming(group))
@@ -215,7 +221,11 @@ class Census:
             self._unreached, self._healed_at = silent, now + PATIENCE_S * bool(silent)
         is_searched = self._failures >= WIDE_AFTER and round_.began >= self._healed_at
         suspects = (*round_.uncounted, *self._unreached * is_searched)
-        blamed = silent or list(dict.fromkeys(filter(self._atlas.is_out_of_reach, suspects)))
+        blamed = (
+            [group for group in silent if not self._may_be_late(group, now)]
+            if silent
+            else list(dict.fromkeys(filter(self._atlas.is_out_of_reach, suspects)))
+        )
         is_hopeless = is_searched and is_away and bool(blamed)
         self._silent, self._blamed = silent, blamed
         is_short = self._give_verdicts(round_, is_hopeless, send)
@@ -230,6 +240,11 @@ class Census:
         if self._failures and is_searched and not (silent or self._unreached):
             self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
             send(picture.ledger, Recount(), True)
+
+    def _may_be_late(self, group: str, now: float) -> bool:
+        """One round is too short to tell a busy site from one that does not answer."""
+        is_recent = now - self._asked_at.get(group, now) < MOST_PATIENCE_S
+        return is_recent and not self._atlas.is_out_of_reach(group)
 
     def _give_verdicts(self, round_: _Round, is_hopeless: bool, send: Send) -> bool:
         """True if some launch may have room, and has not been paid."""
