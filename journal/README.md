@@ -186,6 +186,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A lost connection to libvirt failed a step](bug-lost-daemon-failed-a-step.md)
 - [A lost disk was replaced by a blank one, and the server read ACTIVE](bug-blank-disk.md)
 - [A member removed an admin's lock](bug-member-removed-admins-lock.md)
+- [A member that a restore brought back could start against its group's policy](bug-revived-member-breaks-its-group.md)
 - [A mistaken vouch started no recount](bug-mistaken-vouch.md)
 - [A move at a cut site waited for a deleted image](bug-move-waited-for-a-deleted-image.md)
 - [A named site's servers were missing from a listing](bug-named-sites-rows-missing.md)
@@ -196,8 +197,10 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A planted bug did not always strike](bug-planted-deadline-bug-missed.md)
 - [A poll lost a change for good](bug-polls-lose-changes.md)
 - [A rebuild accepted a host that a launch would refuse](bug-rebuild-chose-by-other-rules.md)
+- [A refusal blamed sites that were only late](bug-late-sites-were-blamed.md)
 - [A refused launch left its key's route or its group's pin behind](bug-refused-launch-binds.md)
 - [A region that had missed a revocation spoke for a site that had stored it](bug-region-witness-behind-the-site.md)
+- [A region's leader that alone lost another region hid revocations from its sites](bug-region-leader-hides-revocations.md)
 - [A region's restore dropped a limit that had just been confirmed](bug-restore-drops-a-fresh-limit.md)
 - [A region's restore dropped a reserve that had just been confirmed](bug-restore-drops-a-fresh-reserve.md)
 - [A removed host came back with guests that had been deleted](bug-removed-host-returns.md)
@@ -226,6 +229,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A search found a name free by rows that were not the last](bug-name-free-by-old-rows.md)
 - [A search said that a name was free](bug-name-wrongly-free.md)
 - [A second evacuation started a stopped server](bug-evacuation-starts-stopped-server.md)
+- [A server named with 255 dots cannot be sought by name](bug-name-of-dots-cannot-be-sought.md)
 - [A server that moved since the backup ran twice, or gave its address away](bug-moved-server-runs-twice.md)
 - [A site caught up with a region that was itself behind, or never caught up](bug-woken-region-levels-its-sites.md)
 - [A site that was restored while cut took tokens that had been revoked](bug-restored-site-takes-revoked-token.md)
@@ -238,6 +242,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
 - [A test expected a search to work at the instant of a heal](bug-search-refused-just-after-a-heal.md)
 - [A test's port was taken before its node started](bug-test-lost-its-port.md)
+- [A wrong date brought revoked tokens back](bug-revoked-token-returns-after-clock-jump.md)
 - [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
 - [After a restore, an order outranked a guest that the site had never seen](bug-orders-outrank-unheard-guests.md)
 - [After a restore, any action could grow a guest unchecked](bug-restored-guest-grows.md)
@@ -255,8 +260,10 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [An interrupted restore could not be finished](bug-interrupted-restore.md)
 - [An inventory hid a step that was still under way](bug-inventory-hid-an-unfinished-step.md)
 - [An inventory lost rows, or gave a host other sizes, with exit code 0](bug-inventory-misreads.md)
+- [An inventory's 931.513 GB became 931513 GB](bug-decimal-size-read-as-thousands.md)
 - [An old operator's directory could found a group twice](bug-group-founded-twice.md)
 - [An upgrade broke the moves of guests whose flavor has no disk](bug-upgrade-breaks-zero-disk-revert.md)
+- [Ansible skipped a start after a stop that it had waited for](bug-start-skipped-after-waited-stop.md)
 - [CI took an hour on 32 cores](bug-ci-length.md)
 - [Calls got 503 long after a cut had healed](bug-short-deadlines-after-a-cut.md)
 - [Connections that never began TLS locked everybody out of a node](bug-silent-connections.md)
@@ -275,6 +282,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)
 - [Pages of images and flavors had no bound in bytes](bug-pages-without-a-bound.md)
 - [Parallel edits of one record got 409](bug-parallel-edits.md)
+- [Publishing never ended against a region on 0.5.0](bug-publish-loops-beside-old-region.md)
 - [Real guests took disk that no claim counted](bug-disk-that-no-claim-counted.md)
 - [Revocations arrived late, behind a tenant's images or a silent region](bug-late-revocations.md)
 - [Saved memory and cached images were trusted without a check](bug-stale-memory-and-damaged-images.md)
@@ -285,6 +293,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [The console said untrue things](bug-console-untruths.md)
 - [The simulator outgrew its machine, and then hung](bug-simulator-outgrew-its-machine.md)
 - [The test for leaks weighed a cache](bug-leak-test-weighed-a-cache.md)
+- [The workers' chaos test failed on a busy machine](bug-workers-test-needed-an-idle-machine.md)
 - [Three answers misled stock clients](bug-answers-that-mislead-clients.md)
 - [Two copies of a keyed launch withdrew each other until both were refused](bug-keyed-copies-withdrew-each-other.md)
 - [Two pulls of one copy ended each other for ever](bug-pulls-end-each-other.md)
@@ -293,3 +302,4 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [With no fault, quota refused what fits](bug-quota-refuses-what-fits.md)
 - [Withdrawing old token keys missed a node that had been replaced](bug-withdrawal-misses-replaced-node.md)
 - [`openstack role remove` exited with 0 though the access stayed](bug-role-remove-hides-refusal.md)
+- [openstacksdk took a refused check of a role for its absence](bug-refused-role-check-read-as-absent.md)
