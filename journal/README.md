@@ -277,8 +277,10 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
 - [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
 - [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
+- [Open: a user's second listing makes a walk by id markers skip servers](bug-second-listing-moves-a-page-end.md)
 - [Open: some work has no bound](bug-work-without-a-bound.md)
 - [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
+- [Open: two kinds of refusal in chaos runs that have no test yet](bug-chaos-refusals-not-traced.md)
 - [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)
 - [Pages of images and flavors had no bound in bytes](bug-pages-without-a-bound.md)
 - [Parallel edits of one record got 409](bug-parallel-edits.md)

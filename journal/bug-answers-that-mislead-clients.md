@@ -18,7 +18,7 @@ A model that tested these fixes found two faults in them.
 
 - A restored region gave a healthy site's old network and aggregates for up to ten minutes, as a site told it only of changes.
   A restored region now asks each of its sites to tell it again, until that site answers. At first sites learnt of the restore from the
-  region's log, but a tester found that they follow none of a region that was added later (`tests/operations/test_taken_back.py`).
+  region's log, but they follow none of a region that was added later (`tests/operations/test_taken_back.py`).
 - A keyed launch that named its security group by id got 400 when it was repeated after the group's deletion, as the group was checked
   before the key was looked up. A deleted group is now refused only if the key has no answer.
 

@@ -45,3 +45,16 @@ def test_a_marker_that_has_changed_skips_nothing_at_another_site(fleet):
     fleet.world.run_for(2)
     reply = tenant.at("site-002").list(f"{order}&marker={first}")
     assert reply.status == 400 or second.encode() in reply.body
+
+
+@open_bug("a user's later listing replaces the place where a page ended")
+def test_a_marker_that_has_changed_skips_nothing_after_another_listing(fleet):
+    tenant, order = fleet.tenant.at("site-001"), "sort_key=updated_at&sort_dir=asc"
+    first, second = (tenant.boot(site="site-001", name=name) for name in "ab")
+    assert list(found(tenant.list(f"{order}&limit=1"))) == ["a"]
+    tenant.act(first, "lock").expect(202)
+    fleet.world.run_for(2)
+    assert list(found(tenant.list(order))) == ["b", "a"]
+    fleet.world.run_for(2)
+    reply = tenant.list(f"{order}&marker={first}")
+    assert reply.status == 400 or second.encode() in reply.body
