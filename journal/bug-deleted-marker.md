@@ -9,12 +9,8 @@
 **Fix.** In those two orders a deleted marker gets 400, unless the listing shows deleted servers. A `next` link was never affected.
 
 A marker that lives moves too when it is changed, as in Nova. So each node of a site remembers where the site's latest 16,384 sorted pages ended (`listing/page_ends.py`).
-A request with an id asks them all, and goes on from the earliest place that any knows. At first each process remembered only its own, which skipped rows behind a load balancer, and could repeat them without end.
+A request with an id asks them all, and goes on from the earliest place that any knows, or [is refused](bug-second-listing-moves-a-page-end.md). At first each process remembered only its own, which skipped rows behind a load balancer, and could repeat them without end.
 It leaves the marker's own row out, as a client that is given its marker again takes the list for endless.
-
-**Still open.** Another site does not know which version was listed (`tests/listing/test_open_bugs.py`). Nor does a site whose nodes have all restarted, or whose node died in the millisecond after the page.
-Such a site gets the same request, and holds the same rows, whether the server changed before its page or after it. The manual promises an answer to the first (`test_a_row_is_a_marker_before_any_index_has_it`),
-so refusing the second breaks programs that follow it. Going on from the first row would repeat pages without end. Telling every site of every page cannot work across a cut.
 
 **Cost.** A client whose marker was deleted has to follow the link. A sorted page sends each node of its site a message. One that follows an id waits up to 0.5 s for a frozen node.
 

@@ -36,25 +36,13 @@ def test_a_server_that_was_listed_just_before_a_cut_stays_listed(fleet):
     assert "till" in found(fleet.tenant.at("site-002").list())
 
 
-@open_bug("a server's id skips rows as a marker if it has changed, and another site listed it")
-def test_a_marker_that_has_changed_skips_nothing_at_another_site(fleet):
+@open_bug("a site cannot tell a user's walk from elsewhere from that user's own listing here")
+def test_a_marker_that_has_changed_skips_nothing_at_a_site_that_has_listed_it_since(fleet):
     tenant, order = fleet.tenant.at("site-001"), "sort_key=updated_at&sort_dir=asc"
     first, second = (tenant.boot(site="site-001", name=name) for name in "ab")
     assert list(found(tenant.list(f"{order}&limit=1"))) == ["a"]
     tenant.act(first, "lock").expect(202)
     fleet.world.run_for(2)
+    assert list(found(tenant.at("site-002").list(order))) == ["b", "a"]
     reply = tenant.at("site-002").list(f"{order}&marker={first}")
-    assert reply.status == 400 or second.encode() in reply.body
-
-
-@open_bug("a user's later listing replaces the place where a page ended")
-def test_a_marker_that_has_changed_skips_nothing_after_another_listing(fleet):
-    tenant, order = fleet.tenant.at("site-001"), "sort_key=updated_at&sort_dir=asc"
-    first, second = (tenant.boot(site="site-001", name=name) for name in "ab")
-    assert list(found(tenant.list(f"{order}&limit=1"))) == ["a"]
-    tenant.act(first, "lock").expect(202)
-    fleet.world.run_for(2)
-    assert list(found(tenant.list(order))) == ["b", "a"]
-    fleet.world.run_for(2)
-    reply = tenant.list(f"{order}&marker={first}")
     assert reply.status == 400 or second.encode() in reply.body

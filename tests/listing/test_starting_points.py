@@ -77,4 +77,5 @@ def test_paging_by_id_ends_though_one_node_listed_the_marker_before_it_changed(f
     assert list(found(tenant.at("site-001/node-1").list(f"{order}&limit=1"))) == ["a"]
     tenant.act(first, "lock").expect(202)
     assert list(found(tenant.at("site-001/node-2").list(order))) == ["b", "a"]
-    assert found(tenant.at("site-001/node-1").list(f"{order}&marker={first}")) == {}
+    reply = tenant.at("site-001/node-1").list(f"{order}&marker={first}")
+    assert b"may have moved" in reply.expect(400).body

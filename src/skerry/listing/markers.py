@@ -3,12 +3,16 @@
 Stock clients send the id of the last row, and outside the default order only that server's fields
 say where it stands. They are read where the row was, as another copy may hold another version.
 
-That server may have changed since, so a site remembers where its latest pages ended. Of the two
-places it takes the earlier, which can repeat rows and skips none.
+That server may have changed since, so a site remembers where its latest pages ended. If it knows of
+none that had the server, that may have been wherever it can have stood. A page goes on from the
+earliest such place. It is refused if a row lies before the latest, as to list that row could repeat
+pages without end, and to leave it out could skip it.
 """
 
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from types import SimpleNamespace
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -16,7 +20,7 @@ from skerry.directory import Caller, Tokens
 from skerry.listing import rows
 from skerry.listing.merge import MixedPage
 from skerry.listing.mirror import Mirror
-from skerry.listing.page_ends import PageEnds
+from skerry.listing.page_ends import Order, PageEnds
 from skerry.listing.query import Listed, ListQuery
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
@@ -26,11 +30,23 @@ from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 SITE_TIMEOUT_S = 3.0
 _CHANGED_BY_DELETION = frozenset(("updated_at", "vm_state", "status"))
+_NEVER_CHANGED = frozenset(("created_at", "id", "site"))
+_LAST_TEXT = chr(0x10FFFF) * 256
 
 # It takes a token and an id, and also finds a server that was lately deleted.
 FIND = Method[tuple[str, str], Server | None](
     "listing.find", tuple[str, str], Server | None, may_shed=True
 )
+
+
+class Start(NamedTuple):
+    """Of a page."""
+
+    after: bytes | None = None
+    # The latest place at which the page before it may have ended.
+    latest: bytes | None = None
+    # Where the marker's server is now, if that is past `after`.
+    moved_to: bytes | None = None
 
 
 class Markers:
@@ -45,28 +61,28 @@ class Markers:
         self._ends = PageEnds(homes)
         homes.rpc.serve(FIND, self._serve_find, any_node)
 
-    def note(self, caller: Caller, query: ListQuery, page: MixedPage) -> None:
-        if page.rows and not query.is_by_id:
-            end = caller.user_id, query.sort, query.descending, page.rows[-1].id
-            self._ends.note(end, query.position(page.rows[-1]))
+    def note(self, caller: Caller, query: ListQuery, start: Start, page: MixedPage) -> None:
+        if not query.is_by_id:
+            positions = list(map(query.position, page.rows))
+            self._ends.note(_order(caller, query), start.latest, positions)
 
-    async def position(self, caller: Caller, query: ListQuery) -> tuple[bytes | None, bool]:
-        """Also whether the marker's server is now past that."""
-        now, marker = await self._current_position(caller, query), query.marker or ""
-        if now is None or query.is_by_id or site_number_of(marker) is None:
-            return now, False
-        listed = await self._ends.positions((caller.user_id, query.sort, query.descending, marker))
-        earliest = (max if query.descending else min)([now, *listed])
-        return earliest, earliest != now
-
-    async def _current_position(self, caller: Caller, query: ListQuery) -> bytes | None:
+    async def start(self, caller: Caller, query: ListQuery) -> Start:
         if (marker := query.marker) is None:
-            return None
+            return Start()
         number = site_number_of(marker)
         if query.is_by_id and number is None:
             raise Invalid(f"The marker {marker[:100]!r} is not a server's id.")
         if query.is_by_id or number is None:
-            return query.position_at(marker)
+            return Start(at := query.position_at(marker), at)
+        server = await self._server(caller, query, marker, number)
+        now = query.position(server)
+        places = await self._ends.places(_order(caller, query), now)
+        places = sorted(places or (_earliest_place(server, query), now), reverse=query.descending)
+        if query.is_past(now, places[0]):
+            return Start(places[0], places[-1], now)
+        return Start(now, places[-1])
+
+    async def _server(self, caller: Caller, query: ListQuery, marker: str, number: int) -> Server:
         home = self._homes.topology.site_by_number(number)
         if home and not home.retired:
             is_listed_by_home = home.name == self._homes.site or (
@@ -76,7 +92,7 @@ class Markers:
                 keys = query.sort.replace("-", "").split(",")
                 is_as_listed = server.status != "DELETED" or query.with_deleted
                 if is_as_listed or _CHANGED_BY_DELETION.isdisjoint(keys):
-                    return query.position(server)
+                    return server
                 raise Invalid(
                     f"The marker {marker} has been deleted, which lost its place in a listing "
                     f"sorted by {query.sort}. Use the link to the next page, which needs no server."
@@ -112,9 +128,33 @@ class Markers:
         return server if server and caller.has("reader", server.project_id) else None
 
 
-def without_marker(page: MixedPage, query: ListQuery) -> MixedPage:
+def _order(caller: Caller, query: ListQuery) -> Order:
+    return caller.user_id, query.sort, query.descending
+
+
+def _earliest_place(server: Server, query: ListQuery) -> bytes:
+    """No version of it has stood before this."""
+    fields: dict[str, object] = {"id": server.id}
+    for key in query.sort.split(","):
+        name, is_descending = key.removeprefix("-"), query.descending != key.startswith("-")
+        if name in _NEVER_CHANGED or (name == "name" and server.first_name is None):
+            fields[name] = getattr(server, name)
+        elif name == "updated_at":
+            fields[name] = (max if is_descending else min)(server.created_at, server.updated_at)
+        else:
+            fields[name] = _LAST_TEXT if is_descending else ""
+    return query.position(SimpleNamespace(**fields))
+
+
+def after_moved_marker(page: MixedPage, query: ListQuery, start: Start) -> MixedPage:
     """From a page with a row to spare. Clients take a repeated marker for an endless list."""
     others = [row for row in page.rows if row.id != query.marker]
+    first = query.position(others[0]) if others else page.cursor and query.position_at(page.cursor)
+    if first and all(at and query.is_past(at, first) for at in (start.latest, start.moved_to)):
+        raise Invalid(
+            f"The marker {query.marker} may have moved in a listing sorted by {query.sort}, and "
+            "this site does not know where it was listed. Use the link to the next page."
+        )
     if len(others) > query.limit:
         del others[query.limit :]
         return replace(page, rows=others, cursor=query.cursor_after(others[-1]))

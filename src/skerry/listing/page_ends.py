@@ -2,46 +2,104 @@
 
 A client's next request may reach any node or worker of the site. So every node is told of each end,
 and every node is asked, which outlasts a restart and a missed message.
+
+One user's pages can end with the same server in different places. Each is open until a request
+goes on from it, and an id may stand for any that is open. Some clients go on from another row
+than the last, so a digest of each row's place is kept too.
 """
+
+from dataclasses import dataclass, field
+from hashlib import blake2b
 
 from skerry.listing.neighbours import ask_site
 from skerry.mapper import Homes
+from skerry.mapper.selection import ID_BYTES
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
 
 MAX_REMEMBERED = 16_384
+MAX_PLACES = 8
+DIGEST_BYTES, MAX_DIGESTS = 8, 131_072
+# Most pages are never gone on from. After this long, one gives way to the next that ends alike.
+GIVEN_UP_AFTER_S = 900.0
 
-# A page's user, order, direction and last server.
-End = tuple[str, str, bool, str]
+# A page's user, order and direction.
+Order = tuple[str, str, bool]
+# Also where it went on from, where it ended, and the digests of its rows' places.
+_Page = tuple[Order, bytes | None, bytes | None, bytes]
+# Where pages ended with a server, and whether any page had it in the place that was asked about.
+_Known = tuple[list[bytes], bool]
 
-PAGE_ENDED = Method[tuple[End, bytes], None]("listing.page_ended", tuple[End, bytes], None)
-PAGE_END = Method[End, bytes | None]("listing.page_end", End, bytes | None)
+PAGE_ENDED = Method[_Page, None]("listing.page_ended", _Page, None)
+PAGE_END = Method[tuple[Order, bytes], _Known]("listing.page_end", tuple[Order, bytes], _Known)
+
+
+@dataclass(slots=True)
+class _Pages:
+    """Those in one order that ended with one server."""
+
+    # For a request that is repeated when none is open.
+    last: bytes
+    # By position: how many are open, and when the latest of them ended.
+    open: dict[bytes, tuple[int, float]] = field(default_factory=dict)
+
+    def add(self, position: bytes, now: float, descending: bool) -> None:
+        self.open = {at: each for at, each in self.open.items() if now - each[1] < GIVEN_UP_AFTER_S}
+        self.open[position] = self.open.get(position, (0, now))[0] + 1, now
+        if len(self.open) > MAX_PLACES:
+            # A page that is taken to have ended earlier than it did skips nothing.
+            first, second, *_ = sorted(self.open, reverse=descending)
+            (count, at), (more, then) = self.open[first], self.open.pop(second)
+            self.open[first] = count + more, max(at, then)
+
+    def close(self, position: bytes) -> None:
+        if position in self.open:
+            self.last, (count, at) = position, self.open.pop(position)
+            if count > 1:
+                self.open[position] = count - 1, at
 
 
 class PageEnds:
     def __init__(self, homes: Homes) -> None:
         self._rpc = rpc = homes.rpc
-        # Oldest first.
-        self._positions: dict[End, bytes] = {}
+        # Both oldest first.
+        self._pages: dict[tuple[Order, bytes], _Pages] = {}
+        self._digests = bytearray()
         rpc.serve(PAGE_ENDED, self._serve_ended, rpc.own_group)
         rpc.serve(PAGE_END, self._serve_end, rpc.own_group)
 
-    def note(self, end: End, position: bytes) -> None:
+    def note(self, order: Order, began: bytes | None, positions: list[bytes]) -> None:
         """The page has been dated, so it does not wait."""
-        self._rpc.runtime.spawn(
-            ask_site(self._rpc, PAGE_ENDED, (end, position)), "note a page's end"
-        )
+        if began or positions:
+            digests = b"".join(_digest(order, position) for position in positions)
+            page = order, began, positions[-1] if positions else None, digests
+            self._rpc.runtime.spawn(ask_site(self._rpc, PAGE_ENDED, page), "note a page's end")
 
-    async def positions(self, end: End) -> list[bytes]:
-        """They differ if some node missed the latest page that ended with that server."""
-        return [position for position in await ask_site(self._rpc, PAGE_END, end) if position]
+    async def places(self, order: Order, now: bytes) -> list[bytes]:
+        """Where a client may have been given the server that is now there. Empty if unknown."""
+        known = await ask_site(self._rpc, PAGE_END, (order, now))
+        ends = [position for positions, _ in known for position in positions]
+        return ends or [now for _, is_listed in known if is_listed]
 
-    async def _serve_ended(self, _peer: Identity, ended: tuple[End, bytes]) -> None:
-        end, position = ended
-        self._positions.pop(end, None)
-        self._positions[end] = position
-        if len(self._positions) > MAX_REMEMBERED:
-            del self._positions[next(iter(self._positions))]
+    async def _serve_ended(self, _peer: Identity, page: _Page) -> None:
+        order, began, ended, digests = page
+        if began and (pages := self._pages.get((order, began[-ID_BYTES:]))):
+            pages.close(began)
+        if ended:
+            key = order, ended[-ID_BYTES:]
+            self._pages[key] = pages = self._pages.pop(key, None) or _Pages(ended)
+            pages.add(ended, self._rpc.runtime.clock.monotonic(), descending=order[2])
+            if len(self._pages) > MAX_REMEMBERED:
+                del self._pages[next(iter(self._pages))]
+        self._digests += digests
+        del self._digests[: -DIGEST_BYTES * MAX_DIGESTS]
 
-    async def _serve_end(self, _peer: Identity, end: End) -> bytes | None:
-        return self._positions.get(end)
+    async def _serve_end(self, _peer: Identity, asked: tuple[Order, bytes]) -> _Known:
+        order, now = asked
+        if pages := self._pages.get((order, now[-ID_BYTES:])):
+            return list(pages.open) or [pages.last], False
+        return [], _digest(order, now) in self._digests
+
+
+def _digest(order: Order, position: bytes) -> bytes:
+    return blake2b(repr(order).encode() + position, digest_size=DIGEST_BYTES).digest()

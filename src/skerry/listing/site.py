@@ -16,7 +16,7 @@ from skerry.listing.asking import Indexes
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import LAST_REVISION, Forwarded
-from skerry.listing.markers import Markers, without_marker
+from skerry.listing.markers import Markers, Start, after_moved_marker
 from skerry.listing.merge import MixedPage, after_empty, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.plans import Route, plan_of, route_of
@@ -92,19 +92,20 @@ class SiteListing:
         filters = self._check(query)
         self._sources.reuse.count_page()
         async with _in_time(self._clock):
-            page = await self._page_with_own_writes(caller, query, filters, showing)
+            start = await self._markers.start(caller, query)
+            page = await self._page_with_own_writes(caller, query, start, filters, showing)
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters):
                     raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
-        self._markers.note(caller, query, page)
+        self._markers.note(caller, query, start, page)
         return page
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
         """Those that a listing from here would name."""
         query = ListQuery(project_id=caller.project_id, limit=1)
         async with _in_time(self._clock):
-            page = await self._page(caller, query, check_query(query), AS_STORED)
+            page = await self._page(caller, query, Start(), check_query(query), AS_STORED)
         return page.freshness.unavailable_sites
 
     async def last_known_use(
@@ -175,31 +176,32 @@ class SiteListing:
             self.forwarded.add(server_id, site, project_id, server, revision)
 
     async def _page_with_own_writes(
-        self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
+        self, caller: Caller, query: ListQuery, start: Start, filters: Filters, showing: Showing
     ) -> MixedPage:
         """It waits for the index to have those that there was no room to remember."""
         lost_at = self.forwarded.lost_at(query.project_id)
         while True:
             with suppress(FellSilent):
-                page = await self._page_with_rows(caller, query, filters, showing)
+                page = await self._page_with_rows(caller, query, start, filters, showing)
                 age_ms = page.freshness.age_ms
                 if age_ms <= BOUND_MS and self._clock.monotonic() - age_ms / 1000 >= lost_at:
                     return page
             await asyncio.sleep(ROUND_S)
 
     async def _page_with_rows(
-        self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
+        self, caller: Caller, query: ListQuery, start: Start, filters: Filters, showing: Showing
     ) -> MixedPage:
         """Stock clients stop at an empty page, and later changes can take every row off one."""
-        page = await self._page(caller, query, filters, showing)
+        page = await self._page(caller, query, start, filters, showing)
         while page.cursor and not page.rows:
-            began_at = self._clock.monotonic()
-            later = await self._page(caller, replace(query, marker=page.cursor), filters, showing)
+            began_at, start = self._clock.monotonic(), Start(query.position_at(page.cursor))
+            onward = replace(query, marker=page.cursor)
+            later = await self._page(caller, onward, start, filters, showing)
             page = after_empty(page, later, self._clock.monotonic() - began_at)
         return page
 
     async def _page(
-        self, caller: Caller, query: ListQuery, filters: Filters, showing: Showing
+        self, caller: Caller, query: ListQuery, start: Start, filters: Filters, showing: Showing
     ) -> MixedPage:
         sources, since, (sites, home) = self._sources, None, self._route(query)
         if not sites and query.site:
@@ -215,10 +217,10 @@ class SiteListing:
         is_search = query.name__matches or query.address__matches
         if query.project_id is None or is_search or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
-        after, has_moved = await self._markers.position(caller, query)
-        # The marker's own row may then come again, and must not be what fills the page.
+        # The row of a marker that has moved may come again, and must not be what fills the page.
+        has_moved = start.moved_to is not None
         asked = replace(query, limit=min(query.limit + 1, MAX_PAGE_ROWS)) if has_moved else query
-        sought = Sought(asked, filters, after, asked.limit)
+        sought = Sought(asked, filters, start.after, asked.limit)
         wanted, page = Wanted(caller, sought, showing, sites, since), None
         if home and home.number == self._number:
             page = await sources.with_own_rows(wanted)
@@ -231,7 +233,7 @@ class SiteListing:
                 f"Cannot list servers: neither {query.site or self._rpc.site} nor a listing index "
                 "answers. Try again later, or at another site."
             )
-        return without_marker(page, query) if has_moved else page
+        return after_moved_marker(page, query, start) if has_moved else page
 
     def _check(self, query: ListQuery) -> Filters:
         """Every row that is searched for this site is of it, so none need be read to see that."""
@@ -267,7 +269,8 @@ class SiteListing:
             if is_first and (marker := page.cursor) is None:
                 return False
             whole, is_first = replace(query, marker=marker, limit=MAX_PAGE_ROWS), True
-            page = await self._page(caller, whole, filters, AS_STORED)
+            start = await self._markers.start(caller, whole)
+            page = await self._page(caller, whole, start, filters, AS_STORED)
         return True
 
     async def _serve_site_page(self, _peer: Identity, request: PageRequest) -> SitePage:

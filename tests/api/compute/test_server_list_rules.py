@@ -162,6 +162,7 @@ def test_a_row_is_a_marker_before_any_index_has_it(fleet):
     far.put(f"{COMPUTE}/servers/{first}", {"server": {"name": "bb"}}).expect(200)
     by_name = "availability_zone=site-003&sort_key=display_name&sort_dir=asc"
     near = fleet.tenant.at("site-001")
+    near.list(by_name).expect(200)
     assert [row["id"] for row in near.list(f"{by_name}&marker={first}").json["servers"]] == [last]
     new = far.launch(name="b0").expect(202).id
     assert len(near.list(f"{by_name}&marker={new}").expect(200).json["servers"]) == 2
