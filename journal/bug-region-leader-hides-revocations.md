@@ -10,9 +10,11 @@ telling its sites that nothing was new.
 
 **Fix.** Every leader has a follower read a log for which no region answers, and hands over if that goes on working.
 
-**Still open.** If all of a region's nodes lose the other region, its sites do not ask that one, though they reach it.
-The region would have to tell them that it is deaf. No fix was tried.
+That left the case where all of a region's nodes lose the other region, and its sites do not. A leader that has not heard another
+region for 3 s now tells its sites so every second, and they poll that region themselves. It does so even while a third region stands in,
+as that one may be deaf too. A site of 0.5.0 ignores the warning.
 
-**Cost.** While a region hears no other, its followers try too.
+**Cost.** While a region hears no other, its followers try too. While a region is lost, every site's leader keeps dialling it.
+While two are apart, each change crosses the WAN once for each site, and not once for each region.
 
-**Test.** `tests/directory/test_lost_uplink.py`, with an expected failure for the open case.
+**Test.** `tests/directory/test_lost_uplink.py`.

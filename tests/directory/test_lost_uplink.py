@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet import COMPUTE
+from skerry.directory.feed import POLL
 from skerry.directory.placement import home_of
 
 SITE = "site-004"
@@ -42,14 +43,15 @@ def test_a_cut_and_its_healing_move_no_leader(make_fleet):
     assert leader.runtime.counts["store_terms_led"] == 1
 
 
-def delete_a_user_across(fleet, deaf):
-    """Those of region-02's nodes lose region-01, which then deletes a user."""
+def delete_a_user_across(fleet, deaf, after_s=0):
+    """Those nodes lose region-01, which then deletes a user."""
     topology = fleet.leader("region-01").program.homes.topology
     tenants = (fleet.new_tenant(f"leaver-{number}") for number in range(30))
     leaver = next(t for t in tenants if home_of(topology, t.user_id).name == "region-01")
     fleet.world.run_for(3)
     far = [node.name for node in fleet.nodes("region-01")]
     fleet.world.internet.partition([node.name for node in deaf], far)
+    fleet.world.run_for(after_s)
     fleet.admin.at(SITE).delete(f"/identity/v3/users/{leaver.user_id}").expect(204)
     fleet.world.run_for(5)
     for site in fleet.sites:
@@ -64,10 +66,27 @@ def test_a_regions_leader_that_alone_lost_the_other_region_hides_no_revocation(m
     assert fleet.leader("region-02") in followers
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-region-leader-hides-revocations.md")
-def test_sites_that_reach_both_regions_hear_of_a_revocation_while_those_are_apart(make_fleet):
+@pytest.mark.parametrize("after_s", [0, 20])
+@pytest.mark.parametrize("regions", [2, 3])
+def test_sites_that_reach_both_regions_hear_of_a_revocation_while_those_are_apart(
+    make_fleet, regions, after_s
+):
+    """Of three, the two that are deaf stand in for each other."""
+    fleet = make_fleet(sites=4 * regions, regions=regions, hosts=1)
+    deaf = [node for region in fleet.regions[1:] for node in fleet.nodes(region)]
+    delete_a_user_across(fleet, deaf, after_s)
+
+
+def test_sites_go_around_their_region_only_while_it_is_deaf(make_fleet):
     fleet = make_fleet(sites=8, regions=2, hosts=1)
     delete_a_user_across(fleet, fleet.nodes("region-02"))
+    fleet.heal()
+    fleet.world.run_for(15)
+    answered_at = fleet.leader("site-008").program.homes.rpc.answered_at
+    polls = [(node.name, POLL.name) for node in fleet.nodes("region-01")]
+    before = [answered_at.get(poll) for poll in polls]
+    fleet.world.run_for(15)
+    assert any(before) and [answered_at.get(poll) for poll in polls] == before
 
 
 def test_a_cut_between_regions_and_its_healing_move_no_leader(make_fleet):

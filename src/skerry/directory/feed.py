@@ -5,11 +5,15 @@ source is silent the nearest other that answers stands in; `log.py` makes the ov
 
 A leader that hears no other region has a follower read for it. If that goes on working, the group
 is not cut and only the leader is. It then hands over, as quotas and listings need the WAN too.
+
+A region that does not hear another cannot know that nothing is new there. It says so to its sites,
+which may have a way of their own, and poll that region themselves meanwhile.
 """
 
 import asyncio
 import logging
 import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -22,7 +26,7 @@ from skerry.directory.nearby import first_answer, first_region, other_regions
 from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition
-from skerry.net.rpc import Method, any_node
+from skerry.net.rpc import Method, any_node, regions
 from skerry.net.topology import Group, Identity, group_of
 from skerry.runtime.errors import Elsewhere, SkerryError
 
@@ -35,11 +39,15 @@ PACE_S = 0.4
 RETRY_S = 0.5
 HAND_OVER_AFTER_S = 4.0
 """Longer than the leader's own links take to come back, when a cut has healed."""
+UNHEARD_AFTER_S = 3.0
+"""Longer than a quiet source takes over the worst link, and leaves a site 2 s of the bound."""
+TELL_EVERY_S = 1.0
 
 POLL = Method[list[Cursor], list[LogBatch]]("directory.poll", list[Cursor], list[LogBatch])
 _READ_FOR_LEADER = Method[list[Cursor], list[LogBatch]](
     "directory.read_for_leader", list[Cursor], list[LogBatch]
 )
+_UNHEARD = Method[str, None]("directory.unheard", str, None)
 
 logger = logging.getLogger(__name__)
 
@@ -101,27 +109,27 @@ class FeedReader:
     def __init__(self, homes: Homes, copy: Copy) -> None:
         self._homes, self._copy = homes, copy
         self._subscriptions: list[_Subscription] = []
+        self._unheard: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         homes.while_leading(self._follow_all)
+        homes.rpc.receive(_UNHEARD, lambda _, region: self._unheard[region].set(), regions)
         homes.rpc.serve(_READ_FOR_LEADER, self._read_for_leader, homes.rpc.own_group)
         homes.runtime.gauges["directory_feed_silence_seconds"] = self._silence_s
 
     async def _follow_all(self) -> None:
         homes, topology = self._homes, self._homes.topology
-        regions = topology.regions()
-        origins = [region for region in regions if region.founding] or regions
+        origins = [r for r in topology.regions() if r.founding] or topology.regions()
         now = homes.runtime.clock.monotonic()
-        if topology.group(homes.group).kind == "site":
-            wanted = [_Subscription(origins, None, now)]
-        else:
-            others = [origin for origin in origins if origin.name != homes.group]
-            wanted = [_Subscription([origin], origin.name, now) for origin in others]
-        self._subscriptions = wanted
+        is_site = topology.group(homes.group).kind == "site"
+        at_home = [_Subscription([o], o.name, now) for o in origins if o.name != homes.group]
+        self._subscriptions = wanted = [_Subscription(origins, None, now)] if is_site else at_home
         try:
             async with asyncio.TaskGroup() as tasks:
                 for subscription in wanted:
                     tasks.create_task(self._follow(subscription))
                     tasks.create_task(self._stand_in(subscription))
                     tasks.create_task(self._lean_on_followers(subscription))
+                for subscription in at_home:
+                    tasks.create_task((self._go_around if is_site else self._warn)(subscription))
         finally:
             if self._subscriptions is wanted:
                 self._subscriptions = []
@@ -140,14 +148,33 @@ class FeedReader:
         subscription.heard_at = self._now()
         return batches
 
+    async def _warn(self, subscription: _Subscription) -> None:
+        """Also while another region stands in, as that may not hear the source either."""
+        homes = self._homes
+        while True:
+            while (wait_s := subscription.heard_at + UNHEARD_AFTER_S - self._now()) > 0:
+                await asyncio.sleep(max(wait_s, PACE_S / 4))
+            for site in homes.topology.served_sites():
+                for member in site.members if site.region == homes.group else ():
+                    homes.rpc.send(member.name, _UNHEARD, self._source(subscription))
+            await asyncio.sleep(TELL_EVERY_S)
+
+    async def _go_around(self, subscription: _Subscription) -> None:
+        """One poll for each warning. The next comes while a quiet poll is held."""
+        warned = self._unheard[self._source(subscription)]
+        while await warned.wait():
+            warned.clear()
+            with suppress(SkerryError):
+                await self._pull(subscription, partial(self._poll, subscription))
+
     async def _stand_in(self, subscription: _Subscription) -> None:
         homes, origins = self._homes, [origin.number for origin in subscription.origins]
         while True:
             while (wait_s := subscription.heard_at + OVERDUE_S - self._now()) > 0:
                 await asyncio.sleep(max(wait_s, PACE_S / 4))
             with suppress(SkerryError):
-                regions = other_regions(homes, self._source(subscription))
-                region, ahead = await first_region(homes, regions, origins)
+                others = other_regions(homes, self._source(subscription))
+                region, ahead = await first_region(homes, others, origins)
                 subscription.stood_in_at = self._now()
                 if ahead:
                     read = partial(homes.read, region, READ_LOG, timeout_s=POLL_TIMEOUT_S)
