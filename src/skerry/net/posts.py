@@ -2,6 +2,9 @@
 
 A post is a call with an empty answer, so it passes dead members and carriers as any call does.
 Only one that is not urgent, over a link that has just been heard from, goes without that receipt.
+
+A node may alone have lost its way to a group. So its neighbours are given a post that it could not
+deliver, and a group that one of them reaches is not out of reach.
 """
 
 import asyncio
@@ -9,7 +12,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from skerry.net.channel import DOUBT_S, Method, encode
+from skerry.net.channel import DOUBT_S, PATIENCE_S, Method, encode
 from skerry.net.dialer import REDIAL_FOR_S, Dialer
 from skerry.net.routes import Routes
 from skerry.net.topology import Identity, group_of
@@ -18,6 +21,7 @@ from skerry.runtime.errors import Overloaded, SkerryError
 from skerry.runtime.workers import Workers
 
 MAX_WITHOUT_RECEIPT = 4096
+DELIVER_WITHIN_S = 1.8 * PATIENCE_S
 
 
 class Letter(msgspec.Struct, array_like=True, gc=False):
@@ -28,6 +32,9 @@ class Letter(msgspec.Struct, array_like=True, gc=False):
 POST: Method[Letter, None] = Method("post", Letter, None)
 # From a member that could do nothing with a post of that method, and was asked for no receipt.
 NOT_HERE: Method[str, None] = Method("post.not_here", str, None)
+# From a neighbour that could not deliver it to that group, and whether it is urgent.
+Undelivered = tuple[str, Letter, bool]
+POST_FOR: Method[Undelivered, None] = Method("post.for_neighbour", Undelivered, None)
 NO_NEWS = Letter("", msgspec.Raw(encode(None)))
 
 
@@ -38,8 +45,13 @@ class Posts:
         dialer: Dialer,
         routes: Routes,
         deliver: Callable[[str, Letter, str, bool], Awaitable[None]],
+        hand_on: Callable[[Undelivered], Awaitable[bool]],
     ) -> None:
-        """`deliver` takes a group, a letter, the member to prefer, and whether it is urgent."""
+        """`deliver` takes a group, a letter, the member to prefer, and whether it is urgent.
+
+        `hand_on` says whether a neighbour delivered it.
+        """
+        self._hand_on = hand_on
         self._runtime, self._dialer, self._routes, self._deliver = runtime, dialer, routes, deliver
         self._workers = Workers(lambda work: runtime.spawn(work, "deliver posts"))
         self._last_sender: dict[tuple[str, str], str] = {}
@@ -71,12 +83,23 @@ class Posts:
         return group in self._wanted_at
 
     async def _send(self, group: str, letter: Letter, member: str, is_urgent: bool) -> None:
-        is_reached = await self._reaches(group, letter, member, is_urgent)
+        # The verdict comes no later than if this node had tried alone until its time was up.
+        loop = asyncio.get_running_loop()
+        due_at = loop.time() + DELIVER_WITHIN_S
+        if not await self._reaches(group, letter, member, is_urgent):
+            verdict = loop.call_at(due_at, self._give_up, group)
+            is_delivered = await self._hand_on((group, letter, is_urgent))
+            verdict.cancel()
+            if is_delivered:
+                self._wanted_at.pop(group, None)
+            else:
+                self._give_up(group)
         self._without_receipt -= 1
-        if not is_reached:
-            self._wanted_at[group] = self._runtime.clock.monotonic()
-            if group not in self._watches:
-                self._watches[group] = self._runtime.spawn(self._watch(group), f"watch {group}")
+
+    def _give_up(self, group: str) -> None:
+        self._wanted_at[group] = self._runtime.clock.monotonic()
+        if group not in self._watches:
+            self._watches[group] = self._runtime.spawn(self._watch(group), f"watch {group}")
 
     async def _reaches(self, group: str, letter: Letter, member: str, is_urgent: bool) -> bool:
         try:

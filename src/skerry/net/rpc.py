@@ -8,12 +8,12 @@ import asyncio
 import math
 import zlib
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from msgspec import Raw
 
 from skerry.net.channel import (
-    PATIENCE_S,
     Call,
     Method,
     encode,
@@ -22,7 +22,7 @@ from skerry.net.dialer import Dialer, Health
 from skerry.net.failure_log import FailureLog
 from skerry.net.group_call import GroupCall
 from skerry.net.link import Network
-from skerry.net.posts import NOT_HERE, POST, Letter, Posts
+from skerry.net.posts import DELIVER_WITHIN_S, NOT_HERE, POST, POST_FOR, Letter, Posts, Undelivered
 from skerry.net.retries import retry_budget
 from skerry.net.routes import DELIVER, PASS_ON, RELAY, Delivered, Relayed, Routes, unread
 from skerry.net.server import Allow, Server
@@ -34,6 +34,7 @@ from skerry.runtime.errors import (
     Forbidden,
     OutcomeUnknown,
     Overloaded,
+    SkerryError,
     Unavailable,
 )
 
@@ -82,11 +83,12 @@ class Rpc(Server):
         self._routes = Routes(runtime, self.identity, topology, self._dialer, self._retries)
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())
-        self._posts = Posts(runtime, self._dialer, self._routes, self._deliver_post)
+        self._posts = Posts(runtime, self._dialer, self._routes, self._deliver_post, self._hand_on)
         # Whether a post that this member takes gets to whoever acts on it.
         self.can_take_posts: Callable[[], bool] = lambda: True
         if any_node(self.identity):
             self.serve(POST, self._sign_for_post, any_node)
+            self.serve(POST_FOR, self._post_for, self.own_group)
             self.receive(POST, self._take_unsigned_post, any_node)
             self.receive(NOT_HERE, self._posts.note_refusal, any_node)
         if self.identity.role == "site":
@@ -142,7 +144,7 @@ class Rpc(Server):
             self._posts.send(group, Letter(method.name, Raw(encode(message))), is_urgent)
 
     def is_out_of_reach(self, group: str) -> bool:
-        """Whether posts have found most of its members unreachable from here."""
+        """Whether posts have found most of its members unreachable from this node's group."""
         return self._posts.is_out_of_reach(group)
 
     def start(
@@ -226,12 +228,29 @@ class Rpc(Server):
             self.runtime, self._retries, order, attempt, self._routes.round_trip_s, after_s
         )
         try:
-            await call.run(group, 1.8 * PATIENCE_S, has_effects=False)
+            await call.run(group, DELIVER_WITHIN_S, has_effects=False)
         except (OutcomeUnknown, Unavailable):
             # A group that is electing a leader has lost the post, but is not out of reach.
             refusers = {each.target for each in call.attempts if _is_leaderless(each)}
             if 2 * len(refusers) <= len(order):
                 raise
+
+    async def _hand_on(self, post: Undelivered) -> bool:
+        async def ask(neighbour: str) -> bool:
+            with suppress(SkerryError):
+                await self.call(neighbour, POST_FOR, post, DELIVER_WITHIN_S)
+                return True
+            return False
+
+        # Everything looks lost to a node that is short of CPU, and more work would not help it.
+        names = () if self.runtime.strain.late_s else self.topology.names_in(self.group)
+        return any(await asyncio.gather(*(ask(name) for name in names if name != self.name)))
+
+    async def _post_for(self, _neighbour: Identity, post: Undelivered) -> None:
+        group, letter, is_urgent = post
+        if self.topology.find(group) is None:
+            raise Unavailable(f"{self.name} does not know {group[:100]!r}.")
+        await self._deliver_post(group, letter, "", is_urgent)
 
     def _order(self, group: str, preferred: str, members: list[str] | None = None) -> list[str]:
         members = self._members_of(group) if members is None else members
