@@ -10,6 +10,7 @@ from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Finding, HostChange, HostSpec, SettingsChange
 from skerry.mapper import Reader, replace
 from skerry.models.hosts import Guest, Host
+from skerry.models.servers import Shape
 
 T = TypeVar("T")
 
@@ -51,6 +52,17 @@ class Site:
         for guest in self.hypervisor.guests(host) if is_wiped else ():
             self.hypervisor._place(host, replace(guest, power="absent"))
         self._set_hosts(off=[spec for spec in self._switched_off if spec.name != host])
+
+    def take_host(self, host: str, former: "Site") -> None:
+        """An empty one, which the former site removes."""
+        (spec,) = former._specs(host)
+        former.switch_off(host)
+        former.run(former.hosts.remove(None, former.host(host)))
+        hypervisor = self.hypervisor
+        hypervisor._physical[host], hypervisor._guests[host] = spec.shape, {}
+        hypervisor._used[host], hypervisor.hosts = Shape(), [*hypervisor.hosts, spec]
+        self._set_hosts(off=self._switched_off)
+        self.world.run_for(5)
 
     def _specs(self, host: str) -> list[HostSpec]:
         return [spec for spec in self.hypervisor.hosts if spec.name == host]

@@ -88,6 +88,26 @@ def test_an_older_leader_is_not_told_that_a_revert_has_failed(
         assert site.powers_of(server_id) == {HOST_1: "running"}
 
 
+def test_a_failure_that_a_newer_leader_never_heard_is_not_told_to_an_older_one(
+    site, server_id, monkeypatch
+):
+    migrate(site, server_id)
+    site.misbehave(change_ms=1000, change_fails_on=(HOST_1,))
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.world.run_until(lambda: site.powers_of(server_id)[HOST_2] == "stopped")
+    site.world.run_for(0.5)
+    monkeypatch.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
+    for node in site.fleet.nodes(site.name):
+        node.kill()
+    site.world.run_for(2)
+    (report,) = site.agent.program._unsent.values()
+    assert report.error
+    for node in site.fleet.nodes(site.name):
+        node.start()
+    site.world.run_for(30)
+    assert site.admin.show(server_id).server["status"] == "REVERT_RESIZE"
+
+
 def test_a_drained_guest_that_has_arrived_and_stopped_keeps_both_copies(site, server_id):
     async def arrive_stopped(host, wanted, *rest):
         await apply(host, replace(wanted, power="stopped") if wanted.is_on else wanted, *rest)

@@ -5,9 +5,10 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from skerry.compute import key_claims
 from skerry.models.servers import KeyClaim, UntoldKey
-from tests.compute.sites import listed
+from tests.compute.sites import Site, listed
 from tests.compute.test_keys import stored
 from tests.compute.test_siting import fill, site_of
+from tests.quota.test_restored_projects import by_restore
 
 
 def affinity_group(tenant):
@@ -207,3 +208,35 @@ def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_hosts_remo
     assert admin.at("site-003").launch(**order).expect(202).id == first
     admin.launch(2, **order).expect(400)
     admin.launch(**order | {"key": "new"}).expect(400)
+
+
+@pytest.mark.xfail(strict=True, reason="Not yet fixed")
+@pytest.mark.parametrize("trouble", [None, "launched in a cut", "region restored", "cut now"])
+def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_host_has_moved(
+    fleet, trouble
+):
+    old, new = Site(fleet, "site-002"), Site(fleet, "site-003")
+    admin, host = fleet.admin.at(old.name), "site-002-host-01"
+    order, reserve = {"key": "k", "host": host}, {"instances": 2, "cores": 2, "ram": 2048}
+    path = f"/fleet/v1/quotas/{admin.project_id}/reserves/{old.name}"
+    admin.put(path, {"reserve": reserve}).expect(200)
+    go_back = by_restore(fleet, "region-01")
+    if trouble == "launched in a cut":
+        fleet.cut(old.name)
+    first = admin.boot(**order)
+    fleet.heal()
+    if trouble == "region restored":
+        go_back()
+    fleet.world.run_for(15)
+
+    old.run(old.hosts.drain(None, old.host(host)))
+    fleet.world.run_for(5)
+    new.take_host(host, old)
+    admin = admin.at(new.name)
+    if trouble == "cut now":
+        fleet.cut(old.name)
+        admin.launch(**order).expect(503)
+        fleet.heal()
+        fleet.world.run_for(10)
+    assert admin.launch(**order).expect(202).id == first
+    assert new.host_of(admin.launch(**order | {"key": "new"}).expect(202).id) == host

@@ -52,6 +52,28 @@ def test_an_older_leader_is_not_told_the_size_of_such_a_disk(make_site, monkeypa
     assert site.host(host).used.disk_gb == 3
 
 
+@pytest.mark.xfail(strict=True, reason="Not yet fixed")
+def test_an_older_leader_that_returns_is_told_only_the_sizes_that_its_site_has(
+    make_site, monkeypatch
+):
+    def boot():
+        server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", flavorRef=flavor)
+        guest = site.hypervisor.guest(HOST_1, server_id)
+        site.hypervisor._place(HOST_1, replace(guest, shape=replace(guest.shape, disk_gb=3)))
+        by_image.append(server_id)
+        site.world.run_for(sessions.ROUND_S)
+        site.findings()  # Every agent says hello again.
+
+    site, by_image = real_site(make_site), []
+    flavor = new_flavor(site.fleet, "none", disk=0)
+    site.hypervisor.sized_by_image = lambda _: by_image
+    boot()
+    monkeypatch.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
+    boot()
+    assert [site.store.get(Server, each).flavor.disk_gb for each in by_image] == [3, 0]
+    assert [site.admin.show(each).server["status"] for each in by_image] == ["ACTIVE"] * 2
+
+
 @pytest.mark.parametrize(("ram_mb", "status"), [(512, "ACTIVE"), (1024, "ERROR")])
 def test_a_change_that_an_older_leader_found_is_judged_again(make_site, ram_mb, status):
     def fail_as_0_5_0(tx):

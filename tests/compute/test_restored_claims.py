@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.compute import claim_recovery
+from skerry.models.servers import LaunchKey
 from tests.compute.sites import listed
 from tests.quota.test_restored_projects import by_restore
 
@@ -43,6 +44,31 @@ def test_a_cut_site_holds_up_no_new_key_and_gives_its_own_when_it_heals(fleet):
     fleet.leader(REGION).kill()
     fleet.heal()
     fleet.world.run_for(15)
+    assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
+
+
+@pytest.mark.xfail(strict=True, reason="Not yet fixed")
+def test_a_site_of_the_release_before_gives_its_keys_once_it_is_upgraded(fleet):
+    def store_as_0_5_0(tx):
+        for row in tx.query(LaunchKey).all():
+            tx.delete(row)
+            known = {name: getattr(row, name) for name in ("project_id", "key", "fingerprint")}
+            tx.put(LaunchKey(**known, server_ids=row.server_ids))
+
+    async def write():
+        await leader.program.homes.write_now(store_as_0_5_0)
+
+    go_back, leader = by_restore(fleet, REGION), fleet.leader("site-004")
+    first = fleet.tenant.at("site-004").boot(key="k")
+    leader.run(write())
+    for node in fleet.nodes("site-004"):
+        del node.program.store._reads[claim_recovery._LANDED.name]
+    go_back()
+    fleet.world.run_for(15)
+    fleet.tenant.at("site-005").launch(key="new").expect(202)
+    for node in fleet.nodes("site-004"):
+        claim_recovery.serve_landed_keys(node.program.homes)
+    fleet.world.run_for(5)
     assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
 
 

@@ -3,9 +3,10 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from tests.compute.sites import HOST_1, HOST_2
-from tests.compute.test_restore import back_up, restore
-from tests.compute.test_restored_guests import do, migrate, running
+from tests.compute.sites import HOST_1, HOST_2, HOST_3
+from tests.compute.test_key_repeats import affinity_group
+from tests.compute.test_restore import back_up, kinds, restore
+from tests.compute.test_restored_guests import do, evacuate_from, migrate, running
 
 
 @pytest.mark.parametrize("has_moved", [True, False])
@@ -40,3 +41,28 @@ def test_a_deleted_member_that_a_restore_brings_back_starts_only_within_its_poli
         site.admin.boot(1, site.name, group=group)
     first, second = (site.host_of(guest.server_id) for guest in running(site))
     assert (first == second) == (policy == "affinity")
+
+
+@pytest.mark.xfail(strict=True, reason="Not yet fixed")
+def test_a_group_that_a_forgotten_fence_left_on_two_hosts_is_named_and_can_be_joined(make_site):
+    site = make_site(hosts=3)
+    group = affinity_group(site.admin)
+    members = [site.admin.boot(1, f"{site.name}:{HOST_1}", group=group) for _ in range(4)]
+    backup = back_up(site)
+    evacuate_from(site, members[0], HOST_1)
+    do(site, members[1], "evacuate", {})
+    new_host = site.host_of(members[0])
+
+    restore(site, backup)
+    site.switch_on(HOST_1)
+    site.world.run_for(30)
+    assert sorted(guest.server_id for guest in running(site)) == sorted(members)
+    site.admin.launch(1, site.name, group=group).expect(409)
+    assert kinds(site).get(group) == "split_group"
+    (third,) = {HOST_2, HOST_3} - {new_host}
+    site.admin.act(members[2], "migrate", {"host": third}).expect(409)
+    for server_id in members[2:]:
+        do(site, server_id, "migrate", status="VERIFY_RESIZE"), do(site, server_id, "confirmResize")
+    assert {site.host_of(server_id) for server_id in members} == {new_host}
+    assert group not in kinds(site)
+    assert site.host_of(site.admin.boot(1, site.name, group=group)) == new_host

@@ -342,6 +342,30 @@ def test_a_revert_after_a_restore_keeps_the_disk_on_an_unheard_host(site, server
     assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
 
 
+@pytest.mark.xfail(strict=True, reason="Not yet fixed")
+@pytest.mark.parametrize("goes_back_by", ["restore", "old fence", "rollback"])
+def test_a_host_that_may_have_forgotten_guests_is_removed_only_once_it_is_fenced(
+    site, goes_back_by
+):
+    site.change(HOST_1, fenced=goes_back_by == "old fence")
+    backup, images = back_up(site), power_cycle(site, lambda node: node.drive.image())
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(5)
+    site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
+    site.switch_off(HOST_1)
+    if goes_back_by == "rollback":
+        site.agent.kill()
+        power_cycle(site, lambda node: node.drive.restore(images[node]))
+    else:
+        restore(site, backup)
+
+    with pytest.raises(Conflict, match="fence"):
+        site.run(site.hosts.remove(None, site.host(HOST_1)))
+    site.admin.launch(networks="auto").expect(503)
+    site.change(HOST_1, fenced=True)
+    site.run(site.hosts.remove(None, site.host(HOST_1)))
+
+
 def test_a_server_is_followed_to_a_host_that_was_removed_and_added_again(site, server_id):
     evacuate_from(site, server_id, HOST_1)
     site.run(site.hosts.remove(None, site.host(HOST_1)))
