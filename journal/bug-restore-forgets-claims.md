@@ -9,6 +9,9 @@
 **Fix.** `compute/claim_recovery.py`. A site notes which of its keys named no site. A restored region outwaits the launches that are under way, asks every
 site for those, and takes no claim until it has asked once. It goes on asking the silent.
 
+At first it took a site of 0.5.0 to have no such keys, though a newer endpoint may have claimed one and sent it there. Such a site is now asked until it is
+upgraded, and a key counts unless it is known to have named its site.
+
 **What remains.** While the first site stays silent, a repeat elsewhere still makes a second server. To the others it looks like a new launch, so
 they could only refuse every such launch, and one cut site would stop them all.
 

@@ -11,7 +11,7 @@ with the record rewritten as that leader does, a revert whose guest failed to st
 
 A leader of 0.5.0 that took the failure itself still erased that disk. So it is not told. A leader's welcome says that it is
 newer than that, and a return to the former host has a task of its own. Under a leader that does not say so, the agent tries the start again
-until it works or another leader takes over.
+until it works or another leader takes over. A failure that a newer leader never heard is dropped with its session, so an older one does not get it either.
 
 **Cannot be fixed here.** A revert that 0.5.0 begins erases the newer copy first. That removal looks like a deletion, and the agent that gets it
 knows nothing of the other host. Nor can an agent hold back the answer that 0.5.0 gives for a fenced host.
@@ -19,4 +19,4 @@ knows nothing of the other host. Nor can an agent hold back the answer that 0.5.
 **Cost.** Such a guest stays off, in REVERT_RESIZE, until it starts or its site's leader is upgraded. `skerry restart` upgrades the leader before the
 agents, and an agent of 0.5.0 still reports the failure.
 
-**Test.** `test_a_revert_that_an_older_leader_has_rewritten_is_still_one` in `tests/compute/test_erasing_last.py`, and the one after it.
+**Test.** `test_a_revert_that_an_older_leader_has_rewritten_is_still_one` in `tests/compute/test_erasing_last.py`, and the two after it.

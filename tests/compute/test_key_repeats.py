@@ -210,7 +210,6 @@ def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_hosts_remo
     admin.launch(**order | {"key": "new"}).expect(400)
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 @pytest.mark.parametrize("trouble", [None, "launched in a cut", "region restored", "cut now"])
 def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_host_has_moved(
     fleet, trouble
@@ -218,8 +217,9 @@ def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_host_has_m
     old, new = Site(fleet, "site-002"), Site(fleet, "site-003")
     admin, host = fleet.admin.at(old.name), "site-002-host-01"
     order, reserve = {"key": "k", "host": host}, {"instances": 2, "cores": 2, "ram": 2048}
-    path = f"/fleet/v1/quotas/{admin.project_id}/reserves/{old.name}"
-    admin.put(path, {"reserve": reserve}).expect(200)
+    for site in (old, new):
+        path = f"/fleet/v1/quotas/{admin.project_id}/reserves/{site.name}"
+        admin.put(path, {"reserve": reserve}).expect(200)
     go_back = by_restore(fleet, "region-01")
     if trouble == "launched in a cut":
         fleet.cut(old.name)

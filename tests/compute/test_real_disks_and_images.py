@@ -52,7 +52,6 @@ def test_an_older_leader_is_not_told_the_size_of_such_a_disk(make_site, monkeypa
     assert site.host(host).used.disk_gb == 3
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 def test_an_older_leader_that_returns_is_told_only_the_sizes_that_its_site_has(
     make_site, monkeypatch
 ):

@@ -47,7 +47,6 @@ def test_a_cut_site_holds_up_no_new_key_and_gives_its_own_when_it_heals(fleet):
     assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 def test_a_site_of_the_release_before_gives_its_keys_once_it_is_upgraded(fleet):
     def store_as_0_5_0(tx):
         for row in tx.query(LaunchKey).all():

@@ -43,7 +43,6 @@ def test_a_deleted_member_that_a_restore_brings_back_starts_only_within_its_poli
     assert (first == second) == (policy == "affinity")
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 def test_a_group_that_a_forgotten_fence_left_on_two_hosts_is_named_and_can_be_joined(make_site):
     site = make_site(hosts=3)
     group = affinity_group(site.admin)

@@ -342,7 +342,6 @@ def test_a_revert_after_a_restore_keeps_the_disk_on_an_unheard_host(site, server
     assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 @pytest.mark.parametrize("goes_back_by", ["restore", "old fence", "rollback"])
 def test_a_host_that_may_have_forgotten_guests_is_removed_only_once_it_is_fenced(
     site, goes_back_by

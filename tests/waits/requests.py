@@ -121,6 +121,13 @@ SITUATIONS |= {
 }
 
 
+@situation("a launch with a key, a host and no site")
+def _(stage: Stage) -> Trial:
+    admin, host = stage.fleet.admin.at(stage.entry), f"{stage.entry}-host-01"
+    admin.boot(1, stage.entry), stage.settle()
+    return asking(stage, admin, 202, launching(host=host, key="on a host"))
+
+
 @situation("a repeat of a launch with a key")
 def _(stage: Stage) -> Trial:
     tenant = tenant_with_servers(stage, stage.entry)

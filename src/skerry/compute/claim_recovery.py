@@ -1,8 +1,8 @@
 """A region that went back in time has forgotten the claims of keyed launches (`key_claims.py`).
 
 It outwaits the launches that may still be acting on one, and asks every site which have landed.
-It takes no claim until it has asked once. A silent site is asked until it answers, but holds
-nobody up, as one is always cut.
+It takes no claim until it has asked once. A site that is silent, or runs 0.5.0, is asked until it
+answers, but holds nobody up, as one is always cut.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.servers import KeyClaim, LaunchKey, RecoveredClaims
 from skerry.net.topology import group_of
 from skerry.runtime import errands
-from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
+from skerry.runtime.errors import SkerryError, Unavailable
 
 RETRY_S, PAGE_TIMEOUT_S = 1.0, 3.0
 # Their pages must fit among the transactions that a store has in flight.
@@ -50,13 +50,13 @@ def serve_landed_keys(homes: Homes) -> None:
             KeyClaim(
                 project_id=row.project_id,
                 key=row.key,
-                fingerprint=row.fingerprint,
+                fingerprint=row.claim_fingerprint,
                 entry="",
                 sent_to=homes.site,
                 attempt=0,
             )
             for row in rows
-            if row.named_no_site and project_region(homes.topology, row.project_id) == region
+            if row.claim_fingerprint and project_region(homes.topology, row.project_id) == region
         ]
         return Page(claims, cursor)
 
@@ -74,13 +74,10 @@ class ClaimRecovery:
         homes, heard = self._homes, set[str]()
 
         async def hear(site: str) -> None:
-            try:
+            with suppress(SkerryError):
                 async with self._turns:
                     await self._learn_from(site)
-            except SkerryError as error:
-                if OTHER_VERSION not in error.message:
-                    return
-            heard.add(site)
+                heard.add(site)
 
         while restored_at := homes.local.restored_at:
             before = homes.local.get(RecoveredClaims, restored_at)

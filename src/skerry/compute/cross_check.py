@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from skerry.compute.claims import claims_of, is_unheard
+from skerry.compute.groups import is_deleted
 from skerry.compute.orders import Finding
 from skerry.compute.stages import is_awaited
 from skerry.mapper import Reader
@@ -34,10 +35,17 @@ def findings(reader: Reader, quota_used: dict[str, Size], now_ms: int) -> Steps:
         yield None
     for name in unregistered:
         yield Finding("host_books", name, "It has claims, but is not registered.")
+    affinity_hosts = defaultdict[str, set[str]](set)
     for server in reader.query(Server):
         yield from _server(reader, server)
         charged[server.project_id] += server.charge
+        if server.group_id and server.host and _binds_its_group(reader, server):
+            affinity_hosts[server.group_id].add(server.host)
         yield None
+    for group_id, names in affinity_hosts.items():
+        if len(names) > 1:
+            message = f"This affinity group has members on {' and '.join(sorted(names))}."
+            yield Finding("split_group", group_id, message)
     yield from _leaked_addresses(reader)
     for project_id in sorted({*charged, *quota_used}):
         recorded, counted = quota_used.get(project_id, Size()), charged[project_id]
@@ -135,6 +143,14 @@ def _server(reader: Reader, server: Server) -> Iterator[Finding]:
         if server.power == "absent":
             yield Finding("missing_guest", server.id, f"{server.host} does not have its guest.")
     yield from _unclaimed(reader, server.address, server.id)
+
+
+def _binds_its_group(reader: Reader, server: Server) -> bool:
+    """One that has no guest, or whose host is fenced, is named in other ways."""
+    rule, host = server.group, reader.get(Host, server.host or "")
+    if rule is None or rule.policy != "affinity" or host is None or host.fenced:
+        return False
+    return server.power != "absent" and server.move is None and not is_deleted(reader, rule)
 
 
 def _unclaimed(reader: Reader, address: str | None, server_id: str) -> Iterator[Finding]:

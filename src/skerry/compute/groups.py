@@ -2,6 +2,7 @@
 
 The members of an affinity group that are on unfenced hosts are all on one host. A fence lets a
 member be evacuated before the others, so it cannot be lifted while any of them is left behind.
+A restore may forget that fence. The group then takes no new member until moves have joined it.
 """
 
 from collections.abc import Iterator
@@ -53,6 +54,14 @@ class Members:
         reader, hosts = self._reader, list(self.hosts())
         working = [name for name in hosts if not is_declared_off(reader, host_named(reader, name))]
         return working if working or self._server_id else hosts
+
+    def hosts_to_join(self, bound: list[str]) -> list[str]:
+        """Of several, only a member that already has a working host may choose one."""
+        if len(bound) == 1:
+            return bound
+        reader, own = self._reader, self._claims.keep(lambda c: c.server_id == self._server_id)
+        held = (host_named(reader, claim.host) for claim in (own if self._server_id else ()))
+        return [] if all(is_declared_off(reader, host) for host in held) else bound
 
 
 def stranded_members(reader: Reader) -> list[Server]:

@@ -185,7 +185,7 @@ class KeyClaims:
     def _find_landed(self, reader: Reader, request: Request) -> KeyClaim | None:
         project_id, key, fingerprint = request
         seen = reader.get(LaunchKey, project_id, key)
-        if seen is None or seen.fingerprint != fingerprint:
+        if seen is None or seen.claim_fingerprint != fingerprint:
             return None
         return self._claim_for(seen, self._homes.site, 0)
 
@@ -193,7 +193,7 @@ class KeyClaims:
         return KeyClaim(
             project_id=seen.project_id,
             key=seen.key,
-            fingerprint=seen.fingerprint,
+            fingerprint=seen.claim_fingerprint,
             entry=entry,
             sent_to=self._homes.site,
             attempt=attempt,

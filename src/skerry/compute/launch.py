@@ -50,10 +50,12 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     # For a member of an affinity group: the turn of the pin that sent it here.
     turn: int = 0
     runs_on: RunsOn = ""
-    # For a numbered attempt: its project's region has no claim for it.
+    # For one that named no site: its project's region has no claim for it.
     is_untold: bool = False
     # An endpoint of 0.5.0 would list only the first server of a compact answer.
     reads_compact: bool = False
+    # For a keyed launch whose site was taken from its host: its fingerprint with no site.
+    claimed_as: bytes = b""
 
 
 # The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
@@ -153,7 +155,7 @@ class Launches:
             server_ids=made.server_ids,
             reservation_id=made.reservation_id,
             sealed_password=sealed,
-            named_no_site=attempt is not None,
+            claimed_as=launch.claimed_as if attempt is None else None,
         )
         if launch.is_untold:
             tx.put(UntoldKey(project_id=project_id, key=key, entry=entry, attempt=attempt or 0))

@@ -142,12 +142,13 @@ class Scheduler:
     ) -> Iterator[list[Host]]:
         """Together they hold every host that the guests may go to, the likeliest first."""
         bound = members.binding_hosts() if members and members.rule.policy == "affinity" else []
+        joinable = members.hosts_to_join(bound) if members and bound else []
         if need.named_host is not None:
             if (host := reader.get(Host, need.named_host)) is None:
                 raise Invalid(f"{self._site} has no host {need.named_host!r}. Nothing was done.")
-            yield [host] if bound in ([], [host.name]) else []
+            yield [host] if host.name in joinable or not bound else []
         elif bound:
-            yield [host_named(reader, bound[0])] if len(bound) == 1 else []
+            yield [host_named(reader, name) for name in joinable]
         else:
             if members and members.rule.policy == "soft-affinity":
                 yield [host_named(reader, name) for name in islice(members.hosts(), WINDOW // 2)]

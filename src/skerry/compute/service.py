@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable
 from contextlib import suppress
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from skerry.compute import actions, demands, drivers, keys
 from skerry.compute.actions import About, Act, Actions, no_such_server
@@ -14,7 +14,7 @@ from skerry.compute.blueprints import serve_blueprints
 from skerry.compute.consoles import CONSOLE, Consoles
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.images import serve_images
-from skerry.compute.key_claims import KeyClaims
+from skerry.compute.key_claims import KeyClaims, NobodyToAsk
 from skerry.compute.key_life import KeyLife
 from skerry.compute.key_passwords import KeyPasswords
 from skerry.compute.launch import Launch, Launches, Recall, recall_at
@@ -34,6 +34,7 @@ from skerry.mapper import Homes, replace
 from skerry.models.directory import Image, ServerGroup
 from skerry.models.servers import (
     GroupRule,
+    KeyClaim,
     PastAction,
     Server,
     ServerFlavor,
@@ -56,6 +57,16 @@ T = TypeVar("T")
 
 # Short, so that a cut site's server is soon shown from the listing index instead.
 SHOW_TIMEOUT_S = 4.0
+
+
+class Claimed(NamedTuple):
+    """The claim of a keyed launch whose site was taken from its host."""
+
+    fingerprint: bytes = b""
+    is_untold: bool = False
+
+
+UNCLAIMED = Claimed()
 
 
 class Compute:
@@ -92,7 +103,9 @@ class Compute:
         serve_host_admin(homes, gate, progress, quota, sessions)
         serve_aggregates(gate, homes.topology.group(homes.site))
 
-    async def launch(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:
+    async def launch(
+        self, caller: Caller, order: LaunchOrder, request_id: str, claimed: Claimed = UNCLAIMED
+    ) -> Launched:
         caller.require("member" if order.host is None else "admin")
         check_order(order)
         try:
@@ -100,13 +113,43 @@ class Compute:
                 launch = await self._resolve(caller, order, request_id)
                 launched = await self._send(caller, launch)
             else:
-                launched = await self._launch_keyed(caller, order, request_id)
+                launched = await self._launch_keyed(caller, order, request_id, claimed)
         except TooLarge:
             raise Invalid(
                 "Each server stores its flavor's specs and its key too, so that many are too "
                 "large for one request. Nothing was done. Send several."
             ) from None
         return self._noted(caller, launched)
+
+    async def launch_on_host(
+        self, caller: Caller, order: LaunchOrder, site: str, request_id: str
+    ) -> Launched:
+        """For an order that names only a host, which is now at `site`.
+
+        The host may have been at another when the key was first used, so the key is claimed.
+        """
+        here = replace(order, site=site)
+        if order.idempotency_key is None:
+            return await self.launch(caller, here, request_id)
+        if first := await self.first_answer(caller, here):
+            return first
+        claim = KeyClaim(
+            project_id=caller.project_id,
+            key=order.idempotency_key,
+            fingerprint=keys.fingerprint(order),
+            entry="",
+            sent_to=site,
+            attempt=0,
+        )
+        claimed, ended = Claimed(claim.fingerprint), 0
+        try:
+            while (rival := await self._key_claims.claim(claim, ended)) and rival.sent_to != site:
+                if first := await self.first_answer(caller, replace(order, site=rival.sent_to)):
+                    return first
+                ended = rival.revision  # Nothing can land on a host that has left.
+        except NobodyToAsk:
+            claimed = Claimed(claim.fingerprint, is_untold=True)
+        return await self.launch(caller, here, request_id, claimed)
 
     def _noted(self, caller: Caller, launched: Launched) -> Launched:
         self._listing.note_launch(caller.project_id, launched.server_ids, launched.rows())
@@ -215,7 +258,9 @@ class Compute:
             self._listing.note_write(server)
         return server
 
-    async def _launch_keyed(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launched:
+    async def _launch_keyed(
+        self, caller: Caller, order: LaunchOrder, request_id: str, claimed: Claimed
+    ) -> Launched:
         """A repeat gets its first answer, even if the order could not be accepted today."""
         may_wait = order.site is None or self._may_lead_elsewhere(order.group_id)
         if may_wait and (first := await self._recall(caller, order)):
@@ -226,6 +271,7 @@ class Compute:
             if first := await self.first_answer(caller, order):
                 return first
             raise
+        launch = replace(launch, claimed_as=claimed.fingerprint, is_untold=claimed.is_untold)
         return await self._send(caller, launch)
 
     def _may_lead_elsewhere(self, group_id: str | None) -> bool:

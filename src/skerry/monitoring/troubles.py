@@ -39,6 +39,7 @@ ADVICE = {
     "fenced": "See `skerry host evacuate`.",
     "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",
     "missing_guest": "Rebuild or delete the server.",
+    "split_group": "A restore forgot a fence. Migrate the members on one host to the other.",
     "stuck": "The host has not reported on it. Read the logs of its agent and its site's leader.",
     "overcommit": "Move servers off the host, or raise the site's overcommit ratios.",
 }

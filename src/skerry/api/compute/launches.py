@@ -134,11 +134,11 @@ async def create(call: Call) -> Response:
 async def _launch(call: Call, order: LaunchOrder, groups: tuple[_SecurityGroup, ...]) -> Launched:
     """A repeat gets its first answer, though a group or host that it names has gone since."""
     compute, directory = call.services.compute, call.services.homes.local
-    caller, deleted = call.request.caller, None
+    caller, deleted, site = call.request.caller, None, order.site
     if order.host and not order.site:
         caller.require("admin")
         try:
-            order = replace(order, site=(await host_named(call, order.host)).site)
+            site = (await host_named(call, order.host)).site
         except NotFound as error:
             if first := await compute.first_answer_anywhere(caller, order):
                 return first
@@ -148,11 +148,13 @@ async def _launch(call: Call, order: LaunchOrder, groups: tuple[_SecurityGroup, 
             if not model.names_deleted_group(directory, name, caller.project_id):
                 raise Invalid(model.no_such_group(name))
             deleted = name
-    if deleted is None:
-        return await compute.launch(caller, order, call.request.id)
-    if first := await compute.first_answer(caller, order):
-        return first
-    raise Invalid(model.no_such_group(deleted))
+    if deleted is not None:
+        if first := await compute.first_answer(caller, replace(order, site=site)):
+            return first
+        raise Invalid(model.no_such_group(deleted))
+    if site and not order.site:
+        return await compute.launch_on_host(caller, order, site, call.request.id)
+    return await compute.launch(caller, order, call.request.id)
 
 
 def _timing(took_s: float, times: Spent) -> str:
