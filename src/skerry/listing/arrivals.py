@@ -76,6 +76,17 @@ class Arrivals:
         if len(times) > MAX_MARKS:
             self._blur(now)
 
+    def backdate(self, revision: int, by: float) -> None:
+        """The changes up to that revision had arrived elsewhere by that time.
+
+        Not if the site has since gone back, and so may have used the revision twice.
+        """
+        late = [(at, after) for at, after in self.marks() if at > by and after < revision]
+        if late and late[0][1] != FROM_THE_START:
+            marks = [mark for mark in self.marks() if mark[0] <= by or mark[1] >= revision]
+            del self._times[:], self._revisions[:]
+            self.add([*marks, (by, late[0][1]), (late[-1][0], revision)])
+
     def floor(self, since: float, latest: int) -> int:
         """Whatever arrived at that time or later is after this revision."""
         at = bisect_left(self._times, since)

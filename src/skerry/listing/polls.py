@@ -81,10 +81,13 @@ class News(dict[bytes, bytes]):
         return set(map(held.__getitem__, found))
 
 
-def why_incomplete(copy: SiteCopy, project: bytes, floors: Floors, site_name: str) -> str | None:
+def _last_loss(copy: SiteCopy, project: bytes) -> int:
     losses = copy.losses
-    lost = max(losses.get(project, 0), losses.get(EVERY_PROJECT, 0)) if project else copy.forgotten
-    if lost > max(floors.deleted, 0):
+    return max(losses.get(project, 0), losses.get(EVERY_PROJECT, 0)) if project else copy.forgotten
+
+
+def why_incomplete(copy: SiteCopy, project: bytes, floors: Floors, site_name: str) -> str | None:
+    if _last_loss(copy, project) > max(floors.deleted, 0):
         when = "Since" if floors.deleted > 0 else "Perhaps since"
         return (
             f"{when} that time {site_name} was restored, or deleted more than is kept. "
@@ -127,13 +130,19 @@ class Poll:
         )
         return News(stamp_ms, self.floors, (since, since) if is_calm else None)
 
-    def why_incomplete(self, project: bytes, sites: dict[int, str]) -> str | None:
-        """Why some deletion may be missing."""
+    def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
+        """The sites of which some deletion may be missing, each with the latest such."""
         (since, left_out), copies = self.debt, self._index.copies
         doubted = copies if left_out is None or since <= self._index.stirred_at else left_out
-        for site in sorted(sites.keys() & copies.keys() & doubted.keys()):
-            if why := why_incomplete(copies[site], project, self.floors(site), sites[site]):
-                return why
+        return {
+            site: _last_loss(copies[site], project)
+            for site in sorted(sites.keys() & copies.keys() & doubted.keys())
+            if why_incomplete(copies[site], project, self.floors(site), sites[site])
+        }
+
+    def why_incomplete(self, project: bytes, sites: dict[int, str]) -> str | None:
+        for site in self.losses(project, sites):
+            return why_incomplete(self._index.copies[site], project, self.floors(site), sites[site])
         return None
 
     def _arrived(self, site: int) -> int:

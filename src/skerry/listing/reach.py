@@ -3,15 +3,21 @@
 While a node was frozen, cut off or stopped, a site may have gone on and then fallen silent. Its old
 copy is then not the last that was listed, and no peer that knows better need be in reach. So it
 doubts such a copy until most witnesses know of no later one.
+
+Such a node also learns late of what the site had forgotten or undone, as does one that is rebuilt
+from the sites. The witnesses say how long ago that was, so that later polls are not refused for it.
 """
 
 import asyncio
 from contextlib import suppress
 
+from skerry.listing.index import Index
 from skerry.listing.merge import UNKNOWN_AGE_S
+from skerry.listing.neighbours import ask_each
 from skerry.listing.rounds import BOUND_S, ROUND_S, SILENT_S
 from skerry.listing.upstream import Intake
-from skerry.listing.witness import REACHED, RECALL, Bench, Revisions, highest
+from skerry.listing.witness import REACHED, REACHED_AGO, RECALL, WAIT_S, Bench, Revisions, highest
+from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Elsewhere, SkerryError
 
@@ -29,6 +35,15 @@ async def ask_witnesses(rpc: Rpc) -> Revisions | None:
 
     await asyncio.gather(*map(ask, bench.names))
     return highest(heard) if len(heard) >= bench.majority else None
+
+
+async def backdate(rpc: Rpc, index: Index, revisions: Revisions) -> None:
+    """To when any index first had them. One witness is enough, as none can make that too early."""
+    replies = await ask_each(rpc, Bench.of(rpc.topology).names, REACHED_AGO, revisions, WAIT_S)
+    now = rpc.runtime.clock.monotonic()
+    for site in revisions.keys() & index.copies.keys():
+        ago_s = max((reply.get(site, 0) for reply in replies), default=0)
+        index.copies[site].arrivals.backdate(revisions[site], now - ago_s * (1 - MAX_DRIFT))
 
 
 async def tell_witnesses(intake: Intake) -> None:

@@ -35,6 +35,7 @@ from skerry.listing.protocol import (
 )
 from skerry.listing.provisions import Provisions
 from skerry.listing.query import BOUND_MS, ListQuery, SiteSummary
+from skerry.listing.reach import backdate
 from skerry.listing.renderings import Renderings, Styles
 from skerry.listing.rounds import BOUND_S, DOUBTED_S
 from skerry.listing.search import Searcher, Sought
@@ -113,6 +114,8 @@ class RegionListing:
         debt = self.collection.old_indexes.added_to(debt._replace(since=min(since, debt.since)))
         answer, poll = await self._page_of_changes(peer, request, arrived_at, debt, left_out)
         # After the search, as graves may have been dropped during it.
+        if query.with_deleted and (losses := poll.losses(query.project, sites)):
+            await backdate(self._rpc, self.index, losses)
         why = None if query.site else self._polls.why_retired(debt)
         if query.with_deleted and (why := why or poll.why_incomplete(query.project, sites)):
             return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)

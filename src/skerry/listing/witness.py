@@ -8,7 +8,7 @@ A poll is known by its *stamp*, which is its endpoint's wall clock, as the clien
 time from that. So no two clocks have to agree. One that is far off is refused all the same, as
 every later poll would have to list too much.
 
-It also knows how far any index has got with each site, which shows whether saved rows are the last.
+It also knows how far any index has got with each site, and when. See `reach.py`.
 
 Nothing is on disk. A witness speaks only for the time that it has listened, or has had from others.
 """
@@ -22,7 +22,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from skerry.listing.arrivals import Arrivals
+from skerry.listing.arrivals import FROM_THE_START, Arrivals
 from skerry.listing.publisher import index_nodes
 from skerry.listing.rounds import BOUND_S, DOUBTED_S, ROUND_S
 from skerry.mapper.ages import MAX_DRIFT
@@ -108,6 +108,10 @@ class Memory(msgspec.Struct, array_like=True):
 WITNESS: Method[Statement, Testimony] = Method("listing.witness", Statement, Testimony)
 RECALL: Method[int, Memory] = Method("listing.recall_polls", int, Memory)
 REACHED: Method[Revisions, None] = Method("listing.reached", Revisions, None)
+# For each of those revisions that it knows of, how long ago at least some index had got that far.
+REACHED_AGO = Method[Revisions, dict[int, float]](
+    "listing.reached_ago", Revisions, dict[int, float]
+)
 
 
 def is_near(stamp: float, wall: float) -> bool:
@@ -127,11 +131,13 @@ class Witness:
         self._rpc, self._clock = rpc, rpc.runtime.clock
         self._bench = Bench.of(rpc.topology)
         self._reached: Revisions = {}
+        self._reached_at: defaultdict[int, Arrivals] = defaultdict(Arrivals)
         self._forget()
         rpc.topology.watch(self._note_map_change)
         rpc.serve(WITNESS, self._serve_witness, index_nodes(rpc.topology))
         rpc.serve(RECALL, self._serve_recall, regions)
         rpc.serve(REACHED, self._serve_reached, index_nodes(rpc.topology))
+        rpc.serve(REACHED_AGO, self._serve_reached_ago, index_nodes(rpc.topology))
         if rpc.name in self._bench.names:
             rpc.runtime.spawn(self._catch_up(), "learn what polls left out")
 
@@ -180,7 +186,21 @@ class Witness:
         return Memory(self._clock.monotonic(), self._began_at, whole_until, left_out, self._reached)
 
     async def _serve_reached(self, _peer: Identity, reached: Revisions) -> None:
-        self._reached = highest([self._reached, reached])
+        self._note_reached(reached)
+
+    def _note_reached(self, reached: Revisions) -> None:
+        now = self._clock.monotonic()
+        for site, revision in reached.items():
+            if revision > (before := self._reached.get(site, FROM_THE_START)):
+                self._reached[site] = revision
+                self._reached_at[site].note(now, before)
+
+    async def _serve_reached_ago(self, _peer: Identity, asked: Revisions) -> dict[int, float]:
+        return {
+            site: self._clock.monotonic() - self._reached_at[site].time_of(revision)
+            for site, revision in asked.items()
+            if 0 < revision <= self._reached.get(site, 0)
+        }
 
     async def _catch_up(self) -> None:
         """From enough others to meet every majority of which its last process was one."""
@@ -213,7 +233,7 @@ class Witness:
                 return int((asked_at - (memory.now - its_ms / 1000) * (1 + MAX_DRIFT)) * 1000)
 
             self._whole_until.add([(at, no_later_ms(ms)) for at, ms in memory.whole_until])
-            self._reached = highest([self._reached, memory.reached])
+            self._note_reached(memory.reached)
             for site, marks in memory.left_out.items():
                 self._left_out[site].add(marks)
             return self._clock.monotonic() - (memory.now - memory.began_at) * (1 - MAX_DRIFT)
