@@ -1,5 +1,7 @@
 """A site that serves and is in reach is not named for an index node's troubles."""
 
+from functools import partial
+
 import pytest
 
 from skerry.listing.routes import index_line
@@ -57,3 +59,27 @@ def test_a_third_region_answers_while_the_nearest_two_catch_up(fleet):
     for _ in range(5):
         fleet.world.run_for(1)
         assert named(fleet, "site-001") == []
+
+
+@pytest.mark.parametrize("stall_s", [1.2, 2, 2.8])
+def test_a_site_that_is_within_the_bound_is_not_named_for_one_slow_page(make_fleet, stall_s):
+    """Its rows reach the index late, and the page's own way takes the rest of the bound."""
+    fleet = make_fleet(sites=4)
+    for node in fleet.nodes("site-004"):
+        mirror = node.program.listing._mirror
+        mirror.index.hold = partial(hold_earlier, mirror.index.hold, 5.1 - stall_s - 0.35)
+    fleet.world.run_for(20)
+    node = fleet["site-003/node-1"]
+    for _ in range(5):
+        assert named(fleet, node.name) == []
+        page = fleet.tenant.at(node.name).begin("GET", "/compute/v2.1/servers?freshness=true")
+        fleet.world.run_for(0.003)
+        node.pause()
+        fleet.world.run_for(stall_s)
+        node.resume()
+        assert page.result().expect(200).json["freshness"]["unavailable_sites"] == []
+        fleet.world.run_for(3.1)
+
+
+def hold_earlier(hold, lag_s, copy, as_of):
+    hold(copy, as_of - lag_s)

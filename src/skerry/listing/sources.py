@@ -53,7 +53,7 @@ from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, Overloaded, Unavailable
 
 SITE_TIMEOUT_S = 3.0
-# A page is fetched again if waiting this long for its own site has put others past the bound.
+# A page is fetched again if it has taken this long, and a site has passed the bound meanwhile.
 AGED_AFTER_S = 1.0
 # For rows of this site that turn out to have been deleted since the index heard from it.
 SPARE_ROWS = 3
@@ -200,12 +200,13 @@ class Sources:
         may_patch = not self.reuse.is_busy and self._own_changes.is_worth_trying()
         may_patch &= query.project_id is not None and wanted.sites != self._own
         indexed = await self._ask(wanted, NO_SITE if may_patch else self._number)
-        answered_at, clock = self._now(), (math.inf, self._now())
+        asked_at = indexed.answered.copy.asked_at if indexed.answered else self._now()
+        clock = math.inf, self._now()
         if not indexed.answered and not await self._fleet_time.recall() and wanted.since is None:
             clock = await self._dates.neighbours_wall()
         if await self._mirror.sync(began_at) is None:
             return None
-        if self._has_aged(wanted, indexed, answered_at):
+        if self._has_aged(wanted, indexed, asked_at):
             self._homes.runtime.counts["listing_pages_asked_twice"] += 1
             with suppress(Unavailable):
                 again = await self._ask(wanted, self._number)
@@ -397,10 +398,10 @@ class Sources:
             return exact_copy(self._number, self.reuse.render(found, showing, query), is_all)
         return exact_copy(self._number, rows.split_bodies(rows.join_bodies(found)), is_all)
 
-    def _has_aged(self, wanted: Wanted, indexed: _Indexed, answered_at: float) -> bool:
+    def _has_aged(self, wanted: Wanted, indexed: _Indexed, since: float) -> bool:
         now, others = self._now(), wanted.sites & ~self._own
-        return now - answered_at > AGED_AFTER_S and any(
-            copy.date(copy.sites & others, answered_at)[1] != copy.date(copy.sites & others, now)[1]
+        return now - since > AGED_AFTER_S and any(
+            copy.date(copy.sites & others, since)[1] != copy.date(copy.sites & others, now)[1]
             for copy in indexed.copies
         )
 
