@@ -21,7 +21,7 @@
 
 An index node reports its own site's revision one turn late. Otherwise one cut of that site could leave the witnesses knowing a revision that no peer has.
 
-**Limits.** The witnesses hear of a revision within 5 s, and forget it if most restart at once. A node cannot learn from neighbours that died or restarted before it asked them.
+**Limits.** The witnesses hear of a revision within 5 s. What follows when they or a node's neighbours restart has [its own entry](bug-name-free-after-restarts.md).
 A node that refuses a search still lists what it has, so its plain listing can lack a named site's servers.
 
 **Cost.** An index node that was away while some site is cut refuses empty searches until most witnesses answer, and for the whole cut if the later rows are out of reach. Endpoints turn to another node first.

@@ -3,12 +3,16 @@
 Old rows show that a server is absent only if they are as late as anything that the site has seen.
 One node can be frozen or lose its uplink while the others go on listing, so each that has lost
 contact asks the others when they last heard from an index elsewhere, and remembers the latest.
+
+A process that ends takes what it knew with it. So any time counts as one of contact, unless some
+node watched most of the site throughout, or no process of the site has ended since.
 """
 
 import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 from skerry.listing.asking import Indexes
 from skerry.listing.neighbours import ask_neighbours
@@ -23,8 +27,17 @@ from skerry.runtime.errors import SkerryError
 QUIET_S = LONG_WAIT_S / 2 + PATIENCE_S
 STALL_S = 2 * SILENT_S
 
-# How long ago the site is known to have heard from an index elsewhere.
-LAST_CONTACT: Method[None, float] = Method("listing.last_contact", None, float)
+
+class _Ages(NamedTuple):
+    """How long ago the site is known to have heard from an index elsewhere, and two more times."""
+
+    heard_s: float
+    # No contact since then can have gone unnoticed.
+    watched_s: float
+    started_s: float
+
+
+LAST_CONTACT: Method[None, _Ages] = Method("listing.last_contact", None, _Ages)
 
 
 class Contact:
@@ -33,7 +46,7 @@ class Contact:
         self._indexes, self._on_lapse = indexes, on_lapse
         # No earlier than when this node's standing request stopped being heard, if it has.
         self.lapsed_at = math.inf
-        self._awake_at = self._heard_at = self._now()
+        self._started_at = self._watched_from = self._awake_at = self._heard_at = self._now()
         self._woke_at = self._site_heard_at = self._compared_at = -math.inf
         if not homes.is_worker:
             homes.rpc.serve(LAST_CONTACT, self._serve, homes.rpc.own_group)
@@ -49,7 +62,7 @@ class Contact:
         """What waited in a socket meanwhile says nothing of the present."""
         if (now := self._now()) > self._awake_at + STALL_S:
             self.lapse(self._awake_at + SILENT_S)
-            self._woke_at = now
+            self._woke_at = self._watched_from = now
             self._on_lapse()
         self._awake_at = now
 
@@ -57,22 +70,29 @@ class Contact:
         """Whether the site heard from an index elsewhere after that, or may have."""
         asked_at = self._now()
         with suppress(SkerryError):
-            return (
-                asked_at - await self._rpc.call(self._rpc.name, LAST_CONTACT, None, BOUND_S)
-                > moment
-            )
+            ages = await self._rpc.call(self._rpc.name, LAST_CONTACT, None, BOUND_S)
+            return asked_at - min(ages.heard_s, ages.watched_s) > moment
         return True
 
-    async def _serve(self, peer: Identity, _request: None) -> float:
+    async def _serve(self, peer: Identity, _request: None) -> _Ages:
         self.notice_stall()
-        if peer.name == self._rpc.name and self._compared_at < self._woke_at:
+        if peer.name == self._rpc.name and self._compared_at < self._watched_from:
             await self._compare()
-        return self._now() - self._site_heard_at
+        now = self._now()
+        return _Ages(now - self._site_heard_at, now - self._watched_from, now - self._started_at)
 
     async def _compare(self) -> None:
         asked_at = self._now()
-        ages_s = await ask_neighbours(self._rpc, LAST_CONTACT, None)
-        self._site_heard_at = max(self._site_heard_at, asked_at - min(ages_s, default=math.inf))
+        others = await ask_neighbours(self._rpc, LAST_CONTACT, None)
+        now, members = self._now(), self._rpc.topology.group(self._rpc.group).members
+        enrolled = sum(bool(member.token_keys) for member in members)
+        self._site_heard_at = max([self._site_heard_at, *(asked_at - a.heard_s for a in others)])
+        if 2 * (len(others) + 1) <= enrolled:
+            self._watched_from = max(self._watched_from, asked_at)
+        watched_from = [self._watched_from, *(now - ages.watched_s for ages in others)]
+        if len(others) + 1 >= enrolled:
+            watched_from.append(max([self._started_at, *(now - a.started_s for a in others)]))
+        self._watched_from = min(watched_from)
         self._compared_at = asked_at
 
     async def _run(self) -> None:

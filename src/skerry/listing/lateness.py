@@ -95,8 +95,9 @@ class Lateness:
 
     def unsure_for_s(self, asking_site: str) -> float:
         """For how long other index nodes may have been getting later rows than its old ones."""
-        if self._doubts_others(asking_site):
-            return math.inf
+        return math.inf if self._doubts_others(asking_site) else self.out_of_touch_s()
+
+    def out_of_touch_s(self) -> float:
         in_touch_at = max([self._heard_at, *self.confirmed_at.values()])
         return max(self._now() - in_touch_at - BOUND_S, 0)
 

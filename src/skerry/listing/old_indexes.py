@@ -22,6 +22,7 @@ class OldIndexes:
         self._theirs: defaultdict[int, Arrivals] = defaultdict(Arrivals)
         # What they left out before this, they may have told only to this node's last process.
         self._met_at = -math.inf
+        self.heard_at = -math.inf
 
     def note_ours(self, left_out: Revisions) -> None:
         for site, revision in left_out.items():
@@ -35,6 +36,7 @@ class OldIndexes:
         return [(site, (UNKNOWN_AGE_S, 0.0, revision)) for site, revision in left_out.items()]
 
     def hear(self, outages: list[tuple[int, Outage]]) -> None:
+        self.heard_at = self._now()
         if self._met_at == -math.inf:
             self._met_at = self._now()
         for site, (_, _, revision) in outages:

@@ -2,7 +2,8 @@
 
 While a node was frozen, cut off or stopped, a site may have gone on and then fallen silent. Its old
 copy is then not the last that was listed, and no peer that knows better need be in reach. So it
-doubts such a copy until most witnesses know of no later one.
+doubts such a copy until most witnesses know of no later one. A witness that has restarted counts
+once it has heard from an index that has no such doubt, or from every index.
 
 Such a node also learns late of what the site had forgotten or undone, as does one that is rebuilt
 from the sites. The witnesses say how long ago that was, so that later polls are not refused for it.
@@ -14,9 +15,19 @@ from contextlib import suppress
 from skerry.listing.index import Index
 from skerry.listing.merge import UNKNOWN_AGE_S
 from skerry.listing.neighbours import ask_each
-from skerry.listing.rounds import BOUND_S, ROUND_S, SILENT_S
+from skerry.listing.rounds import BOUND_S, LEASE_S, ROUND_S, SILENT_S
 from skerry.listing.upstream import Intake
-from skerry.listing.witness import REACHED, REACHED_AGO, RECALL, WAIT_S, Bench, Revisions, highest
+from skerry.listing.witness import (
+    REACHED,
+    REACHED_AGO,
+    RECALL,
+    WAIT_S,
+    Bench,
+    Memory,
+    Reach,
+    Revisions,
+    highest,
+)
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Elsewhere, SkerryError
@@ -24,17 +35,22 @@ from skerry.runtime.errors import Elsewhere, SkerryError
 
 async def ask_witnesses(rpc: Rpc) -> Revisions | None:
     """None unless most of them answer."""
-    bench, heard = Bench.of(rpc.topology), list[Revisions]()
+    heard = await _recall(rpc, bench := Bench.of(rpc.topology))
+    return highest(each.reached for each in heard) if len(heard) >= bench.majority else None
+
+
+async def _recall(rpc: Rpc, bench: Bench) -> list[Memory]:
+    heard: list[Memory] = []
 
     async def ask(name: str) -> None:
         with suppress(SkerryError):
             try:
-                heard.append((await rpc.call(name, RECALL, bench.digest, SILENT_S)).reached)
+                heard.append(await rpc.call(name, RECALL, bench.digest, SILENT_S))
             except Elsewhere:
-                heard.append({})  # A node of 0.5.0.
+                heard.append(Memory(0, 0, [], {}, {}, []))  # A node of 0.5.0.
 
     await asyncio.gather(*map(ask, bench.names))
-    return highest(heard) if len(heard) >= bench.majority else None
+    return heard
 
 
 async def backdate(rpc: Rpc, index: Index, revisions: Revisions) -> None:
@@ -48,24 +64,29 @@ async def backdate(rpc: Rpc, index: Index, revisions: Revisions) -> None:
 
 async def tell_witnesses(intake: Intake) -> None:
     """Of its own site a turn late. One cut could else leave them knowing more than any peer."""
-    rpc, copies, own = intake.rpc, intake.index.copies, Revisions()
+    rpc, lateness, copies, own = intake.rpc, intake.lateness, intake.index.copies, Revisions()
     while True:
         await asyncio.sleep(2 * SILENT_S)
         oldest = rpc.runtime.clock.monotonic() - UNKNOWN_AGE_S
         reached = {site: copy.revision for site, copy in copies.items() if copy.as_of > oldest}
-        here = [site for site in reached if intake.lateness.live_sites.get(site) == rpc.site]
+        doubted = list(reached) if lateness.out_of_touch_s() else lateness.doubted()
+        here = [site for site in reached if lateness.live_sites.get(site) == rpc.site]
         earlier, own = own, {site: reached.pop(site) for site in here}
         for name in Bench.of(rpc.topology).names:
-            rpc.start(name, REACHED, reached | earlier, BOUND_S)
+            rpc.start(name, REACHED, Reach(reached | earlier, doubted), BOUND_S)
 
 
 async def settle_doubts(intake: Intake) -> None:
+    """An index of 0.5.0 tells the witnesses nothing, so beside one they cannot become sure."""
     lateness, copies, now = intake.lateness, intake.index.copies, intake.rpc.runtime.clock.monotonic
     while True:
         if sites := lateness.doubted():
-            asked_at = now()
-            if (reached := await ask_witnesses(intake.rpc)) is not None:
-                for site in filter(copies.__contains__, sites):
-                    if copies[site].revision >= reached.get(site, 0):
-                        lateness.confirmed_at[site] = asked_at
+            asked_at, bench = now(), Bench.of(intake.rpc.topology)
+            heard = await _recall(intake.rpc, bench)
+            reached = highest(each.reached for each in heard)
+            is_upgrading = intake.old_indexes.heard_at > asked_at - LEASE_S
+            for site in filter(copies.__contains__, sites):
+                sure = sum(is_upgrading or site not in each.unsure for each in heard)
+                if sure >= bench.majority and copies[site].revision >= reached.get(site, 0):
+                    lateness.confirmed_at[site] = asked_at
         await asyncio.sleep(SILENT_S if sites else ROUND_S)

@@ -97,17 +97,26 @@ class Testimony(msgspec.Struct, array_like=True):
     findings: dict[int, Finding]
 
 
+class Reach(msgspec.Struct, array_like=True):
+    """How far an index has got with each site, and where another may have got further."""
+
+    revisions: Revisions
+    doubted: list[int]
+
+
 class Memory(msgspec.Struct, array_like=True):
     now: float
     began_at: float
     whole_until: Marks
     left_out: dict[int, Marks]
     reached: Revisions
+    # The sites of which it may have forgotten a later revision.
+    unsure: list[int]
 
 
 WITNESS: Method[Statement, Testimony] = Method("listing.witness", Statement, Testimony)
 RECALL: Method[int, Memory] = Method("listing.recall_polls", int, Memory)
-REACHED: Method[Revisions, None] = Method("listing.reached", Revisions, None)
+REACHED: Method[Reach, None] = Method("listing.reached", Reach, None)
 # For each of those revisions that it knows of, how long ago at least some index had got that far.
 REACHED_AGO = Method[Revisions, dict[int, float]](
     "listing.reached_ago", Revisions, dict[int, float]
@@ -132,6 +141,9 @@ class Witness:
         self._bench = Bench.of(rpc.topology)
         self._reached: Revisions = {}
         self._reached_at: defaultdict[int, Arrivals] = defaultdict(Arrivals)
+        # The index nodes that have told this process, and the sites that one of them did not doubt.
+        self._told_by: set[str] = set()
+        self._undoubted: set[int] = set()
         self._forget()
         rpc.topology.watch(self._note_map_change)
         rpc.serve(WITNESS, self._serve_witness, index_nodes(rpc.topology))
@@ -182,11 +194,25 @@ class Witness:
     async def _serve_recall(self, _peer: Identity, bench: int) -> Memory:
         self._require(bench)
         left_out = {site: marks.marks() for site, marks in self._left_out.items()}
-        whole_until = self._whole_until.marks()
-        return Memory(self._clock.monotonic(), self._began_at, whole_until, left_out, self._reached)
+        now, whole_until = self._clock.monotonic(), self._whole_until.marks()
+        return Memory(now, self._began_at, whole_until, left_out, self._reached, self._unsure())
 
-    async def _serve_reached(self, _peer: Identity, reached: Revisions) -> None:
-        self._note_reached(reached)
+    def _unsure(self) -> list[int]:
+        """An index that stands at a cut site has shown its later rows to no other site."""
+        topology = self._rpc.topology
+        members = (member for region in topology.regions() for member in region.members)
+        keepers = (member for member in members if member.keeps_index and member.token_keys)
+        silent_at = {member.site for member in keepers if member.name not in self._told_by}
+        return [
+            site.number
+            for site in topology.sites()
+            if site.number not in self._undoubted and silent_at - {site.name}
+        ]
+
+    async def _serve_reached(self, peer: Identity, reach: Reach) -> None:
+        self._note_reached(reach.revisions)
+        self._told_by.add(peer.name)
+        self._undoubted.update(reach.revisions.keys() - reach.doubted)
 
     def _note_reached(self, reached: Revisions) -> None:
         now = self._clock.monotonic()

@@ -1,0 +1,25 @@
+# A search found a name free on the word of processes that had restarted
+
+**Found by** a model, reading the code. The simulator showed each case.
+
+**How it showed.** `?name=web` gave 200 and no server, after the same site had listed `web`.
+
+**Cause.** [Old rows prove absence](bug-name-free-by-old-rows.md) unless somebody knows of later ones. A process that had restarted knew of none, and that was taken as its word.
+
+| Case | Fix |
+|---|---|
+| A node was frozen or unplugged while its site listed `web`. The site was cut, and the node's neighbours restarted before it could ask them. | Each node knows since when no contact can have gone unnoticed. That moves up to the present when it starts, stalls or hears too few of its site. It moves back to a neighbour's, or to the latest start if every node answers (`listing/contact.py`). |
+| The site's index node had lost its uplink, and all of the site's nodes restarted in a cut. | The same. |
+| An index node was frozen while a site launched and was cut. The peer that knew better died, and the third witness restarted. | A witness counts for a site only once an index that does not doubt that site has told it, or every index that stands elsewhere has (`listing/reach.py`). |
+
+| option | why not |
+|---|---|
+| A witness counts only if it has listened since the copy's time | After an upgrade or a new witness, a site that stays cut would stop every empty search until it healed. |
+| Keep either on disk | A disk can go back, and the last seconds would be missing all the same. |
+
+**Limits.** Contact that only a minority of a site had, while parted from the rest, is lost if those nodes end. Beside an index node of 0.5.0, which tells the witnesses nothing, any majority of them counts.
+
+**Cost.** For the rest of a cut, a site's node refuses empty searches if it was apart from most of its site and one of those has restarted or died, unless another watched throughout.
+An index node that was away refuses them during some site's cut if most witnesses have restarted, no peer is sure, and one is out of reach.
+
+**Tests.** `tests/listing/test_forgotten_contact.py`.

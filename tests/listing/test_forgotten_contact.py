@@ -1,0 +1,105 @@
+"""A process that has restarted is no proof that nothing was listed before it began."""
+
+import pytest
+
+from tests.listing.test_absence import CUT, NODES, found
+from tests.listing.test_last_known import FAR, launch_web, lose_uplink, searches
+from tests.listing.test_restarts import restart
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    fleet = make_fleet(sites=4)
+    for site in ("site-001", CUT, FAR):
+        fleet.tenant.at(site).boot(site=site, name="old")
+    fleet.world.run_for(6)
+    return fleet
+
+
+@pytest.mark.parametrize("fault", ["frozen", "unplugged"])
+@pytest.mark.parametrize("second", ["restarts", "dies"])
+def test_a_node_denies_nothing_if_its_neighbours_restart_before_it_can_ask(fleet, fault, second):
+    node, internet = fleet[NODES[2]], fleet.world.internet
+    others = [each.name for group in fleet.groups for each in fleet.nodes(group) if each != node]
+    node.pause() if fault == "frozen" else internet.partition([node.name], others)
+    launch_web(fleet, NODES[0])
+    for name in NODES[:2]:
+        fleet[name].kill()
+    fleet.heal()
+    fleet.cut(CUT)
+    for name in NODES[: 1 + (second == "restarts")]:
+        fleet[name].start()
+    fleet.world.run_for(5)
+    node.resume()
+    assert () not in searches(fleet, NODES[2:])
+
+
+def test_a_site_doubts_its_index_node_once_those_that_knew_better_have_restarted(fleet):
+    fleet.tenant = fleet.new_tenant("far")  # No site keeps its rows.
+    index, nodes = fleet["region-01/node-1"], fleet.nodes("site-001")
+    lose_uplink(fleet, index.name, "site-001")
+    launch_web(fleet, "site-001")
+    fleet.cut("site-001")
+    for node in nodes:
+        restart(node)
+    fleet.world.run_for(3)
+    assert () not in searches(fleet, nodes)
+
+
+@pytest.mark.parametrize("site", ["site-001", CUT])
+def test_a_node_finds_a_name_free_while_its_neighbours_restart_in_turn(fleet, site):
+    *neighbours, node = fleet.nodes(site)
+    fleet.cut(site)
+    for neighbour in neighbours:
+        fleet.world.run_for(15)
+        neighbour.kill()
+        fleet.world.run_for(15)
+        neighbour.start()
+    fleet.world.run_for(5)
+    assert searches(fleet, [node], "free") == {()}
+
+
+@pytest.mark.parametrize("fault", ["frozen", "parted"])
+def test_a_name_is_free_after_all_of_a_cut_sites_nodes_lost_sight_of_each_other(fleet, fault):
+    fleet.cut(CUT)
+    fleet.world.run_for(15)
+    for name in NODES:
+        others = [other for other in NODES if other != name]
+        fleet[name].pause() if fault == "frozen" else fleet.world.internet.block([name], others)
+    fleet.world.run_for(15)
+    fleet.heal()
+    fleet.cut(CUT)
+    for name in NODES:
+        fleet[name].resume()
+    fleet.world.run_for(10)
+    assert searches(fleet, NODES, "free") == {()}
+
+
+def test_an_index_denies_nothing_on_the_word_of_witnesses_that_have_restarted(fleet):
+    tenant = fleet.tenant = fleet.new_tenant("far")  # No site keeps its rows.
+    first, second, third = fleet.nodes("region-01")
+    first.pause()
+    launch_web(fleet, CUT)
+    fleet.cut(FAR)
+    fleet.world.run_for(10)
+    assert found(tenant.at(CUT).list("name=web")) == {"web": "UNKNOWN"}
+    second.kill()
+    restart(third)
+    first.resume()
+    assert () not in searches(fleet, NODES)
+    second.start()
+    assert () not in searches(fleet, NODES)
+    assert searches(fleet, NODES) == {("web",)}
+    assert searches(fleet, NODES, "free") == {()}
+
+
+@pytest.mark.parametrize(("cut_site", "gap_s"), [(FAR, 0), (FAR, 20), ("site-002", 20)])
+def test_a_name_is_free_once_every_witness_has_restarted_during_a_cut(fleet, cut_site, gap_s):
+    fleet.tenant = fleet.new_tenant("far")
+    fleet.cut(cut_site)
+    fleet.world.run_for(15)
+    for node in fleet.nodes("region-01"):
+        restart(node)
+        fleet.world.run_for(gap_s)
+    fleet.world.run_for(25)
+    assert searches(fleet, NODES, "free") == {()}
