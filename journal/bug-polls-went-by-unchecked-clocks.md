@@ -14,12 +14,19 @@
 | With one index node an hour behind, a poller that was told to start over got 400 again until that hour had passed. Found by reading the code. | A listing's `Date` was the earlier of two clocks, however wrong. | It goes by the witnesses' time. The second clock serves only a node that does not know that. |
 | A cut site booted with its clocks ten minutes slow, and a poller that kept to one node lost changes. | A restart forgot every time that had been given out. | A node saves the earliest that the time can be, and the latest that it will give before its next save. A `Date` counts on from the first, and a poll from before the second lists the whole zone. |
 
-**Still open.** A region's node that has enrolled and not started is still a witness. Its test in `tests/listing/test_poll_clocks.py` is expected to fail.
-It costs refusals only. The map does not say whether a node has started, and two majorities must meet, so the witnesses cannot be chosen by who answers. Two ways were weighed and not built. Counting only a region's first three nodes
-would weaken every region of five. A mark in the map that `promote` clears could be dropped by a node of 0.5.0, and witnesses with different maps refuse every poll.
+**A node that had enrolled and never started** was a witness, so with two such in a region of three, the loss of one more refused every poll. Two majorities must meet, so the witnesses
+cannot be chosen by who answers. `group add` now marks a region's new node in the map, and `promote` clears the mark and publishes that. The witnesses are thus the regions' voters.
+
+| option | verdict |
+|---|---|
+| Count only a region's first three nodes | It would weaken every region of five. |
+| Have each witness name its region's voters | One witness with an old view could make two majorities that do not meet. |
+| Always set the mark | A region on 0.5.0 drops it, and witnesses with different maps refuse every poll. So it is set only if no region's node answers as 0.5.0. Beside one, a node counts from its enrolment. |
+
+`group add` for a region now waits for silent region nodes to time out, and `promote` for the regions to take the change.
 
 **Cost.** A site whose clocks are all wrong answers no poll while it is in touch. A poll of its own zone makes one more call, inside its node. At a cut site it repeats 12 s more of changes, and 0.4% of the cut's length, so it gets 400 for up to 20 s after a restore.
 After a cut site's nodes have all restarted, polls repeat as much as they were off, and list the whole zone for up to two minutes, or until slow clocks have caught up.
 A site's node makes one more call and saves one small file a minute, and an index node calls each witness.
 
-**Tests.** `tests/listing/test_poll_clocks.py`.
+**Tests.** `tests/listing/test_poll_clocks.py` and `test_added_witnesses.py`.

@@ -175,17 +175,6 @@ def test_region_nodes_that_have_yet_to_enrol_are_no_witnesses(fleet):
     Poller(fleet, fleet.tenant.at(SITE)).poll(after_s=12).expect(200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A node is a witness once enrolled")
-def test_region_nodes_that_have_enrolled_and_not_started_are_no_witnesses(fleet):
-    enrolled = (
-        Member(f"region-01/node-{n}", SITE, f"new:{n}", f"new:{n}", False, (bytes(32),))
-        for n in (4, 5)
-    )
-    register(fleet, "region-01", *enrolled)
-    fleet["region-01/node-3"].kill()
-    assert Poller(fleet, fleet.tenant.at(SITE)).poll(after_s=12).status == 200
-
-
 def test_a_node_that_has_yet_to_start_holds_up_no_poll_of_its_cut_site(fleet):
     register(fleet, SITE, Member(f"{SITE}/node-4", SITE, "new:4", "new:4", False, (bytes(32),)))
     fleet.cut(SITE)

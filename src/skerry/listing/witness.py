@@ -53,9 +53,11 @@ class Bench(NamedTuple):
 
     @classmethod
     def of(cls, topology: Topology) -> "Bench":
-        """The regions that found a fleet are the same for ever. A node counts once enrolled."""
+        """The regions that found a fleet are the same for ever. Only their voters count."""
         founders = (region.members for region in topology.regions() if region.founding)
-        return cls.among([[m.name for m in members if m.token_keys] for members in founders])
+        return cls.among(
+            [[m.name for m in each if m.token_keys and not m.awaits_promotion] for each in founders]
+        )
 
     @classmethod
     def among(cls, founders: list[list[str]]) -> "Bench":

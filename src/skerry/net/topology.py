@@ -34,6 +34,8 @@ class Member(msgspec.Struct, frozen=True):
     token_keys: tuple[bytes, ...] = ()
     # Keys that sign no more, each with the latest Unix second at which a token of its may expire.
     lapsing_token_keys: tuple[tuple[bytes, int], ...] = ()
+    # It was added to a region, and may never have run.
+    awaits_promotion: bool = False
 
 
 class Group(msgspec.Struct, frozen=True):

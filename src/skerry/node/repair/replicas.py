@@ -9,10 +9,11 @@ from skerry.net.topology import Group, Member, group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.new_groups import check_addresses
 from skerry.node.install.token_keys import signing_with
-from skerry.node.repair import going_back, logbook
+from skerry.node.repair import going_back, logbook, versions
 from skerry.node.repair.crew import Crew, first_unwell, listed
 from skerry.node.repair.going_back import NO_WORD
 from skerry.node.repair.logbook import Leap
+from skerry.node.version import is_older
 from skerry.runtime.errors import Conflict, Invalid, NotFound, OutcomeUnknown, Unavailable
 from skerry.store.founding import leap
 from skerry.store.interface import Status
@@ -102,6 +103,7 @@ async def hand_over(crew: Crew, name: str, to: str | None) -> str:
 
 async def add(crew: Crew, machine: Machine) -> None:
     """Make room in the map for a replica. It counts for nothing until it is promoted."""
+    is_marked = machine.role == "region" and await _keep_marks(crew)
     with crew.register.transaction():
         group = crew.group(machine.group)
         is_repeat = machine in crew.register.machines(unenrolled=True)
@@ -110,8 +112,14 @@ async def add(crew: Crew, machine: Machine) -> None:
                 raise Conflict(f"{machine.name} exists. To move it, see `skerry group replace`.")
             if len(group.members) >= MAX_VOTERS:
                 raise Conflict(f"A group has at most {MAX_VOTERS} replicas. Remove one first.")
-            _place(crew, group, machine, machine.keeps_index)
-    await _spread_before_enrolment(crew, group.name)
+            _place(crew, group, machine, machine.keeps_index, is_marked)
+    await _spread_if_possible(crew, group.name)
+
+
+async def _keep_marks(crew: Crew) -> bool:
+    """A region on 0.5.0 drops the mark, and witnesses whose maps differ refuse every poll."""
+    found = await versions.of_nodes(crew, crew.operator.topology.regions())
+    return not any(is_older(version, "0.6.0") for version in found.values())
 
 
 async def promote(crew: Crew, name: str) -> Status:
@@ -134,6 +142,13 @@ async def promote(crew: Crew, name: str) -> Status:
         return None
 
     await crew.until(name, obstacle)
+    if crew.group(group).kind == "region":
+        with crew.register.transaction():
+            mapped = crew.group(group)
+            promoted = mapped.changing(name, lambda m: replace(m, awaits_promotion=False))
+            if promoted != mapped:
+                crew.save(promoted)
+        await _spread_if_possible(crew, group)
     return await _leader(crew, group)
 
 
@@ -184,9 +199,10 @@ async def replace_machine(crew: Crew, machine: Machine) -> None:
                 f"First mend this: {unwell}"
             )
         group = crew.group(machine.group).revoking(machine.name)
-        keeps_index = any(m.keeps_index for m in group.members if m.name == machine.name)
-        _place(crew, group, machine, keeps_index)
-    await _spread_before_enrolment(crew, group.name)
+        old = [member for member in group.members if member.name == machine.name]
+        keeps_index, awaits = any(m.keeps_index for m in old), any(m.awaits_promotion for m in old)
+        _place(crew, group, machine, keeps_index, awaits)
+    await _spread_if_possible(crew, group.name)
 
 
 def node_named(crew: Crew, name: str) -> Machine:
@@ -196,7 +212,9 @@ def node_named(crew: Crew, name: str) -> Machine:
     return machine
 
 
-def _place(crew: Crew, group: Group, machine: Machine, keeps_index: bool) -> None:
+def _place(
+    crew: Crew, group: Group, machine: Machine, keeps_index: bool, awaits_promotion: bool
+) -> None:
     crew.site(machine.site)
     if group.kind == "site" and (machine.site != group.name or keeps_index):
         raise Invalid("--site and --index are only for a region's node.")
@@ -204,7 +222,14 @@ def _place(crew: Crew, group: Group, machine: Machine, keeps_index: bool) -> Non
         raise Invalid("--api is only for a site's node.")
     check_addresses([m for m in crew.register.machines() if m.name != machine.name], [machine])
     wan = machine.wan_address or machine.address
-    member = Member(machine.name, machine.site, machine.address, wan, keeps_index)
+    member = Member(
+        machine.name,
+        machine.site,
+        machine.address,
+        wan,
+        keeps_index,
+        awaits_promotion=awaits_promotion,
+    )
     members = {old.name: old for old in group.members}
     if old := members.get(member.name):
         # Users stay logged in. For a stolen machine, `revoke` voids its tokens too.
@@ -220,7 +245,7 @@ async def _spread(crew: Crew, group: str) -> None:
     await crew.publish()
 
 
-async def _spread_before_enrolment(crew: Crew, group: str) -> None:
+async def _spread_if_possible(crew: Crew, group: str) -> None:
     """The repair must go on while the regions are down, since it may be theirs."""
     try:
         await _spread(crew, group)
