@@ -166,6 +166,7 @@ RIGHTS = {
     "listing.fleet_time": NODES,
     "listing.witness": REGIONS,
     "listing.reached": REGIONS,
+    "listing.reached_ago": REGIONS,
     "listing.recall_polls": REGIONS,
     "listing.saved_last": REGIONS,
     "listing.pull": REGIONS,
