@@ -54,3 +54,10 @@ def test_a_batch_through_the_compute_proxy(lab):
         compute.delete_server(server)
         compute.wait_for_delete(server, interval=0.2)
     assert list(compute.servers(name="^batch")) == []
+
+
+@pytest.mark.parametrize("limit", [1, 100])
+def test_role_assignments_are_paged_to_their_end(lab, limit):
+    identity = lab.connect("admin", "site-001").identity
+    whole = [each.links for each in identity.role_assignments()]
+    assert [each.links for each in identity.role_assignments(limit=limit)] == whole != []

@@ -47,6 +47,16 @@ def test_the_pages_of_a_list_hold_each_row_once(fleet, path, limit):
     assert sorted(paged, key=str) == sorted(whole, key=str)
 
 
+@pytest.mark.parametrize("name", ["projects", "users", "role_assignments"])
+def test_a_list_can_be_paged_by_the_id_of_its_last_row(fleet, name):
+    """As openstacksdk does, which does not read Keystone's links."""
+    fleet.new_tenant("a")
+    count, marker = 0, ""
+    while rows := fleet.admin.get(f"{V3}/{name}?limit=2{marker}").expect(200).json[name]:
+        count, marker = count + len(rows), f"&marker={rows[-1]['id']}"
+    assert count == len(fleet.admin.get(f"{V3}/{name}").json[name]) > 2
+
+
 def test_a_marker_still_works_when_its_project_is_gone(fleet):
     first, *rest = sorted(fleet.new_tenant(name).project_id for name in "abc")
     fleet.admin.delete(f"{V3}/projects/{first}").expect(204)

@@ -3,7 +3,7 @@
 from skerry.api.identity import long_lists, views
 from skerry.api.identity.fixed import OTHER_SCOPES, refusal
 from skerry.api.identity.long_lists import Row
-from skerry.api.identity.views import V3, Json
+from skerry.api.identity.views import V3
 from skerry.api.messages import Request, Response
 from skerry.api.routing import Access, Routes
 from skerry.directory.accounts import Accounts
@@ -62,10 +62,7 @@ class GrantRoutes:
         from_project_id = long_lists.marker_of(request).partition(":")[0]
         grants = self._accounts.all_grants(*pair, from_project_id)
         rows = (
-            Row.of(
-                f"{project.id}:{user.id}:{role}",
-                _assignment(request, project, user, role, with_names),
-            )
+            _assignment(request, project, user, role, with_names)
             if wanted.get("role.id", role) == role and wanted.keys().isdisjoint(_NEVER_MATCHED)
             else None
             for grant, project, user in filter(None, grants)
@@ -89,11 +86,15 @@ def _role(request: Request) -> Role:
 
 def _assignment(
     request: Request, project: Project, user: User, role: Role, with_names: bool
-) -> Json:
+) -> Row:
     link = views.links(request, f"projects/{project.id}/users/{user.id}/roles/{role}")["self"]
-    return {
+    marker = f"{project.id}:{user.id}:{role}"
+    view = {
+        # Keystone has none, but openstacksdk takes its next marker from it.
+        "id": marker,
         "role": {"id": role, "name": role} if with_names else {"id": role},
         "user": views.mention(user) if with_names else {"id": user.id},
         "scope": {"project": views.mention(project) if with_names else {"id": project.id}},
         "links": {"assignment": link},
     }
+    return Row.of(marker, view)
