@@ -72,7 +72,19 @@ def test_a_node_with_no_uplink_denies_nothing_that_its_neighbours_list(fleet, af
     fleet.world.run_for(after_s)
     fleet.tenant.at(NODES[0]).boot(site=FAR, name="web")
     fleet.world.run_for(2)
-    assert searches(fleet, NODES[2:]) == {None}
+    assert searches(fleet, NODES[2:]) == {("web",)}
+    assert searches(fleet, NODES[2:], "free") == {None}
+
+
+@pytest.mark.parametrize("fault", ["frozen", "no uplink"])
+def test_a_node_that_lost_touch_before_its_site_lists_what_its_neighbours_kept(fleet, fault):
+    fleet[NODES[2]].pause() if fault == "frozen" else lose_uplink(fleet, NODES[2], CUT)
+    launch_web(fleet, NODES[0])
+    fleet.cut(CUT)
+    fleet[NODES[2]].resume()
+    for wait_s in (0, 10):
+        fleet.world.run_for(wait_s)
+        assert found(fleet.tenant.at(NODES[2]).list()).get("web") == "UNKNOWN"
 
 
 def test_it_denies_nothing_once_they_have_restarted_in_a_cut(fleet):

@@ -84,7 +84,11 @@ class KeptRows:
         return [Copy(found, True, sites, kept.ages, asked_at, is_outdated=is_outdated)]
 
     async def _serve_kept(self, _node: Identity, project_id: str) -> Kept | None:
-        key, indexes = key_of(project_id.encode()), self._indexes
+        kept = await self._own(key := key_of(project_id.encode()))
+        return kept if kept and kept.is_current else await self._leftovers.newest(key, kept)
+
+    async def _own(self, key: int) -> Kept | None:
+        indexes = self._indexes
         kept = self._projects.get(key) or await self._leftovers.get(key)
         if not (kept and kept.is_current):
             return kept

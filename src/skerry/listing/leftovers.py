@@ -1,4 +1,4 @@
-"""The rows that a site kept for a cut, for a node that restarts and reaches no index.
+"""The rows that a site kept for a cut, for a node that restarted or lost touch before it.
 
 It takes its neighbours' with their ages, and its own from its disk with an age of years, as no
 monotonic clock spans a reboot. Either may be outdated, so they are listed and prove nothing absent.
@@ -12,6 +12,7 @@ import msgspec
 
 from skerry.listing import files
 from skerry.listing.merge import UNKNOWN_AGE_S
+from skerry.listing.neighbours import ask_neighbours
 from skerry.listing.protocol import Ages, Kept
 from skerry.listing.provisions import MAX_SITE_BYTES
 from skerry.listing.rounds import SILENT_S
@@ -35,7 +36,8 @@ class _Left(msgspec.Struct, array_like=True):
     elapsed_s: float
 
 
-LEFTOVERS = Method[None, list[_Left]]("listing.leftovers", None, list[_Left])
+# Of one project, by its key, or of all.
+LEFTOVERS = Method[int | None, list[_Left]]("listing.leftovers", int | None, list[_Left])
 
 
 class Leftovers:
@@ -50,6 +52,15 @@ class Leftovers:
     async def get(self, key: int) -> Kept | None:
         await self._gathered.wait()
         return self._projects.get(key)
+
+    async def newest(self, key: int, own: Kept | None) -> Kept | None:
+        """Of this node's rows and its neighbours'."""
+        asked_at, copies = self._now(), [own] if own else []
+        for rows in await ask_neighbours(self._rpc, LEFTOVERS, key):
+            copies += [
+                Kept(None, left.packed, left.ages, asked_at - left.elapsed_s) for left in rows
+            ]
+        return max(copies, key=_true_at, default=None)
 
     def replace(self, keys: Iterable[int] | None) -> None:
         """An index has sent or dropped these projects, or with None has no more to send."""
@@ -84,14 +95,22 @@ class Leftovers:
                 if asked_at is not None:
                     self._changed.set()
 
-    async def _serve(self, _neighbour: Identity, _request: None) -> list[_Left]:
-        return self._all()
+    async def _serve(self, _neighbour: Identity, key: int | None) -> list[_Left]:
+        if key is None:
+            return self._all()
+        kept = self._live.get(key) or self._projects.get(key)
+        return [_Left(key, kept.packed, kept.ages, self._now() - kept.asked_at)] if kept else []
 
     def _all(self) -> list[_Left]:
         now, live = self._now(), self._live
         kept = [*live.items(), *(each for each in self._projects.items() if each[0] not in live)]
         left = (_Left(key, k.packed, k.ages, now - k.asked_at) for key, k in kept)
         return list(until_full(left, _size_of, MAX_SITE_BYTES))
+
+
+def _true_at(kept: Kept) -> float:
+    """A request can stand for minutes before it is answered."""
+    return kept.asked_at - kept.ages.others / 1000
 
 
 def _size_of(left: _Left) -> int:
