@@ -1,12 +1,14 @@
 """An endpoint shows its own writes, and answers for its own zone."""
 
 from types import SimpleNamespace
+from urllib.parse import quote
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.compute import launch, service
 from skerry.compute.orders import Launched
-from skerry.listing import deletions, forwarded
+from skerry.listing import deletions, forwarded, region
 from skerry.listing.publisher import Publisher
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_changes import Poller, come_and_go, restart
@@ -201,10 +203,7 @@ def test_an_endpoint_that_asks_and_reads_as_the_last_release_did_lists_its_batch
     assert len(ids(tenant.list())) == 300
 
 
-@pytest.mark.parametrize(
-    "asked_at",
-    [HERE, pytest.param(THERE, marks=pytest.mark.xfail(strict=True, reason="It has no note."))],
-)
+@pytest.mark.parametrize("asked_at", [HERE, THERE])
 def test_it_lists_the_end_of_a_stop_that_it_has_shown(fleet, asked_at):
     tenant = fleet.tenant.at(HERE)
     for _ in range(5):
@@ -214,6 +213,51 @@ def test_it_lists_the_end_of_a_stop_that_it_has_shown(fleet, asked_at):
         while tenant.show(server_id).json["server"]["status"] != "SHUTOFF":
             pass
         assert server_id in ids(tenant.list("status=SHUTOFF"))
+
+
+@pytest.mark.parametrize("limit", ["MAX_NOTES", "MAX_READS_PER_PROJECT"])
+def test_it_lists_no_older_status_than_it_has_shown_of_more_servers_than_it_remembers(
+    fleet, monkeypatch, limit
+):
+    monkeypatch.setattr(forwarded, limit, 1)
+    tenant, there = fleet.tenant.at(HERE), fleet.tenant.at(THERE)
+    servers = [there.boot(site=THERE) for _ in range(3)]
+    for action, query in [("lock", "locked=true"), ("unlock", "locked=false")] * 2:
+        fleet.world.run_for(2)
+        for server_id in servers:
+            there.act(server_id, action).expect(202)
+        for server_id in servers:
+            tenant.show(server_id).expect(200)
+        assert ids(tenant.list(query)) == servers[::-1]
+
+
+def test_reads_do_not_push_out_a_launch_that_no_index_has(fleet, monkeypatch):
+    monkeypatch.setattr(forwarded, "MAX_NOTES", 1)
+    tenant, others = fleet.tenant.at(HERE), [fleet.tenant.at(THERE).boot() for _ in range(2)]
+    fleet.world.run_for(2)
+    monkeypatch.setattr(Publisher, "publish", lambda *_: None)
+    launched = tenant.launch(site=THERE).expect(202).id
+    for server_id in others:
+        tenant.show(server_id).expect(200)
+    assert launched in ids(tenant.list())
+
+
+def test_a_worker_lists_what_its_node_has_shown(make_fleet, monkeypatch):
+    fleet = make_fleet(sites=4, workers=1)
+    node, there = fleet[HERE], fleet.tenant.at(THERE)
+    monkeypatch.setattr(Publisher, "publish", lambda *_: None)
+    server_id = there.launch(site=THERE).expect(202).id
+    fleet.tenant.through(node).show(server_id).expect(200)
+    assert ids(fleet.tenant.through(*fleet.workers(node)).list()) == [server_id]
+
+
+def test_ansible_cannot_take_invalid_tags_for_set(fleet):
+    tenant, sdk = fleet.tenant.at(HERE), {"User-Agent": "openstacksdk/4.13.0"}
+    path = f"/compute/v2.1/servers/{tenant.boot(site=THERE)}/tags"
+    for tags in (["a/b"], ["x" * 61], [str(number) for number in range(51)]):
+        tenant.put(path, {"tags": tags}).expect(400)
+        reply = tenant.request("PUT", path, {"tags": tags}, headers=sdk).expect(303)
+        assert reply.headers["location"].startswith("skerry:400")
 
 
 def test_ansible_cannot_take_tags_that_a_cut_refused_for_set(fleet):
@@ -226,8 +270,21 @@ def test_ansible_cannot_take_tags_that_a_cut_refused_for_set(fleet):
     tenant.request("PUT", path, {"tags": None}, headers=sdk).expect(400)
 
 
-@pytest.mark.xfail(strict=True, reason="Escaped, the name is longer than a pattern may be.")
-def test_a_name_of_the_most_dots_can_be_sought(fleet):
-    tenant, name = fleet.tenant.at(HERE), "." * 255
+@pytest.mark.parametrize("name", ["." * 255, "(" + "\U0001f600" * 254], ids=["dots", "wide"])
+def test_a_longest_name_that_is_no_pattern_can_be_sought(fleet, name):
+    tenant = fleet.tenant.at(HERE)
     server_id = tenant.boot(site=THERE, name=name)
-    assert ids(tenant.list(f"name={name}")) == [server_id]
+    tenant.boot(site=THERE, name=name[:-1] + "x")
+    assert ids(tenant.list(f"name={quote(name)}")) == [server_id]
+    fleet.world.run_for(2)
+    assert ids(tenant.at("site-001").list(f"name={quote(name)}")) == [server_id]
+    tenant.list(f"name={quote(name)}x").expect(400)
+
+
+def test_an_index_that_ignores_such_a_name_adds_no_row_to_the_search(fleet, monkeypatch):
+    """As one of 0.5.0 does."""
+    check = region.check_query
+    monkeypatch.setattr(region, "check_query", lambda q: check(replace(q, name__contains=None)))
+    wanted, *_ = (fleet.tenant.at(THERE).boot(name=name) for name in ("*.a", "b", "c", "d", "e"))
+    fleet.world.run_for(2)
+    assert ids(fleet.tenant.at(HERE).list("name=*.a&limit=1")) == [wanted]

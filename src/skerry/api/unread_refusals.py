@@ -20,9 +20,10 @@ _UNREAD = {
     r"(PUT|DELETE) /identity/v3/.+/(users|groups)/[^/]+/roles/.+": (),
     r"HEAD /identity/v3/.+/(users|groups)/[^/]+/roles/.+": (404,),
     r"POST /image/v2/images/[^/]+/actions/[^/]+": (),
-    # Ansible sends null for tags that it does not mean to change.
-    r"PUT .*/servers/[^/]+/tags": (400, 404),
+    r"PUT .*/servers/[^/]+/tags": (404,),
 }
+# Ansible sends this when it has no tags to change.
+_NO_TAGS = re.compile(rb'{"tags": ?null}')
 
 
 def made_plain(request: Request, refusal: Response) -> Response:
@@ -31,7 +32,7 @@ def made_plain(request: Request, refusal: Response) -> Response:
     if status == 401 or "openstacksdk/" not in request.headers.get("user-agent", ""):
         return refusal
     kept = next((kept for pattern, kept in _UNREAD.items() if re.fullmatch(pattern, call)), None)
-    if kept is None or status in kept:
+    if kept is None or status in kept or _NO_TAGS.fullmatch(request.body):
         return refusal
     (fault,) = msgspec.json.decode(refusal.body).values()
     location = f"skerry:{status}+{quote_plus(fault['message'], safe=',:')}"

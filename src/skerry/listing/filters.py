@@ -34,6 +34,7 @@ class Filters:
         self._wholes = {
             field: _spellings(each.literal.decode()) for field, each in patterns.items()
         }
+        self._wholes |= {c.field: {c.value} for c in conditions if c.how == "contains"}
         if name and name.steps and not any(mark in name.literal for mark in _NEEDS_WHOLE_TEXT):
             self._name_in_lines = compile_re2(b"(?m)" + name.literal, "name")
         self._statuses = [rows.status_label(status) for status in query.status__in]
@@ -44,7 +45,11 @@ class Filters:
         ]
         # A text that a field must equal occurs in the row's bytes, unless the field is derived.
         equal = [c.value for c in conditions if c.how == "eq" and c.field != "reservation_id"]
-        self._needles = [v.encode() for v in (*equal, *query.tags__has_all) if isinstance(v, str)]
+        self._needles = [
+            v.encode()
+            for v in (*equal, query.name__contains, *query.tags__has_all)
+            if isinstance(v, str)
+        ]
         self.is_empty = not conditions
         self._reads_labels = bool(name or self._statuses)
         # Whether a search skips what it does not want a block at a time, from its first use.

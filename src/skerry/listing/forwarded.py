@@ -1,8 +1,12 @@
-"""What this endpoint has just learned from other sites, so that a client lists what it just did."""
+"""What this endpoint has just learned from other sites, so that a client lists what it just did.
+
+Nor does it list an older row than it has just read. Reads are noted apart, and push out no write.
+"""
 
 import math
 from collections.abc import Callable
 from itertools import starmap
+from operator import attrgetter
 from typing import NamedTuple
 
 from skerry.listing.rounds import BOUND_S
@@ -11,6 +15,7 @@ from skerry.runtime import Clock
 
 MAX_NOTES = 4096
 MAX_NOTES_PER_PROJECT = 1000
+MAX_READS_PER_PROJECT = 250
 # Only a site that the index has stopped hearing from makes a note last this long.
 KEEP_S = 3600.0
 # For a 404 that states no revision, which then stands until it expires.
@@ -29,47 +34,30 @@ class Note(NamedTuple):
     noted_at: float
     # Of one that does not exist: the last row that this endpoint had of it.
     last: Server | None = None
+    is_read: bool = False
 
 
 def _lost(project_id: str, at: float) -> Note:
     return Note("", 0, project_id, None, 0, at)
 
 
-class Forwarded:
-    def __init__(self, clock: Clock) -> None:
-        self._clock = clock
-        # A node and its workers are one endpoint, so each is told what the others add.
-        self.on_added: Callable[[Note], None] = lambda _: None
+class _Notes:
+    def __init__(self, clock: Clock, are_reads: bool) -> None:
+        self._clock, self._are_reads = clock, are_reads
         # Both oldest first. A key has the project, as a stranger is told that nothing exists.
         self._notes: dict[tuple[str, str], Note] = {}
         self._by_project: dict[str, dict[str, Note]] = {}
         # By project and oldest first, when the latest note was made that there was no room for.
         self._lost_at: dict[str, float] = {}
 
-    def __len__(self) -> int:
-        return len(self._notes)
+    @property
+    def _most_listed(self) -> int:
+        return MAX_READS_PER_PROJECT if self._are_reads else MAX_NOTES_PER_PROJECT
 
-    def add(
-        self, server_id: str, site: int, project_id: str, server: Server | None, revision: int
-    ) -> None:
-        earlier, last = self._notes.get((project_id, server_id)), None
-        if server is None or server.status == "DELETED":
-            server, last = None, server or (earlier and (earlier.server or earlier.last))
-        note = Note(server_id, site, project_id, server, revision, self._clock.monotonic(), last)
-        self.put(note)
-        self.on_added(note)
-
-    def has_older(self, server: Server) -> bool:
-        note = self._notes.get((server.project_id, server.id))
-        return note is not None and note.revision < server.revision
-
-    def add_lost(self, project_id: str) -> None:
-        """For a write whose rows this endpoint was not given."""
-        self.put(note := _lost(project_id, self._clock.monotonic()))
-        self.on_added(note)
+    def get(self, project_id: str, server_id: str) -> Note | None:
+        return self._notes.get((project_id, server_id))
 
     def notes(self) -> list[Note]:
-        """All that a new worker has to be told."""
         return [*starmap(_lost, self._lost_at.items()), *self._notes.values()]
 
     def put(self, note: Note) -> None:
@@ -83,16 +71,15 @@ class Forwarded:
         self._notes[project_id, server_id] = note
         in_project = self._by_project.setdefault(project_id, {})
         in_project[server_id] = note
-        if len(in_project) > MAX_NOTES_PER_PROJECT:
+        if len(in_project) > self._most_listed:
             self._lose(next(iter(in_project.values())))
         if len(self._notes) > MAX_NOTES:
             self._lose(next(iter(self._notes.values())))
 
     def lost_at(self, project_id: str | None) -> float:
-        """A listing has all of this endpoint's writes only if its sites' rows are newer."""
         if project_id is not None:
             return self._lost_at.get(project_id, -math.inf)
-        unlisted = list(self._notes.values())[:-MAX_NOTES_PER_PROJECT]
+        unlisted = list(self._notes.values())[: -self._most_listed]
         return max([-math.inf, *self._lost_at.values(), *(note.noted_at for note in unlisted)])
 
     def _lose(self, note: Note) -> None:
@@ -109,11 +96,74 @@ class Forwarded:
             if not self._by_project[note.project_id]:
                 del self._by_project[note.project_id]
 
-    def of_project(self, project_id: str | None) -> list[Note]:
-        """For a listing of every project: the latest notes, as many as one project may have."""
-        expired = self._clock.monotonic() - KEEP_S
+    def expire(self) -> None:
+        """Past the bound, an index has what was read, or names its site."""
+        expired = self._clock.monotonic() - (BOUND_S if self._are_reads else KEEP_S)
         while self._notes and (oldest := next(iter(self._notes.values()))).noted_at < expired:
             self.drop(oldest)
+
+    def of_project(self, project_id: str | None) -> list[Note]:
+        """For a listing of every project: the latest notes, as many as one project may have."""
+        self.expire()
         if project_id is None:
-            return list(self._notes.values())[-MAX_NOTES_PER_PROJECT:]
+            return list(self._notes.values())[-self._most_listed :]
         return list(self._by_project.get(project_id, {}).values())
+
+
+class Forwarded:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        # A node and its workers are one endpoint, so each is told what the others add.
+        self.on_added: Callable[[Note], None] = lambda _: None
+        self._writes, self._reads = _Notes(clock, are_reads=False), _Notes(clock, are_reads=True)
+
+    def add(
+        self, server_id: str, site: int, project_id: str, server: Server | None, revision: int
+    ) -> None:
+        earlier, last = self._writes.get(project_id, server_id), None
+        if server is None or server.status == "DELETED":
+            server, last = None, server or (earlier and (earlier.server or earlier.last))
+        self._add(
+            Note(server_id, site, project_id, server, revision, self._clock.monotonic(), last)
+        )
+
+    def add_read(self, server: Server, site: int) -> None:
+        """It lasts as long as a write's note if it replaces one."""
+        self._reads.expire()
+        key, now = (server.project_id, server.id), self._clock.monotonic()
+        written = self._writes.get(*key)
+        if (
+            earlier := written or self._reads.get(*key)
+        ) is None or earlier.revision < server.revision:
+            note = Note(server.id, site, server.project_id, server, server.revision, now)
+            self._add(note._replace(is_read=written is None))
+
+    def add_lost(self, project_id: str) -> None:
+        """For a write whose rows this endpoint was not given."""
+        self._add(_lost(project_id, self._clock.monotonic()))
+
+    def _add(self, note: Note) -> None:
+        self.put(note)
+        self.on_added(note)
+
+    def put(self, note: Note) -> None:
+        (self._reads if note.is_read else self._writes).put(note)
+
+    def drop(self, note: Note) -> None:
+        (self._reads if note.is_read else self._writes).drop(note)
+
+    def notes(self) -> list[Note]:
+        """All that a new worker has to be told."""
+        return self._writes.notes() + self._reads.notes()
+
+    def lost_at(self, project_id: str | None) -> float:
+        """A listing has all that this endpoint has shown only if its sites' rows are newer."""
+        return max(self._writes.lost_at(project_id), self._reads.lost_at(project_id))
+
+    def of_project(self, project_id: str | None) -> list[Note]:
+        """The latest of each server."""
+        writes, reads = self._writes.of_project(project_id), self._reads.of_project(project_id)
+        if not reads:
+            return writes
+        notes = sorted(reads + writes, key=attrgetter("revision"))
+        return list({(note.project_id, note.server_id): note for note in notes}.values())

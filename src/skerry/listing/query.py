@@ -50,11 +50,16 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
     updated_at__lte: int | None = field(default=None, name="changes_before_ms")
     group_id__in: tuple[str, ...] = ()
     port_status__in: tuple[str, ...] = ()
+    name__contains: str | None = None
 
     @property
     def project(self) -> bytes:
         """As an index knows it."""
         return (self.project_id or "").encode()
+
+    @property
+    def is_search(self) -> bool:
+        return bool(self.name__matches or self.name__contains or self.address__matches)
 
     @property
     def is_by_change(self) -> bool:

@@ -154,9 +154,8 @@ class SiteListing:
         self._note(server.id, server.project_id, server, server.revision)
 
     def note_read(self, server: Server) -> None:
-        """Only in place of an older note, so that reads never push a write's note out."""
-        if self.forwarded.has_older(server):
-            self.note_write(server)
+        if (site := site_in(server.id)) != self._number:
+            self.forwarded.add_read(server, site)
 
     def note_launch(self, project_id: str, ids: Sequence[str], servers: Iterable[Server]) -> None:
         """The answer to a repeated key may lack some of its servers."""
@@ -214,8 +213,7 @@ class SiteListing:
             if since is not None:
                 sources.refuse_if_retired(query, since)
             return AgedPage([], Freshness(), None)
-        is_search = query.name__matches or query.address__matches
-        if query.project_id is None or is_search or not query.is_by_id:
+        if query.project_id is None or query.is_search or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         # The row of a marker that has moved may come again, and must not be what fills the page.
         has_moved = start.moved_to is not None
@@ -233,6 +231,10 @@ class SiteListing:
                 f"Cannot list servers: neither {query.site or self._rpc.site} nor a listing index "
                 "answers. Try again later, or at another site."
             )
+        if query.name__contains is not None:
+            # An index or a site of 0.5.0 ignores this condition.
+            servers = cast(list[Server], page.rows)
+            page = replace(page, rows=[s for s in servers if query.name__contains in s.name])
         return after_moved_marker(page, query, start) if has_moved else page
 
     def _check(self, query: ListQuery) -> Filters:
@@ -262,7 +264,7 @@ class SiteListing:
         self, caller: Caller, page: MixedPage, query: ListQuery, filters: Filters
     ) -> bool:
         """Whether any page of the listing has what is sought, whichever of them was asked for."""
-        if query.marker is not None and not (query.name__matches or query.address__matches):
+        if query.marker is not None and not query.is_search:
             return True
         marker, is_first = None, query.marker is None
         while not any(map(filters.is_sought, cast(list[Server], page.rows))):

@@ -25,6 +25,7 @@ _TESTS: dict[str, tuple[str, Callable[[Any], Callable[[Any], Any]]]] = {
     "lte": ("<=", lambda bound: partial(operator.ge, bound)),
     "in": ("in", lambda wanted: partial(operator.contains, wanted)),
     "matches": ("matches", lambda pattern: pattern.matches),
+    "contains": ("contains", lambda wanted: lambda value: wanted in value),
     "has_all": ("has all of", lambda wanted: set(wanted).issubset),
     "has_any": ("has any of", lambda wanted: set(wanted).intersection),
     "lacks_all": ("lacks all of", lambda wanted: set(wanted).isdisjoint),

@@ -1,6 +1,5 @@
 """GET /servers and /servers/detail: Nova's filters, sorting and paging as a mapper query."""
 
-import re
 from email.utils import formatdate
 from functools import lru_cache
 from typing import Any, NamedTuple, get_args
@@ -24,7 +23,7 @@ from skerry.api.messages import Request, Response, json_response
 from skerry.api.network.selection import next_link, values_of
 from skerry.api.routing import Access
 from skerry.listing.query import Showing
-from skerry.mapper.conditions import Pattern
+from skerry.mapper.conditions import MAX_PATTERN_CHARS, Pattern
 from skerry.mapper.selection import MAX_PAGE_ROWS
 from skerry.models.servers import Server, Status
 from skerry.runtime.errors import Forbidden, Invalid
@@ -159,10 +158,10 @@ def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
     if (host or "host" in order or "-host" in order) and not is_admin:
         raise Forbidden("Only an admin may filter or sort servers by host.")
     since_ms, before_ms = time_window_ms(sent.changes_since, sent.changes_before, shown_to_ms=1000)
-    name_pattern, flaw = _as_pattern(sent.name or "")
+    flaw = _flaw_as_pattern(sent.name or "")
     conditions = {
         "site": sent.availability_zone or None,
-        "name__matches": name_pattern or None,
+        "name__contains" if flaw else "name__matches": sent.name or None,
         "address__matches": sent.ip or None,
         "status__in": _statuses(request, version),
         "flavor__id": reference(sent.flavor) if sent.flavor else None,
@@ -203,13 +202,15 @@ def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
 _parse_usual = lru_cache(MAX_UNDERSTOOD)(_parse)
 
 
-def _as_pattern(name: str) -> tuple[str, str | None]:
+def _flaw_as_pattern(name: str) -> str | None:
     """Clients send a server's name unescaped, so one like "*.example.com" is sought as text."""
     try:
         Pattern(name, "name")
     except Invalid as error:
-        return re.escape(name), error.message
-    return name, None
+        if len(name) > MAX_PATTERN_CHARS:
+            raise
+        return error.message
+    return None
 
 
 def _order(request: Request) -> list[str]:
