@@ -1,16 +1,17 @@
-"""An operator vouches for a region, one of whose disks may have gone back."""
+"""An operator vouches for a group, one of whose disks may have gone back."""
 
 import pytest
 
 from skerry.store.operations import VOUCH, Vouch
-from tests.quota.probes import fill
+from tests.quota.probes import fill, remove
+from tests.quota.test_restored_projects import keep_launching
 
 REGION = "region-01"
 
 
-def vouch_after(fleet, change, is_mistaken=True):
+def vouch_after(fleet, change, is_mistaken=True, group=REGION):
     """Only the replica that stays away keeps the change, if the vouch is mistaken."""
-    absent, (forgetful, behind) = fleet.leader(REGION), fleet.followers(REGION)
+    absent, (forgetful, behind) = fleet.leader(group), fleet.followers(group)
     fleet.world.run_for(5)
     forgetful.power_off()
     image = forgetful.drive.image()
@@ -67,6 +68,27 @@ def test_a_true_vouch_needs_no_recount_and_waits_for_no_cut_site(make_fleet, cut
     fleet.world.run_for(10)
     fresh.launch(4, "site-005").expect(202)
     assert not went_back(fleet)
+
+
+@pytest.mark.parametrize(("is_mistaken", "limit"), [(True, 10), (False, 12)])
+def test_a_site_pays_nothing_before_its_hosts_are_heard(make_fleet, is_mistaken, limit):
+    fleet, site = make_fleet(sites=5), "site-004"
+    tenant = fleet.new_tenant("web", cores=limit)
+    remove(tenant, fill(tenant, site)[1:])
+
+    def change():
+        for _ in range(9):
+            tenant.at(fleet.leader(site)).boot(1, site)
+        fleet.world.run_for(5)
+        fleet.agent(site).pause()
+
+    vouch_after(fleet, change, is_mistaken, site)
+    replies, stop = keep_launching(tenant, "site-005")
+    fleet.world.run_for(4)
+    fleet.agent(site).resume()
+    fleet.world.run_for(20)
+    stop()
+    assert (replies.count(202), replies[-1]) == (limit - 10, 403)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only silent machines know")

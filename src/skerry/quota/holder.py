@@ -6,6 +6,9 @@ right after the transaction that brings their rights, so nothing takes a payment
 
 A site deals in a project's rights only while it has the project's record. So if that is missing,
 the totals can go: the project was deleted, and only a restore, which voids them, can bring it back.
+
+Nor does it deal while its disks are in doubt, after a power cut or a vouch. To the others it is
+still down.
 """
 
 import math
@@ -24,6 +27,7 @@ from skerry.quota.waiting import Line, Waiter
 from skerry.runtime.errors import Conflict, Overloaded
 
 MAX_WAITING = 2048
+DOUBT_CHECK_S = 0.2
 _NOW = -math.inf
 
 
@@ -93,6 +97,8 @@ class Holder:
 
     def receive(self, step: Step, sender: str, envelope: Envelope) -> None:
         project_id, site = envelope.project_id, self._site
+        if site.is_in_doubt(step.tx):
+            return
         is_party = site.atlas.is_site(sender) or sender == site.atlas.ledger_of(project_id)
         if is_party and site.name not in envelope.era.retired and _is_level(step.tx, envelope):
             turn = Turn(site, step, project_id, self._memory_of(project_id))
@@ -100,6 +106,9 @@ class Holder:
             turn.close()
 
     def wake(self, step: Step, project_id: str) -> None:
+        if self._site.is_in_doubt(step.tx):
+            step.wakes[project_id] = step.now + DOUBT_CHECK_S
+            return None
         memory = self._memory_of(project_id)
         if step.tx.row(Project, project_id):
             return Turn(self._site, step, project_id, memory).close()

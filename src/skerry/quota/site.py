@@ -36,7 +36,11 @@ ROWS_A_TURN = 100
 
 class SiteQuota:
     def __init__(
-        self, homes: Homes, tokens: Tokens, knows_its_use: Callable[[], bool] = lambda: True
+        self,
+        homes: Homes,
+        tokens: Tokens,
+        knows_its_use: Callable[[], bool],
+        is_in_doubt: Callable[[Transaction], bool],
     ) -> None:
         self._homes, self._copy = homes, tokens.copy
         # By project: the launches and notes that came before its record.
@@ -51,6 +55,7 @@ class SiteQuota:
             knows_its_use,
             self._lag_s,
             partial(is_open, homes),
+            is_in_doubt,
         )
         self._runner: Runner[Holder] = Runner(
             homes,

@@ -30,6 +30,8 @@ class Site:
     lag_s: Callable[[], float] = lambda: 0.0
     is_open: Callable[[], bool] = lambda: True
     """False at a new site, until every ledger knows to wait for it."""
+    is_in_doubt: Callable[[Transaction], bool] = lambda _: False
+    """True while its hosts may yet show that it has forgotten what it spent and paid."""
 
 
 @dataclass(slots=True)
