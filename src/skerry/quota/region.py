@@ -81,7 +81,12 @@ SET_RESERVE: Procedure[ReserveChange, None] = Procedure("quota.set_reserve", Res
 class RegionQuota:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._tokens = homes, tokens
-        self._atlas = atlas = Atlas(homes.topology, partial(project_region, homes.topology))
+        self._origin = homes.topology.group(homes.group).number
+        self._atlas = atlas = Atlas(
+            homes.topology,
+            partial(project_region, homes.topology),
+            awaits_lost_changes=self._awaits_lost_changes,
+        )
         self._runner = Runner(homes, lambda: Ledgers(homes.group, atlas))
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
         homes.serve_write(SET_RESERVE, self._set_reserve, nodes_and_operators)
@@ -90,6 +95,9 @@ class RegionQuota:
         homes.before_leading(upgrade.convert_region)
         homes.while_leading(partial(self._runner.lead, self._take_up))
         homes.while_leading(self._publish_missing_limits)
+
+    def _awaits_lost_changes(self, reader: Reader) -> bool:
+        return any(gap.sites for gap in stamps.open_gaps(reader, self._origin))
 
     async def _publish_missing_limits(self) -> None:
         """Limits and reserves that an earlier version set."""
@@ -110,14 +118,13 @@ class RegionQuota:
 
     def _publish(self, project_ids: list[str], sets: list[str] | None, tx: Transaction) -> None:
         """`sets` is as for `log.append`."""
-        origin = self._homes.topology.group(self._homes.group).number
-        needs_stamps = bool(sets and stamps.open_gaps(tx, origin))
+        needs_stamps = bool(sets and stamps.open_gaps(tx, self._origin))
         for project in filter(None, (tx.get(Project, project_id) for project_id in project_ids)):
             if (needs_stamps or self._is_unpublished(tx, project)) and not log.is_restoring(tx):
                 ledger = read_ledger(tx, project.id)
                 copy = replace(project, limit=ledger.limit, reserves=tuple(ledger.reserves.items()))
                 copy = replace(copy, reserves_era=ledger.era.number)
-                log.append(tx, origin, Project, (project.id,), copy, sets)
+                log.append(tx, self._origin, Project, (project.id,), copy, sets)
 
     async def _take_up(self) -> None:
         """Wake every ledger that has work left. After a restore that is every project's."""
