@@ -7,6 +7,7 @@ still the version. `home.py` explains how a unique name is claimed and challenge
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
@@ -23,8 +24,10 @@ from skerry.directory.procedures import (
     Claim,
     Holder,
 )
+from skerry.directory.stamps import parts_of
 from skerry.mapper import Homes, Procedure, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord
+from skerry.models.restores import Gaps
 from skerry.net.topology import Group
 from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import (
@@ -58,8 +61,9 @@ class Editor:
         """Add a record, or raise Conflict."""
         kind, key = type(record), key_of(record)
         if record.unique_name is None or self._home(record.unique_name) is self._home(key[0]):
+            make_visible = self.before_change(kind, key)
             created = await self._commit(token, kind, key, None, record, None)
-            await self.make_visible(self._home(key[0]))
+            await make_visible(partial(_is_same, created))
         else:
             created = await self.edit(token, kind, key, lambda old: _only_new(old, record))
         assert created is not None
@@ -106,7 +110,7 @@ class Editor:
         This process's edits of one record take turns, so that only other processes' can race. A
         loser is sent the new version, and so is back a round trip before the winner's next edit.
         """
-        runtime = self._homes.runtime
+        runtime, make_visible = self._homes.runtime, self.before_change(kind, key)
         begin_by = deadline_within(runtime.clock) - LAST_ATTEMPT_S
         turn = self._turns.setdefault(Address(kind.schema.name, key), asyncio.Lock())
         try:
@@ -130,7 +134,7 @@ class Editor:
                 before, version = _read(kind, *found) if found else await self.fetch(kind, key)
         finally:
             turn.release()
-        await self.make_visible(self._home(key[0]))
+        await make_visible(partial(_is_same, stored))
         return stored
 
     async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
@@ -144,15 +148,34 @@ class Editor:
         record = None if owner_id is None else (await self.fetch(kind, (owner_id,)))[0]
         return record if record is not None and record.unique_name == name else None
 
-    async def make_visible(self, home: Group) -> None:
-        """After a change at that home, wait until this node's copy shows it."""
-        try:
-            if self._catch_up is not None:
-                await self._catch_up(home)
-        except SkerryError as error:
-            raise OutcomeUnknown(
-                f"{home.name} has stored the change, but it is not yet in force here: {error}"
-            ) from None
+    def before_change(
+        self, kind: type[R], key: Key
+    ) -> Callable[[Callable[[R | None], bool]], Awaitable[None]]:
+        """Returns what to call once the home has stored it, to wait until this node's copy has.
+
+        That takes a test of whether a record shows the change. It is needed if the home may have
+        been restored in between, as a copy is then level with a log that may lack the change.
+        """
+        homes, home, catch_up = self._homes, self._home(key[0]), self._catch_up
+        gaps = catch_up and homes.local.row(Gaps, home.number)
+
+        async def make_visible(shows_it: Callable[[R | None], bool]) -> None:
+            if catch_up is None:
+                return
+            try:
+                await catch_up(home)
+            except SkerryError as error:
+                raise OutcomeUnknown(
+                    f"{home.name} has stored the change, but it is not yet in force here: {error}"
+                ) from None
+            local = homes.local
+            if local.row(Gaps, home.number) != gaps and not shows_it(local.get(kind, *key)):
+                raise OutcomeUnknown(
+                    f"{home.name} stored the change, but was restored, and may have lost it. "
+                    "Make it again."
+                )
+
+        return make_visible
 
     async def _commit(
         self,
@@ -200,6 +223,10 @@ def not_found(kind: type[DirectoryRecord], identifier: str) -> NotFound:
 
 def _read(kind: type[R], body: bytes | None, version: int) -> tuple[R | None, int]:
     return None if body is None else decode_record(kind, body), version
+
+
+def _is_same(one: DirectoryRecord | None, other: DirectoryRecord | None) -> bool:
+    return parts_of(one) == parts_of(other)
 
 
 def _contended(kind: type[DirectoryRecord]) -> Overloaded:

@@ -106,10 +106,11 @@ class SignIn:
             audit_id=subject.claims.audit_ids[0],
             expires_at=subject.claims.expires_at_s * 1000,
         )
+        make_visible = self._editor.before_change(Revocation, log.key_of(revocation))
         try:
             await self._editor.create(caller.token, revocation)
         except Conflict:
-            await self._editor.make_visible(home_of(self._homes.topology, subject.user_id))
+            await make_visible(lambda held: held is not None)
 
     async def change_password(self, user_id: str, original: str, new: str) -> None:
         """Needs no token, as the user's home checks the original. Voids all the user's tokens."""
@@ -120,10 +121,11 @@ class SignIn:
             raise wrong_credentials()
         home = home_of(self._homes.topology, user_id)
         request = _NewPassword(user_id, original, await self._passwords.hash(new))
+        make_visible = self._editor.before_change(User, (user_id,))
         await self._homes.rpc.call_group(
             home.name, _CHANGE_PASSWORD, request, TIMEOUT_S, has_effects=True
         )
-        await self._editor.make_visible(home)
+        await make_visible(lambda user: user is not None and user.password == request.new)
 
     async def _judge(self, login: Login) -> Claims:
         now_s = int(self._homes.runtime.clock.wall())

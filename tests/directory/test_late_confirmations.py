@@ -1,0 +1,49 @@
+"""A node is paused between a change's commit and its answer, while the home is restored."""
+
+import pytest
+
+from simulation.fleet import PASSWORD
+from skerry.directory import log
+from skerry.directory.placement import home_of
+from tests.quota.test_restored_ledgers import stall_feeds
+from tests.quota.test_restored_projects import REGION, by_restore
+
+USERS, SITE = "/identity/v3/users", "site-008"
+
+CHANGES = {
+    "edit": lambda admin, user: admin.begin(
+        "PATCH", f"{USERS}/{user.user_id}", {"user": {"enabled": False}}
+    ),
+    "delete": lambda admin, user: admin.begin("DELETE", f"{USERS}/{user.user_id}"),
+    "create": lambda _, user: user.begin(
+        "DELETE", "/identity/v3/auth/tokens", None, {"X-Subject-Token": user.token}
+    ),
+    "password": lambda _, user: user.begin(
+        "POST",
+        f"{USERS}/{user.user_id}/password",
+        {"user": {"original_password": PASSWORD, "password": "new"}},
+    ),
+}
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_is_confirmed_only_if_the_restore_kept_it(wide, monkeypatch, change, is_lost):
+    world, home, entry = wide.world, wide.leader(REGION).program.homes, wide.endpoint(SITE)
+    users = (wide.new_tenant(f"user-{number}") for number in range(30))
+    user = next(each for each in users if home_of(home.topology, each.user_id).name == REGION)
+    world.run_for(3)
+    go_back, origin = by_restore(wide, REGION), wide.groups[REGION].number
+    before = log.position(home.local, origin)
+    if is_lost:
+        stall_feeds(wide, monkeypatch, for_s=1.5)
+    pending = CHANGES[change](wide.admin.at(entry), user.at(entry))
+    world.run_until(lambda: log.position(home.local, origin) != before)
+    entry.pause()
+    world.run_for(0.5)
+    world.after(5, entry.resume)
+    go_back()
+    status = pending.result().status
+    world.run_for(10)
+    assert user.at(SITE).get("/compute/v2.1/flavors").status == (200 if is_lost else 401)
+    assert status in ((504,) if is_lost else (200, 204))
