@@ -20,6 +20,7 @@ from skerry.net.routes import PASS_ON
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.errors import (
+    OTHER_VERSION,
     Elsewhere,
     OutcomeUnknown,
     Overloaded,
@@ -58,6 +59,8 @@ class GroupCall(Generic[Reply]):
         self._shunned: list[str] = []
         self._needed_s = math.inf
         self._failure: SkerryError | None = None
+        # The refusals of members that do not know the request.
+        self._outdated: dict[str | None, SkerryError] = {}
         self._may_land = self._is_worth_another_round = self._has_answer = False
         self._is_hedge_next = self._has_permit = False
         retries.give(PERMITS_A_CALL)
@@ -160,6 +163,11 @@ class GroupCall(Generic[Reply]):
     def _note_failure(self, call: Call[Reply], error: SkerryError) -> None:
         now = self._next_at = self._now()
         self._is_hedge_next = False
+        if OTHER_VERSION in error.message:
+            self._outdated[call.target] = error
+        elif isinstance(error, Elsewhere):
+            # Another round would only end at that member again, and hide why the call failed.
+            error = self._outdated.get(error.hint, error)
         if isinstance(error, Elsewhere):
             self._needed_s = min(self._needed_s, 2 * (now - self.attempts[call]))
         if call.is_sent or not self._has_answer:
