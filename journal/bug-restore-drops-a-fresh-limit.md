@@ -23,4 +23,4 @@ A key's claim was forgotten too, and is [now given again](bug-restore-forgets-cl
 **Cost.** Setting a limit makes at least three more calls, and may wait out the feed's pause of 0.4 s. In `tests/waits`, where the nearer copies are frozen, it takes 8 round
 trips, up from 1. A lower limit takes 11, up from 6, and a reserve 9, up from 7. Its row there now waits for the regions, where it waited for one: the copy may be at any other region, or at a site that houses this one's nodes. While no such group can copy, a limit gets 504, though it takes effect.
 
-**Tests.** The last three in `tests/quota/test_restored_ledgers.py`.
+**Tests.** Those in `tests/quota/test_restored_ledgers.py` that stall the feed.

@@ -19,10 +19,13 @@ the region's nodes stands. Any one will do, so a cut site stops nothing. If none
 
 Limits [followed](bug-restore-drops-a-fresh-limit.md).
 
-**What remains.** A group that runs 0.5.0 cannot say how far it has got, and the change is then confirmed without the wait.
+At first, any group of 0.5.0 passed for a copy, as it did not know the question. Regions are now asked one that 0.5.0 answers too. A site of 0.5.0
+cannot say, so the site that took the request stands in for it, as it does for the directory's changes.
+
+**What remains.** The operator's command holds no copy. In a fleet of one region whose nodes all stand at sites of 0.5.0, it confirms a reserve without the wait.
 
 **Cost.** Setting or deleting a reserve makes at least two more calls, and may wait out the feed's pause. In `tests/waits`, setting one
 takes 7 round trips, up from 6. Any node or operator may now ask a group how far its copy of a log has got.
 Launches, reads and listings are not touched.
 
-**Tests.** The last two in `tests/quota/test_restored_ledgers.py`, which stall the feed.
+**Tests.** Those in `tests/quota/test_restored_ledgers.py` that stall the feed.

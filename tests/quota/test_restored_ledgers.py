@@ -4,8 +4,9 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.directory.copy import Copy
+from skerry.directory.taking_back import POSITION
 from skerry.runtime.errors import Unavailable
-from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, settle_at
+from tests.quota.probes import FAR, HUB, NEAR, SETTLE_S, fill, settle_at
 from tests.quota.test_restored_projects import REGION, by_restore, either_way, tenant_homed_in
 
 UNUSED = "site-009"
@@ -172,3 +173,18 @@ def test_a_restored_log_is_not_taken_for_the_copy_of_a_change(fleet, monkeypatch
     fleet.world.run_for(1)
     go_back()
     assert "was restored" in pending.result().expect(504).body.decode()
+
+
+@pytest.mark.parametrize(
+    ("regions", "old"),
+    [(1, [HUB]), (1, [REGION]), (1, [REGION, HUB]), (2, [HUB]), (2, [REGION, HUB, "region-02"])],
+)
+def test_a_group_of_the_last_release_is_not_taken_for_a_copy(make_fleet, monkeypatch, regions, old):
+    fleet = make_fleet(sites=10, regions=regions, replicas=1, hosts=1, index_nodes=1)
+    tenant, admin = tenant_homed_in(fleet, REGION, "edge", cores=10), fleet.admin.at(NEAR)
+    housing = [member.site for member in fleet.groups[REGION].members]
+    for node in (node for group in {*old, *housing * (HUB in old)} for node in fleet.nodes(group)):
+        del node.program.store._reads[POSITION.name]
+    admin.set_limits(tenant.project_id, cores=11).expect(200)
+    stall_feeds(fleet, monkeypatch, for_s=60)
+    admin.set_limits(tenant.project_id, cores=12).expect(504)
