@@ -161,6 +161,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A busy site refused the launches that an election had held up](bug-election-backlog-taken-for-overload.md)
 - [A census overlooked a site that had spent all it was paid](bug-census-overlooks-a-holder.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](bug-old-copy-misses-an-agent.md)
+- [A credential or a grant outlived the deletion that should have ended it](bug-cascade-skipped.md)
 - [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
 - [A drain ended well while unknown guests ran on its host](bug-drain-passed-over-unknown-guests.md)
@@ -176,10 +177,12 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A healthy site's poll was refused as another site's cut ended](bug-polls-refused-at-a-heal.md)
 - [A host named SITE/x could act for every host of its site](bug-slashed-host-name.md)
 - [A host's name was taken as another host's number](bug-host-name-taken-as-a-number.md)
+- [A keyed launch on a host made a twin once that host had moved](bug-keyed-twin-after-a-host-moved.md)
 - [A keyed launch that named no site made a twin through another site](bug-keyed-twin-through-another-site.md)
 - [A keyed repeat got 409 once its affinity group had moved](bug-keyed-repeat-after-group-moved.md)
 - [A large page hid every other site](bug-large-page-hides-sites.md)
 - [A launch that was shed on its way to a site got 503](bug-shed-launch-got-503.md)
+- [A leader that alone lost one group stalled quota with it](bug-leader-loses-some-groups.md)
 - [A ledger gave away a reserve whose site had not said what it holds](bug-unheard-reserve-given-away.md)
 - [A listing that waited out a cut gave a quarter of its rows](bug-short-page-at-a-heal.md)
 - [A login that raced a change got a lasting token for a disabled project](bug-token-for-disabled-project.md)
@@ -188,6 +191,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A member removed an admin's lock](bug-member-removed-admins-lock.md)
 - [A member that a restore brought back could start against its group's policy](bug-revived-member-breaks-its-group.md)
 - [A mistaken vouch started no recount](bug-mistaken-vouch.md)
+- [A mistaken vouch was noticed, and then undid the lost changes everywhere](bug-vouch-buried-lost-changes.md)
 - [A move at a cut site waited for a deleted image](bug-move-waited-for-a-deleted-image.md)
 - [A named site's servers were missing from a listing](bug-named-sites-rows-missing.md)
 - [A new leader's refusal blamed a healthy site](bug-new-leader-blamed-a-healthy-site.md)
@@ -213,11 +217,13 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A restore did not wait for a revoked host](bug-restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](bug-restore-discards-a-group-that-came-back.md)
 - [A restore reused the numbers of instructions](bug-restore-reuses-numbers.md)
+- [A restore that asked a lagging site first erased what the other sites held](bug-lagging-site-hid-later-changes.md)
 - [A restore that failed left its disks full](bug-failed-restore-fills-disks.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](bug-restored-ledger.md)
 - [A restored region forgot where keyed launches had gone](bug-restore-forgets-claims.md)
 - [A restored region undid what only a silent site held](bug-restore-undoes-what-a-silent-site-holds.md)
 - [A restored region undid what other groups still held](bug-restore-undoes-what-others-hold.md)
+- [A restored site removed a host that it had not heard](bug-unheard-host-removed.md)
 - [A restored site trusted the fences in its backup](bug-restore-trusts-old-fences.md)
 - [A revert that crossed a leader of 0.5.0 went on as a migration](bug-revert-lost-its-direction.md)
 - [A revert that had failed still cost the server its newer disk](bug-newer-disk-erased-after-a-failed-revert.md)
@@ -227,6 +233,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A rotation of token keys gave a revoked node its key back](bug-rotation-unrevokes-tokens.md)
 - [A row of the table of waits passed by luck](bug-recount-row-counted-handshakes.md)
 - [A search found a name free by rows that were not the last](bug-name-free-by-old-rows.md)
+- [A search found a name free on the word of processes that had restarted](bug-name-free-after-restarts.md)
 - [A search said that a name was free](bug-name-wrongly-free.md)
 - [A second evacuation started a stopped server](bug-evacuation-starts-stopped-server.md)
 - [A server named with 255 dots cannot be sought by name](bug-name-of-dots-cannot-be-sought.md)
@@ -242,6 +249,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
 - [A test expected a search to work at the instant of a heal](bug-search-refused-just-after-a-heal.md)
 - [A test's port was taken before its node started](bug-test-lost-its-port.md)
+- [A walk by id markers skipped servers once a marker's old place was lost](bug-second-listing-moves-a-page-end.md)
 - [A wrong date brought revoked tokens back](bug-revoked-token-returns-after-clock-jump.md)
 - [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
 - [After a restore, an order outranked a guest that the site had never seen](bug-orders-outrank-unheard-guests.md)
@@ -249,6 +257,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [After a rotation, a key no longer told two passwords apart](bug-keyed-password-after-rotation.md)
 - [An accepted loss skipped a restore's steps](bug-accepted-loss-skips-restore-steps.md)
 - [An affinity batch tried one host, and an empty group ignored where a launch entered](bug-affinity-launches.md)
+- [An affinity group that a restore left on two hosts could not be joined](bug-restore-splits-a-group.md)
 - [An agent that was upgraded before its site put healthy servers in ERROR](bug-agent-ahead-of-its-site.md)
 - [An application credential worked again once its user was enabled or given the role again](bug-credential-comes-back.md)
 - [An election in the only region gave an admin a token for one site](bug-local-admin-token-after-election.md)
@@ -276,14 +285,15 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](bug-large-aggregates-and-feeds.md)
 - [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
 - [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
+- [One slow page named a healthy site](bug-slow-page-named-a-site.md)
 - [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
-- [Open: a user's second listing makes a walk by id markers skip servers](bug-second-listing-moves-a-page-end.md)
 - [Open: some work has no bound](bug-work-without-a-bound.md)
 - [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
 - [Open: two kinds of refusal in chaos runs that have no test yet](bug-chaos-refusals-not-traced.md)
 - [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)
 - [Pages of images and flavors had no bound in bytes](bug-pages-without-a-bound.md)
 - [Parallel edits of one record got 409](bug-parallel-edits.md)
+- [Polls were told to start over for a loss that was older than they were](bug-polls-refused-after-lost-indexes.md)
 - [Publishing never ended against a region on 0.5.0](bug-publish-loops-beside-old-region.md)
 - [Real guests took disk that no claim counted](bug-disk-that-no-claim-counted.md)
 - [Revocations arrived late, behind a tenant's images or a silent region](bug-late-revocations.md)

@@ -15,7 +15,7 @@ That shows nothing while the replica stays away. So after any vouch a site also 
 what they have seen, before it launches.
 
 A region has no hosts, so it forgot a lowered limit and paid beyond it, or paid the same rights twice. It now asks every other group how far its log had come,
-and each site when its ledgers last spoke (`directory/vouched.py`). It decides nothing meanwhile, and begins as after a restore if any has seen more than it holds.
+and each site when its ledgers last spoke (`directory/vouch_check.py`). It decides nothing meanwhile, and begins as after a restore if any has seen more than it holds.
 A limit always has such a witness, as it is [confirmed only once it is copied](bug-restore-drops-a-fresh-limit.md).
 
 **What remains.** A loss that no answering group or host saw shows only when the absent replica returns, and only if it had learnt that the lost

@@ -127,6 +127,7 @@ RIGHTS = {
     "directory.seen": REGIONS,
     "directory.unheard": REGIONS,
     "directory.take_back": REGIONS,
+    "directory.take_early": REGIONS,
     "directory.how_far_set_aside": REGIONS,
     "directory.read_set_aside": REGIONS,
     "directory.groups": NODES | OPERATOR,

@@ -11,13 +11,13 @@ from collections.abc import Set
 from typing import TypeVar
 
 from skerry.directory import log, set_aside
+from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, APPLY_AFTER_GAP, CLAIMANT, READ_LOG, Address
-from skerry.directory.rules import lost_credentials
 from skerry.directory.standing import Standing
 from skerry.mapper import Homes, Transaction, decode_record, encode_record
-from skerry.models.directory import DirectoryRecord, DuePurge, Grant, LogEntry, Project, User
+from skerry.models.directory import DirectoryRecord, DuePurge, LogEntry, Project, User
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
@@ -39,6 +39,7 @@ class Copy:
         self._next_round: dict[str, asyncio.Future[SkerryError | None] | None] = {}
         for procedure in (APPLY, APPLY_AFTER_GAP):
             homes.serve_write(procedure, self._apply, homes.rpc.own_group)
+        self.cascades = Cascades(homes)
         self.standing = Standing(homes)
         self.standing.serve(_FIND, self._find_for)
         self.standing.serve(_FIND_NAMED, self._find_named_for)
@@ -162,9 +163,8 @@ class Copy:
     def _apply(self, tx: Transaction, batches: list[LogBatch]) -> None:
         is_region = self._group.kind == "region"
         for batch in batches:
-            was_settled = log.position(tx, batch.origin).settled
             if is_region:
-                self._drop_credentials(tx, batch)
+                self.cascades.before(tx, batch)
             elif not set_aside.prepare_for(tx, self._homes.topology, self._group.name, batch):
                 return
             for entry in log.apply(tx, batch, keep_log=is_region):
@@ -172,9 +172,9 @@ class Copy:
                     floor = int(log.entry_key(entry)[0])
                     tx.put(DuePurge(origin=entry.origin, sequence=entry.sequence, floor=floor))
                 elif entry.kind == User.schema.name and entry.body is None:
-                    self._drop_grants(tx, log.entry_key(entry)[0])
+                    self.cascades.after_deletion(tx, log.entry_key(entry)[0])
             settled = log.position(tx, batch.origin).settled
-            if batch.survivors is not None and was_settled < batch.floor <= settled:
+            if batch.survivors is not None and batch.floor <= settled:
                 self._keep_only(tx, batch.origin, batch.floor, set(batch.survivors))
             due = tx.get(DuePurge, batch.origin)
             if due and settled >= due.sequence:
@@ -184,8 +184,8 @@ class Copy:
     def _keep_only(self, tx: Transaction, origin: int, floor: int, survivors: Set[int]) -> None:
         """Carry out the deletions that were trimmed before this copy heard of them."""
         for record in self._purge(tx, origin, floor, survivors):
-            if isinstance(record, User):
-                self._drop_grants(tx, record.id)
+            self.cascades.after_trim(tx, record, floor)
+        log.note_trim(tx, origin, floor)
         old = tx.query(LogEntry).where(origin=origin, sequence__lte=floor)
         for entry in old.keep(
             lambda entry: log.tag_of(entry.kind, entry.key) not in survivors
@@ -200,24 +200,3 @@ class Copy:
         for record in gone:
             tx.delete(record)
         return gone
-
-    def _drop_credentials(self, tx: Transaction, batch: LogBatch) -> None:
-        """A credential is homed with its user, so a project's home cannot remove them all."""
-        for entry in log.news(tx, batch):
-            if entry.kind == Grant.schema.name and not log.is_restoring(tx):
-                project_id, user_id = log.entry_key(entry)
-                if home_of(self._homes.topology, user_id).name == self._group.name:
-                    before = tx.get(Grant, project_id, user_id)
-                    after = None if entry.body is None else decode_record(Grant, entry.body)
-                    for lost in lost_credentials(
-                        tx, project_id, user_id, before, after, entry.sequence
-                    ):
-                        log.append(tx, self._group.number, type(lost), (lost.id,), None)
-
-    def _drop_grants(self, tx: Transaction, user_id: str) -> None:
-        """A grant is homed with its project, so a deleted user's home cannot remove them all."""
-        if self._group.kind != "region" or log.is_restoring(tx):
-            return
-        for grant in tx.query(Grant).where(user_id=user_id).all():
-            if home_of(self._homes.topology, grant.project_id).name == self._group.name:
-                log.append(tx, self._group.number, Grant, log.key_of(grant), None)

@@ -10,14 +10,25 @@ no copy ever hears of a revoked machine or a retired site as a member again.
 """
 
 import asyncio
+from contextlib import suppress
 
-from skerry.directory import log
+from skerry.directory import log, set_aside
 from skerry.directory.copy import Copy
 from skerry.directory.placement import home_of
 from skerry.directory.stragglers import Latecomers, open_gap
 from skerry.directory.taking_back import RETRY_S, Search, search_of
+from skerry.directory.vouched import is_in_doubt
 from skerry.mapper import Homes, Transaction, replace
-from skerry.models.directory import LogEntry, Membership, NameClaim, Project, Republication
+from skerry.models.directory import (
+    Deletion,
+    DueCascade,
+    EarlyEntry,
+    LogEntry,
+    Membership,
+    NameClaim,
+    Project,
+    Republication,
+)
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError
 
@@ -39,6 +50,12 @@ class Restorer:
                 await homes.write_now(self._republish_some)
             except SkerryError:
                 await asyncio.sleep(RETRY_S)
+        while is_in_doubt(homes.local) or homes.local.query(DueCascade).first():
+            with suppress(SkerryError):
+                if not is_in_doubt(homes.local):
+                    await homes.write_now(self._copy.cascades.do_some_due)
+                    continue
+            await asyncio.sleep(RETRY_S)
         await Latecomers(homes).run()
 
     def _republish_some(self, tx: Transaction) -> None:
@@ -47,6 +64,15 @@ class Restorer:
             floor = log.next_sequence(tx, origin) - 1
             progress = tx.put(Republication(restored_at=tx.restored_at, floor=floor))
             open_gap(tx, origin, floor)
+        if (
+            previewed := tx.query(EarlyEntry)
+            .where(origin=origin)
+            .limit(log.MAX_BATCH_ENTRIES)
+            .all()
+        ):
+            for early in tx.while_room(previewed):
+                _put_in_turn(tx, early)
+            return
         old = tx.query(LogEntry).where(origin=origin, sequence__lte=progress.floor)
         entries = old.limit(log.MAX_BATCH_ENTRIES).all()
         for entry in tx.while_room(entries):
@@ -114,3 +140,12 @@ class Restorer:
             for (label, name), owner_id in owners.items()
             if (claim := tx.get(NameClaim, label, name)) is None or claim.owner_id != owner_id
         ]
+
+
+def _put_in_turn(tx: Transaction, early: EarlyEntry) -> None:
+    """A silent site may hold an earlier change to that record, so a deletion keeps its time."""
+    origin, kind, key = early.origin, early.kind, early.key
+    tx.put(LogEntry(kind=kind, key=key, origin=origin, sequence=early.sequence, body=early.body))
+    tx.delete(early)
+    if (deletion := set_aside.deletion_in(early)) and not tx.row(Deletion, *log.key_of(deletion)):
+        log.append(tx, origin, Deletion, log.key_of(deletion), deletion)

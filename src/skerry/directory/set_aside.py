@@ -14,7 +14,7 @@ import msgspec
 from skerry.directory import log, stamps
 from skerry.directory.log import Cursor, LogBatch
 from skerry.mapper import Procedure, Reader, Transaction, encode_record, replace
-from skerry.models.directory import DirectoryRecord, EarlyEntry
+from skerry.models.directory import Deletion, EarlyEntry
 from skerry.models.restores import Gap, Gaps, SetAside, SetAsideEntry
 from skerry.net.topology import Topology
 from skerry.runtime.errors import Unavailable
@@ -123,13 +123,16 @@ def _fill(tx: Transaction, topology: Topology, news: Gaps) -> bool:
     return True
 
 
-def _deleted_early(reader: Reader, origin: int) -> Iterator[DirectoryRecord]:
-    for entry in reader.query(EarlyEntry).where(origin=origin):
-        if entry.body is None and (kind := log.KINDS.get(entry.kind)) and stamps.is_stamped(kind):
-            at = entry.sequence
-            yield replace(
-                stamps.deletion_of(kind, log.entry_key(entry), ((stamps.WHOLE, at),)), sequence=at
-            )
+def deletion_in(entry: EarlyEntry) -> Deletion | None:
+    if entry.body is None and (kind := log.KINDS.get(entry.kind)) and stamps.is_stamped(kind):
+        at = entry.sequence
+        deletion = stamps.deletion_of(kind, log.entry_key(entry), ((stamps.WHOLE, at),))
+        return replace(deletion, sequence=at)
+    return None
+
+
+def _deleted_early(reader: Reader, origin: int) -> Iterator[Deletion]:
+    return filter(None, map(deletion_in, reader.query(EarlyEntry).where(origin=origin)))
 
 
 def _entries(reader: Reader, kept: SetAside, after: int) -> list[SetAsideEntry]:

@@ -10,6 +10,7 @@ keys allow that anyway, or if the operator trusts it. If another site claims mor
 """
 
 import asyncio
+from collections.abc import AsyncIterator
 from contextlib import suppress
 from functools import partial
 from operator import attrgetter
@@ -21,7 +22,7 @@ from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.procedures import may_read
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.directory import LogEntry, LogPosition
+from skerry.models.directory import EarlyEntry, LogEntry, LogPosition
 from skerry.models.restores import TakingBack
 from skerry.net.rpc import operators
 from skerry.net.topology import Group, Identity, Topology
@@ -53,6 +54,7 @@ POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
 _TAKE_BACK = Procedure[list[Cursor], list[LogBatch]](
     "directory.take_back", list[Cursor], list[LogBatch]
 )
+_TAKE_EARLY = Procedure[Cursor, list[EarlyEntry]]("directory.take_early", Cursor, list[EarlyEntry])
 
 
 def search_of(reader: Reader) -> TakingBack:
@@ -75,6 +77,7 @@ def _give_word(origin: int, tx: Transaction, word: Word) -> Progress:
 
 def serve_taking_back(homes: Homes) -> None:
     homes.serve_read(POSITION, log.position, may_read)
+    homes.serve_read(_TAKE_EARLY, _read_early, _is_region)
     if homes.rpc.identity.role == "region":
         homes.serve_read(_TAKE_BACK, log.read, _is_region)
         origin = homes.topology.group(homes.group).number
@@ -95,12 +98,13 @@ def _read_copy(topology: Topology, reader: Reader, cursors: list[Cursor]) -> lis
 
 
 def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:
-    origin, settled = cursor.origin, log.position(reader, cursor.origin).settled
-    floor = settled if settled > cursor.settled else 0
+    """Without what came early: that would take the region past entries that this site lacks."""
+    origin, held = cursor.origin, log.position(reader, cursor.origin)
+    floor = held.settled
     records = sorted(log.homed_in(topology, reader, origin), key=attrgetter("sequence"))
     entries: list[LogEntry] = []
     room_bytes = log.MAX_BATCH_BYTES
-    for record in (record for record in records if record.sequence > cursor.sequence):
+    for record in (each for each in records if cursor.sequence < each.sequence <= held.sequence):
         if room_bytes <= 0 or len(entries) >= log.MAX_BATCH_ENTRIES:
             return LogBatch(origin, cursor.sequence, entries, None, floor)
         kind, key = record.schema.name, msgspec.msgpack.encode(log.key_of(record))
@@ -110,7 +114,17 @@ def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:
         )
         room_bytes -= len(key) + len(body)
     survivors = list(map(log.tag_of_record, records)) if floor else None
-    return LogBatch(origin, cursor.sequence, entries, settled, floor, survivors)
+    return LogBatch(origin, cursor.sequence, entries, held.settled, floor, survivors)
+
+
+def _read_early(reader: Reader, cursor: Cursor) -> list[EarlyEntry]:
+    entries, room_bytes = [], log.MAX_BATCH_BYTES
+    later = reader.query(EarlyEntry).where(origin=cursor.origin, sequence__gt=cursor.sequence)
+    for entry in later.limit(log.MAX_BATCH_ENTRIES):
+        entries.append(entry)
+        if (room_bytes := room_bytes - len(entry.key) - len(entry.body or b"")) <= 0:
+            break
+    return entries
 
 
 def believed_sites(topology: Topology, search: TakingBack) -> set[str]:
@@ -177,24 +191,49 @@ class Search:
         """Returns those that claim more, and are not believed."""
         believed = believed_sites(self._topology, search)
         heard = [site.name for site in sites if site.name in self._positions]
+        # The furthest first, as a site keeps no deletion that would undo another's older record.
+        heard.sort(key=lambda name: self._positions[name].sequence, reverse=True)
         for name in heard:
-            if name in believed and name not in self._taken and self._is_ahead(name):
+            if name in believed and name not in self._taken and await self._has_more(name):
                 await self._take(name, [self._region])
-        self._taken.update(name for name in heard if not self._is_ahead(name))
-        doubted = (name for name in heard if name not in self._taken and name not in believed)
-        return sorted(doubted, key=lambda name: self._positions[name].sequence, reverse=True)
+        rest = [name for name in heard if name not in self._taken]
+        has_more = await asyncio.gather(*map(self._has_more, rest))
+        self._taken.update(name for name, more in zip(rest, has_more, strict=True) if not more)
+        return [name for name in rest if name not in self._taken and name not in believed]
 
-    def _is_ahead(self, site: str) -> bool:
-        return Cursor.at(self._homes.local, self._region.number).is_behind(self._positions[site])
+    async def _has_more(self, site: str) -> bool:
+        local, theirs = self._homes.local, self._positions[site]
+        ours = Cursor.at(local, self._region.number)
+        if ours.is_behind(theirs):
+            return True
+        if theirs.previewed <= ours.sequence:
+            return False
+        with suppress(SkerryError):
+            async with self._turns:
+                async for preview in self._previews(site):
+                    if log.news(local, preview):
+                        return True
+                return False
+        return True
+
+    async def _previews(self, group: str) -> AsyncIterator[LogBatch]:
+        cursor = Cursor.at(self._homes.local, self._region.number)
+        while early := await self._homes.read(group, _TAKE_EARLY, cursor, STEP_TIMEOUT_S):
+            cursor = replace(cursor, sequence=early[-1].sequence)
+            yield LogBatch(cursor.origin, 0, [], None, early=early, previewed=cursor.sequence)
 
     async def _take(self, group: str, origins: list[Group]) -> None:
         with suppress(SkerryError):
+            # Read first, as a group drops a preview once its turn has come.
+            previews = [preview async for preview in self._previews(group)]
             while batches := await self._homes.read(
                 group, _TAKE_BACK, self._copy.cursors(origins), STEP_TIMEOUT_S
             ):
                 await self._copy.store(batches)
                 if batches[-1].settled is not None:
                     break
+            for preview in previews:
+                await self._copy.store([preview])
             self._taken.add(group)
 
 

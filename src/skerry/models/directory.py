@@ -305,6 +305,18 @@ class DuePurge(Record, kw_only=True, frozen=True):
     floor: int
 
 
+@model("directory_cascade", home="region", key=("user_id", "project_id"))
+class DueCascade(Record, kw_only=True, frozen=True):
+    """Another region has changed this user's grant at `sequence`, or with no project deleted them.
+
+    It waits until this region may write its own log.
+    """
+
+    user_id: str
+    project_id: str
+    sequence: int
+
+
 @model("directory_rollback", home="site", key=("restored_at",))
 class Rollback(Record, kw_only=True, frozen=True):
     """A site's latest restore, which took its copy back to the backup's."""

@@ -23,7 +23,7 @@ from skerry.compute.service import Compute
 from skerry.compute.settings import awaited_host, unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.directory.taking_back import serve_taking_back
-from skerry.directory.vouched import serve_vouch_checks
+from skerry.directory.vouch_check import serve_vouch_checks
 from skerry.listing import RegionListing, SiteListing
 from skerry.listing.witness import Witness
 from skerry.mapper import Homes, Transaction

@@ -1,0 +1,158 @@
+"""A region goes back while copies of its directory are behind, and hold previews."""
+
+import pytest
+
+from skerry.directory import log
+from skerry.directory.taking_back import Word
+from skerry.models.directory import EarlyEntry, KeyPair, User
+from skerry.runtime.errors import SkerryError
+from tests.operations.simulated import by_restore
+from tests.operations.test_going_back import REGION, USERS
+from tests.operations.test_stragglers import FLAVORS, KEY_PAIRS, bring_back
+
+NAMES = [f"key-{number:02}" for number in range(12)]
+ENTRY = "site-005"
+"""The changes go through it, so it holds them. It never returns."""
+WITHOUT_ENTRY = Word(given_up=(ENTRY,))
+
+
+@pytest.fixture(autouse=True)
+def small_batches(monkeypatch):
+    monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 3)
+    monkeypatch.setattr(log, "PREVIEW_BYTES_A_TENANT", 0)
+
+
+def copy_at(fleet, group):
+    return fleet.leader(group).program.homes.local
+
+
+def position(fleet, group):
+    return log.position(copy_at(fleet, group), fleet.groups[REGION].number)
+
+
+def start_until(office, site, has_come):
+    office.start(site)
+    for _ in range(30_000):
+        office.world.run_for(0.001)
+        stores = (node.program.homes.local for node in office.fleet.nodes(site) if node.program)
+        if any(map(has_come, stores)):
+            return
+    raise AssertionError(f"{site} never got that far.")
+
+
+def write_much(tenant):
+    for name in NAMES:
+        tenant.post(KEY_PAIRS, {"keypair": {"name": name}}).expect(201)
+
+
+def change_user(admin, tenant, how):
+    path = f"{USERS}/{tenant.user_id}"
+    if how == "deleted":
+        admin.delete(path).expect(204)
+    else:
+        admin.request("PATCH", path, {"user": {"enabled": False}}).expect(200)
+
+
+def has_ended_early(tenant):
+    def has_come(store):
+        early = store.query(EarlyEntry).where(kind=User.schema.name).first()
+        return early and not getattr(store.get(User, tenant.user_id), "enabled", False)
+
+    return has_come
+
+
+@pytest.mark.parametrize("lagging", ["site-001", "site-002", "site-003"])
+def test_a_site_that_lags_does_not_hide_what_the_others_hold(make_office, lagging):
+    office = make_office()
+    fleet, barred = office.fleet, office.fleet.new_tenant("barred")
+    there = next(site for site in fleet.sites if site != lagging)
+    office.world.run_for(3)
+    lose = by_restore(office, REGION)
+    office.stop(lagging)
+    write_much(fleet.tenant.at(there))
+    change_user(fleet.admin.at(there), barred, "disabled")
+    office.world.run_for(5)
+    start_until(office, lagging, has_ended_early(barred))
+    repair = lose()
+    assert position(fleet, lagging).sequence < position(fleet, there).sequence
+
+    office.run(repair)
+    office.world.run_for(30)
+    for group in fleet.groups:
+        assert [pair.name for pair in copy_at(fleet, group).query(KeyPair)] == NAMES
+
+
+def lose_all_but_a_preview(office, site, how, silent=()):
+    """Only `site` hears that a user's access has ended. The `silent` heard of an earlier edit."""
+    fleet, barred = office.fleet, office.fleet.new_tenant("barred")
+    others = [other for other in fleet.sites if other not in (site, ENTRY, *silent)]
+    office.world.run_for(3)
+    lose = by_restore(office, REGION)
+    office.stop(site, *others)
+    admin, tenant = fleet.admin.at(ENTRY), fleet.tenant.at(ENTRY)
+    write_much(tenant)
+    admin.request("PATCH", f"{USERS}/{barred.user_id}", {"user": {"email": "a"}}).expect(200)
+    office.world.run_for(10)
+    office.stop(*silent)
+    change_user(admin, barred, how)
+    office.stop(ENTRY)
+    start_until(office, site, has_ended_early(barred))
+    repair = lose()
+    held = position(fleet, site)
+    assert held.sequence < held.previewed
+    office.start(*others)
+    return barred, repair
+
+
+def assert_barred(office, tenant):
+    office.world.run_for(30)
+    for site in office.fleet.sites[:-1]:
+        tenant.at(site).get(FLAVORS).expect(401)
+
+
+@pytest.mark.parametrize("how", ["disabled", "deleted"])
+def test_what_came_only_in_a_preview_is_taken_back(make_office, how):
+    office = make_office(sites=5)
+    barred, repair = lose_all_but_a_preview(office, "site-002", how)
+    office.run(repair, word=WITHOUT_ENTRY)
+    assert_barred(office, barred)
+
+
+@pytest.mark.parametrize("how", ["disabled", "deleted"])
+def test_and_is_not_undone_by_a_silent_site_with_an_earlier_change(make_office, how):
+    office = make_office(sites=5)
+    barred, repair = lose_all_but_a_preview(office, "site-002", how, silent=["site-003"])
+    office.run(repair, word=WITHOUT_ENTRY)
+    bring_back(office, "site-003")
+    assert_barred(office, barred)
+    assert len(copy_at(office.fleet, REGION).query(KeyPair).all()) == len(NAMES)
+
+
+def test_a_preview_at_a_site_that_is_not_believed_waits_for_the_operators_word(make_office):
+    office = make_office(sites=5)
+    barred, repair = lose_all_but_a_preview(office, "site-004", "disabled")
+    with pytest.raises(SkerryError, match="Only site-004 can show"):
+        office.run(repair, word=WITHOUT_ENTRY)
+    office.run(repair, word=Word(trusted=("site-004",)))
+    assert_barred(office, barred)
+
+
+def test_a_deletion_is_taken_back_from_a_site_that_had_more_to_read(make_office):
+    office = make_office(sites=5)
+    fleet, tenant = office.fleet, office.fleet.tenant.at(ENTRY)
+    tenant.post(KEY_PAIRS, {"keypair": {"name": "stolen"}}).expect(201)
+    office.world.run_for(3)
+    lose = by_restore(office, REGION)
+    office.stop(*fleet.sites[:-1])
+    tenant.delete(f"{KEY_PAIRS}/stolen").expect(204)
+    write_much(tenant)
+    office.stop(ENTRY)
+    start_until(office, "site-002", lambda store: store.row(KeyPair, tenant.user_id, NAMES[0]))
+    repair = lose()
+    held = position(fleet, "site-002")
+    assert held.settled < held.sequence
+    office.start("site-001", "site-003", "site-004")
+
+    office.run(repair, word=WITHOUT_ENTRY)
+    office.world.run_for(30)
+    tenant.at("site-001").get(f"{KEY_PAIRS}/stolen").expect(404)
