@@ -164,6 +164,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A credential or a grant outlived the deletion that should have ended it](bug-cascade-skipped.md)
 - [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
+- [A directory change was confirmed after a restore had lost it](bug-restore-during-a-directory-change.md)
 - [A drain ended well while unknown guests ran on its host](bug-drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](bug-drain-counts-unmoved-servers.md)
 - [A failed evacuation split an affinity group over two sites](bug-affinity-split-by-evacuation.md)
@@ -203,6 +204,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A rebuild accepted a host that a launch would refuse](bug-rebuild-chose-by-other-rules.md)
 - [A refusal blamed sites that were only late](bug-late-sites-were-blamed.md)
 - [A refused launch left its key's route or its group's pin behind](bug-refused-launch-binds.md)
+- [A region of an older release looked leaderless to its own sites](bug-old-region-looks-leaderless.md)
 - [A region that had missed a revocation spoke for a site that had stored it](bug-region-witness-behind-the-site.md)
 - [A region's leader that alone lost another region hid revocations from its sites](bug-region-leader-hides-revocations.md)
 - [A region's restore dropped a limit that had just been confirmed](bug-restore-drops-a-fresh-limit.md)
@@ -221,6 +223,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A restore that failed left its disks full](bug-failed-restore-fills-disks.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](bug-restored-ledger.md)
 - [A restored region forgot where keyed launches had gone](bug-restore-forgets-claims.md)
+- [A restored region minted under an old limit as the site with the new one returned](bug-recount-ends-before-take-back.md)
 - [A restored region undid what only a silent site held](bug-restore-undoes-what-a-silent-site-holds.md)
 - [A restored region undid what other groups still held](bug-restore-undoes-what-others-hold.md)
 - [A restored site removed a host that it had not heard](bug-unheard-host-removed.md)
@@ -236,11 +239,12 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A search found a name free on the word of processes that had restarted](bug-name-free-after-restarts.md)
 - [A search said that a name was free](bug-name-wrongly-free.md)
 - [A second evacuation started a stopped server](bug-evacuation-starts-stopped-server.md)
-- [A server named with 255 dots cannot be sought by name](bug-name-of-dots-cannot-be-sought.md)
+- [A server named with 255 dots could not be sought by name](bug-name-of-dots-cannot-be-sought.md)
 - [A server that moved since the backup ran twice, or gave its address away](bug-moved-server-runs-twice.md)
 - [A site caught up with a region that was itself behind, or never caught up](bug-woken-region-levels-its-sites.md)
 - [A site that was restored while cut took tokens that had been revoked](bug-restored-site-takes-revoked-token.md)
 - [A site whose addresses were corrected before it was built never started](bug-corrected-site-never-starts.md)
+- [A site whose disks had gone back paid out rights that it had spent](bug-site-pays-before-its-hosts-are-heard.md)
 - [A site whose leader alone lost the WAN never heard of revocations](bug-leader-without-uplink.md)
 - [A site with no server kept a project's whole quota](bug-empty-site-keeps-the-quota.md)
 - [A site with no server kept half of the spare quota](bug-empty-site-keeps-half.md)
@@ -249,6 +253,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
 - [A test expected a search to work at the instant of a heal](bug-search-refused-just-after-a-heal.md)
 - [A test's port was taken before its node started](bug-test-lost-its-port.md)
+- [A token that a lost change had ended was good again after the take-back](bug-regiven-role-revived-a-token.md)
 - [A walk by id markers skipped servers once a marker's old place was lost](bug-second-listing-moves-a-page-end.md)
 - [A wrong date brought revoked tokens back](bug-revoked-token-returns-after-clock-jump.md)
 - [After a restore, a confirmation erased a server's only live disk](bug-restore-erases-live-disk.md)
@@ -314,4 +319,5 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [With no fault, quota refused what fits](bug-quota-refuses-what-fits.md)
 - [Withdrawing old token keys missed a node that had been replaced](bug-withdrawal-misses-replaced-node.md)
 - [`openstack role remove` exited with 0 though the access stayed](bug-role-remove-hides-refusal.md)
+- [openstacksdk could not page role assignments](bug-role-assignments-cannot-be-paged.md)
 - [openstacksdk took a refused check of a role for its absence](bug-refused-role-check-read-as-absent.md)

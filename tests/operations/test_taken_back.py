@@ -58,6 +58,19 @@ def test_a_lost_credential_outlives_its_role_being_given_again(make_office):
     use_credential(office.fleet.anonymous, credential).expect(201)
 
 
+def test_a_token_that_a_lost_removal_ended_stays_ended_though_the_role_was_given_since(make_office):
+    office = make_office()
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("regiven")
+    role = f"{roles_path(tenant)}/member"
+    lose_with(office, SITE, lambda: admin.delete(role).expect(204))
+    admin.at(OTHER).put(role, None).expect(204)
+    since = office.fleet.anonymous.at(OTHER).login("regiven", PASSWORD, "regiven")
+    bring_back(office, SITE)
+    for site in office.fleet.sites:
+        tenant.at(site).get(f"{COMPUTE}/flavors").expect(401)
+        since.at(site).get(f"{COMPUTE}/flavors").expect(200)
+
+
 def test_a_lost_credential_whose_name_was_used_again_has_another(make_office):
     office = make_office()
     tenant = office.fleet.new_tenant("robotic")

@@ -44,7 +44,8 @@ def merged(kind: type[DirectoryRecord], ours: Version, lost: Version) -> Version
     parts |= {name: value for name, value in parts_of(ours.record).items() if is_ours(name)}
     record = _made_of(parts, ours, lost)
     if isinstance(record, User | Project | Grant):
-        since = max(getattr(each.record, "tokens_from", 0) for each in (ours, lost))
+        # An absent grant has ended the tokens from before.
+        since = max(getattr(each.record, "tokens_from", each.demoted_at) for each in (ours, lost))
         record = replace(record, tokens_from=since)
     return Version(record, set_at)
 
