@@ -1,8 +1,11 @@
 """Of two copies of a disk, one is erased only once the other is known to be there."""
 
+import asyncio
+
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
+from skerry.agent.driver import GuestFailure
 from skerry.compute import claims, left_copies, sessions
 from skerry.compute.protocol import Welcome
 from skerry.mapper import replace
@@ -106,6 +109,60 @@ def test_a_failure_that_a_newer_leader_never_heard_is_not_told_to_an_older_one(
         node.start()
     site.world.run_for(30)
     assert site.admin.show(server_id).server["status"] == "REVERT_RESIZE"
+
+
+def lose_disk_on(site, lossy):
+    async def check_disk(host, _server_id):
+        if host == lossy:
+            raise GuestFailure("The disk is gone.")
+
+    site.hypervisor.check_disk = check_disk
+
+
+@pytest.mark.xfail(strict=True, reason="Not yet fixed")
+@pytest.mark.parametrize(
+    ("lossy", "refused", "other", "kept"),
+    [
+        (HOST_2, "confirmResize", "revertResize", HOST_1),
+        (HOST_1, "revertResize", "confirmResize", HOST_2),
+    ],
+)
+def test_no_copy_is_erased_for_one_that_has_lost_its_disk(
+    site, server_id, lossy, refused, other, kept
+):
+    site.admin.act(server_id, "os-stop").expect(202)
+    site.admin.wait_for(server_id, "SHUTOFF")
+    migrate(site, server_id)
+    lose_disk_on(site, lossy)
+    site.misbehave(change_fails_on=(HOST_2,) if lossy == HOST_2 else ())
+    for _ in range(2):
+        site.admin.act(server_id, refused).expect(202, 204)
+        site.world.run_for(5)
+        assert site.guests_of(server_id).keys() == {HOST_1, HOST_2}
+        assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
+    site.admin.act(server_id, other).expect(202, 204)
+    site.world.run_for(5)
+    assert site.powers_of(server_id) == {kept: "stopped"}
+    site.assert_books_balance()
+
+
+@pytest.mark.xfail(strict=True, reason="Not yet fixed")
+def test_a_drain_keeps_both_copies_if_an_unreported_arrival_has_lost_its_disk(site, server_id):
+    async def arrive_unreported(host, wanted, *rest):
+        await apply(host, wanted, *rest)
+        if host != HOST_1:
+            lose_disk_on(site, host)
+            await asyncio.Event().wait()
+
+    apply, site.hypervisor.apply = site.hypervisor.apply, arrive_unreported
+    site.run(site.hosts.drain(None, site.host(HOST_1)))
+    site.world.run_for(2)
+    site.agent.kill()
+    site.hypervisor.apply = apply
+    site.agent.start()
+    site.world.run_for(5)
+    assert len(site.guests_of(server_id)) == 2
+    assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
 
 
 def test_a_drained_guest_that_has_arrived_and_stopped_keeps_both_copies(site, server_id):
