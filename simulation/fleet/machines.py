@@ -102,6 +102,9 @@ class Files:
         assert disk is not None
         return Footprint(disk.size_gb, int(self.snapshot is not None))
 
+    def check_disks(self) -> None:
+        self.machine.attempt("disk")
+
     def install_disks(self) -> None:
         self.machine.attempt("disk")
         self.active, self.draft, self.snapshot = self.draft, None, None

@@ -73,7 +73,6 @@ def test_a_guest_that_a_killed_revert_left_smaller_is_listed_so(host, comes_agai
     assert files_of(host, last).footprint().disk_gb == last.shape.disk_gb
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 @pytest.mark.parametrize("verb", ["hard_reboot", "stop"])
 def test_a_step_after_a_revert_that_was_written_off_gives_the_disk_its_flavors_size(host, verb):
     resize = host.do(host.apply(host.new()), "resize", shape=LARGE)
@@ -82,7 +81,6 @@ def test_a_step_after_a_revert_that_was_written_off_gives_the_disk_its_flavors_s
     assert (host.driver.guests("h"), files_of(host, last).footprint()) == ([last], (3, 0))
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 @pytest.mark.parametrize("lost", ["disk.qcow2", "image-*", "config.iso", "the disk's contents"])
 def test_a_record_is_no_proof_of_a_disk(host, lost):
     guest = host.apply(host.new(power="stopped"))

@@ -119,7 +119,6 @@ def lose_disk_on(site, lossy):
     site.hypervisor.check_disk = check_disk
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 @pytest.mark.parametrize(
     ("lossy", "refused", "other", "kept"),
     [
@@ -146,7 +145,6 @@ def test_no_copy_is_erased_for_one_that_has_lost_its_disk(
     site.assert_books_balance()
 
 
-@pytest.mark.xfail(strict=True, reason="Not yet fixed")
 def test_a_drain_keeps_both_copies_if_an_unreported_arrival_has_lost_its_disk(site, server_id):
     async def arrive_unreported(host, wanted, *rest):
         await apply(host, wanted, *rest)

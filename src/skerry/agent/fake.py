@@ -80,6 +80,9 @@ class FakeHypervisor:
     async def watch(self) -> None:
         await asyncio.Event().wait()
 
+    async def check_disk(self, host: str, server_id: str) -> None:
+        """Its record is all that a guest has."""
+
     async def console(self, host: str, server_id: str) -> bytes:
         return b""
 

@@ -123,6 +123,11 @@ class GuestFiles:
         if size_gb << 30 > found["virtual-size"]:
             _qemu_img("resize", "-f", "qcow2", _draft_of(self.disk), f"{size_gb}G")
 
+    def check_disks(self) -> None:
+        """The record can outlive them."""
+        _qemu_img("info", "--backing-chain", "--force-share", "-f", "qcow2", self.disk)
+        self.config_drive.stat()
+
     def image_sha256(self) -> str:
         return str(_info(self.disk)["backing-filename"]).removeprefix(BASE)
 

@@ -199,11 +199,20 @@ class LibvirtHypervisor:
                 return
             # A report tells no size, and the site heeds none that is listed during a move.
             self._has_news |= key in self._true_shapes or wanted.task in (_RESIZE, _REVERT)
-            # The cause becomes the server's fault, which its tenant reads.
-            told = _DIRECTORIES.sub("", str(failure).replace(str(self._directory), ""))
-            if told != str(failure):
-                log.warning("%s on %s: %s", wanted.server_id, host, failure)
-            raise GuestFailure(told) from None
+            raise self._for_tenant(key, failure) from None
+
+    async def check_disk(self, host: str, server_id: str) -> None:
+        try:
+            await in_thread(self._files((host, server_id)).check_disks)
+        except GuestFailure as failure:
+            raise self._for_tenant((host, server_id), failure) from None
+
+    def _for_tenant(self, key: Key, failure: GuestFailure) -> GuestFailure:
+        """The cause becomes the server's fault, which its tenant reads."""
+        told = _DIRECTORIES.sub("", str(failure).replace(str(self._directory), ""))
+        if told != str(failure):
+            log.warning("%s on %s: %s", key[1], key[0], failure)
+        return GuestFailure(told)
 
     def _has_arrived(self, key: Key, wanted: Guest) -> bool:
         found = self._guests.get(key)
@@ -357,7 +366,9 @@ class LibvirtHypervisor:
         self._may_have_run.add(key)
 
     def _before_old_guest_runs(self, key: Key) -> None:
-        if key in self._unwanted:
+        """A start that passed its deadline may come after the guest was reported as stopped."""
+        guest = self._guests.get(key)
+        if key in self._unwanted or guest is None or guest.power == "stopped":
             raise GuestFailure(_CALLED_OFF)
 
     async def _change(
@@ -377,8 +388,10 @@ class LibvirtHypervisor:
             if wanted.task in _SHUTS_DOWN:
                 await self._power.shut_down(key, lambda: key not in self._abandoned)
             await self._power.cut(key)
-            if true_gb < old_gb and wanted.task != _REVERT:
-                await in_thread(files.extend_disk, old_gb)
+            # A fence may have written off a revert, so that the site still shows the larger disk.
+            shown_gb = old_gb if grows or has_new_disks else max(old_gb, new_gb)
+            if true_gb < shown_gb and wanted.task != _REVERT:
+                await in_thread(files.extend_disk, shown_gb)
             if grows:
                 await self._hold_room_for_snapshot(key)  # The guest may have written more.
                 await in_thread(files.grow_disk, new_gb, wanted.generation)

@@ -1,0 +1,14 @@
+# A hard reboot left a disk smaller than its flavor's
+
+**Found by** a model, testing real guests on real processes.
+
+**How it showed.** A host finished the revert of a resize, died before its site heard, and was fenced. The server went to ERROR with the larger flavor. The hard reboot that
+its fault advised gave ACTIVE with the smaller disk, and the agent's next restart gave ERROR again.
+
+**Cause.** The driver extended a disk only to the size in its own record, which is the larger one only if the revert was interrupted.
+
+**Fix.** A step that stops the guest extends its disk to the instruction's size too.
+
+**Cost.** None.
+
+**Test.** `test_a_step_after_a_revert_that_was_written_off_gives_the_disk_its_flavors_size` in `tests/agent/test_interrupted_steps.py`.

@@ -1,0 +1,20 @@
+# A move erased the only disk, as the other copy still had its record
+
+**Found by** a model, testing real guests on real processes.
+
+**How it showed.** During an unconfirmed move, a host came back from a power cut without a guest's `disk.qcow2`, but with its `guest.json`. A confirmation, also the one that
+comes by itself, then erased the other copy. So did the revert of a stopped server.
+
+**Cause.** The site asks the host whose copy will be kept before it erases the other. The agent answered from the guest's record, and a step that starts nothing never opened the disk.
+
+**Fix.** Before an agent answers an arrival, a return or a confirmation for a guest that it has, it opens the disk and its image, and looks for the config drive. If that
+fails, both copies stay and the move awaits confirmation, also in a drain. A revert now goes on if the copy that it leaves is stopped, even if that step failed, so the good copy can be had.
+
+**Not taken.** Listing such a guest as absent. Its QEMU may still run on the deleted file, or someone may have moved the file to mend it, and a hard reboot would then replace it.
+
+**What it does not see.** Damage inside a disk that still opens.
+
+**Cost.** One `qemu-img info` for each confirmation and revert.
+
+**Test.** `test_no_copy_is_erased_for_one_that_has_lost_its_disk` and the one after it in `tests/compute/test_erasing_last.py`, and
+`test_a_record_is_no_proof_of_a_disk` in `tests/agent/test_interrupted_steps.py`.
