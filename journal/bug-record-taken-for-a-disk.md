@@ -10,6 +10,9 @@ comes by itself, then erased the other copy. So did the revert of a stopped serv
 **Fix.** Before an agent answers an arrival, a return or a confirmation for a guest that it has, it opens the disk and its image, and looks for the config drive. If that
 fails, both copies stay and the move awaits confirmation, also in a drain. A revert now goes on if the copy that it leaves is stopped, even if that step failed, so the good copy can be had.
 
+The first version failed such a step and did no more. The simulator's `disks` seed 65 then ran a guest twice, as an earlier try had started it and been killed. A failed
+check now returns the guest to its record, as any failed step does.
+
 **Not taken.** Listing such a guest as absent. Its QEMU may still run on the deleted file, or someone may have moved the file to mend it, and a hard reboot would then replace it.
 
 **What it does not see.** Damage inside a disk that still opens.

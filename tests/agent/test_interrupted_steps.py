@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.files import GuestFiles
-from skerry.compute.lifecycle import ARRIVING
+from skerry.compute.lifecycle import ARRIVING, RETURNING
 from skerry.models.servers import Shape
 from tests.agent.machines import daemon_dead
 from tests.agent.test_libvirt_faults import configure, files_of, within
@@ -85,17 +85,26 @@ def test_a_step_after_a_revert_that_was_written_off_gives_the_disk_its_flavors_s
 def test_a_record_is_no_proof_of_a_disk(host, lost):
     guest = host.apply(host.new(power="stopped"))
     files = files_of(host, guest)
-    host.run(host.driver.check_disk("h", guest.server_id))
+    host.run(host.driver.check_disk("h", guest))
     if path := next(files.directory.glob(lost), None):
         path.unlink()
     else:
         files.disk.write_bytes(b"")
     host.restart()
     with pytest.raises(GuestFailure) as failure:
-        host.run(host.driver.check_disk("h", guest.server_id))
+        host.run(host.driver.check_disk("h", guest))
     assert "/" not in str(failure.value)
     host.do(guest, "rebuild")
-    host.run(host.driver.check_disk("h", guest.server_id))
+    host.run(host.driver.check_disk("h", guest))
+
+
+def test_a_return_that_has_started_and_then_lacks_a_file_fails_with_its_guest_off(host):
+    guest = host.apply(host.new(power="stopped"))
+    returning = interrupted(host, guest, "start", task=RETURNING)
+    files_of(host, guest).config_drive.unlink()
+    with pytest.raises(GuestFailure):
+        host.run(host.driver.check_disk("h", returning))
+    assert (host.driver.guests("h"), host.running()) == ([guest], [])
 
 
 @pytest.mark.parametrize("has_new_disk", [False, True])

@@ -112,7 +112,7 @@ def test_a_failure_that_a_newer_leader_never_heard_is_not_told_to_an_older_one(
 
 
 def lose_disk_on(site, lossy):
-    async def check_disk(host, _server_id):
+    async def check_disk(host, _wanted):
         if host == lossy:
             raise GuestFailure("The disk is gone.")
 

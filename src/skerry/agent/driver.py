@@ -51,8 +51,8 @@ class Driver(Protocol):
         """Return once a guest or `hosts` has changed unasked. It also starts the guests that a
         restart stopped, so it runs only while the site knows of them and can have them removed."""
 
-    async def check_disk(self, host: str, server_id: str) -> None:
-        """Raise GuestFailure unless the guest's disk is there and opens. It changes nothing."""
+    async def check_disk(self, host: str, wanted: Guest) -> None:
+        """Fail that instruction as `apply` would, unless the guest's disk is there and opens."""
 
     async def console(self, host: str, server_id: str) -> bytes:
         """The end of the guest's log."""

@@ -80,7 +80,7 @@ class FakeHypervisor:
     async def watch(self) -> None:
         await asyncio.Event().wait()
 
-    async def check_disk(self, host: str, server_id: str) -> None:
+    async def check_disk(self, host: str, wanted: Guest) -> None:
         """Its record is all that a guest has."""
 
     async def console(self, host: str, server_id: str) -> bytes:

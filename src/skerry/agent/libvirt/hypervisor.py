@@ -201,11 +201,16 @@ class LibvirtHypervisor:
             self._has_news |= key in self._true_shapes or wanted.task in (_RESIZE, _REVERT)
             raise self._for_tenant(key, failure) from None
 
-    async def check_disk(self, host: str, server_id: str) -> None:
+    async def check_disk(self, host: str, wanted: Guest) -> None:
+        key = host, wanted.server_id
         try:
-            await in_thread(self._files((host, server_id)).check_disks)
+            await in_thread(self._files(key).check_disks)
         except GuestFailure as failure:
-            raise self._for_tenant((host, server_id), failure) from None
+            # A kill or a power cut may have left the guest with another power than its record's.
+            await self._daemon.wait()
+            await self.settle(*key)
+            await self._run(key, Shape(), self._restore(key, wanted))
+            raise self._for_tenant(key, failure) from None
 
     def _for_tenant(self, key: Key, failure: GuestFailure) -> GuestFailure:
         """The cause becomes the server's fault, which its tenant reads."""
