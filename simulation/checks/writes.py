@@ -16,8 +16,8 @@ class Writes:
     def __init__(self, machines: list[Machine], servers: list[str]) -> None:
         self._machines, self._numbers = machines, count()
         self._owed: dict[str, frozenset[int]] = dict.fromkeys(servers, frozenset())
-        # Servers that may be changing to another disk, and whether that may be a snapshot.
-        self._changing: dict[str, bool] = {}
+        # Servers that may be changing to another disk, and the sizes of their snapshots.
+        self._changing: dict[str, list[int]] = {}
         self._broken: list[Violation] = []
         for machine in machines:
             machine.on_start = self._note_start
@@ -32,12 +32,17 @@ class Writes:
 
     def may_change_disk(self, server_id: str) -> None:
         held = (machine.files.get(server_id) for machine in self._machines)
-        self._changing[server_id] = any(files and files.snapshot for files in held)
+        self._changing[server_id] = [f.snapshot[1].size_gb for f in held if f and f.snapshot]
 
-    def has_come_to_rest(self, server_id: str, host: str | None, has_succeeded: bool) -> None:
-        """A revert that fails on one host may have returned to its snapshot first."""
-        had_snapshot = self._changing.pop(server_id)
-        is_gone = had_snapshot and not self._is_held(server_id)
+    def has_come_to_rest(
+        self, server_id: str, host: str | None, has_succeeded: bool, shown_gb: int | None
+    ) -> None:
+        """A revert on one host has returned to its snapshot if the server shows that size.
+
+        `shown_gb` is None if the host was fenced, as its site then cannot know.
+        """
+        sizes = self._changing.pop(server_id)
+        is_gone = sizes and shown_gb in (None, *sizes) and not self._is_held(server_id)
         if has_succeeded or is_gone:
             self._owed[server_id] = self._copies(server_id).get(host or "", frozenset())
 

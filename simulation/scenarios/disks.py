@@ -102,9 +102,14 @@ class DisksScenario:
         shown = self._fleet.admin.show(server_id).expect(200).server
         if self._writes.is_changing(server_id) and not shown[TASK]:
             has_succeeded = shown["status"] in ("ACTIVE", "SHUTOFF")
-            self._writes.has_come_to_rest(server_id, shown[HOST], has_succeeded)
+            self._come_to_rest(shown, has_succeeded)
             self._tally["changes of disk that failed"] += not has_succeeded
         return shown
+
+    def _come_to_rest(self, shown: dict[str, Any], has_succeeded: bool) -> None:
+        was_fenced = "fenced" in shown.get("fault", {}).get("message", "")
+        shown_gb = None if was_fenced else shown["flavor"]["disk"]
+        self._writes.has_come_to_rest(shown["id"], shown[HOST], has_succeeded, shown_gb)
 
     def _act(self, server_id: str, verb: str | None = None) -> None:
         shown = self._show(server_id)
@@ -128,7 +133,7 @@ class DisksScenario:
         log.info("%s of %s, %s on %s: %s", verb, server_id, shown["status"], shown[HOST], status)
         self._tally[f"answers {status}"] += 1
         if status >= 400 and not shown[TASK] and self._writes.is_changing(server_id):
-            self._writes.has_come_to_rest(server_id, shown[HOST], has_succeeded=False)
+            self._come_to_rest(shown, has_succeeded=False)
 
     def _new_flavor(self) -> str:
         self._disk_gb += 1

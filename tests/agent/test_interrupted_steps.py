@@ -175,6 +175,19 @@ def test_a_resize_whose_guest_never_started_is_undone(host, monkeypatch):
     assert (host.driver.guests("h"), files_of(host, guest).footprint()) == ([guest], (1, 0))
 
 
+@pytest.mark.parametrize("has_grown", [True, False])
+def test_a_revert_that_cannot_start_has_taken_effect_if_its_disk_has_gone_back(
+    host, monkeypatch, has_grown
+):
+    resize = host.do(host.apply(host.new()), "resize", shape=Shape(2, 256, 3 if has_grown else 1))
+    revert = host.after(resize, "revert", shape=SMALL)
+    refuse_starts(monkeypatch, SMALL)
+    with pytest.raises(GuestFailure, match="cannot allocate"):
+        host.apply(revert)
+    host.restart()
+    assert host.driver.guests("h") == [replace(revert, power="stopped") if has_grown else resize]
+
+
 def test_a_resize_that_cannot_be_recorded_leaves_no_larger_guest_running(host, monkeypatch):
     guest = host.apply(host.new())
     with monkeypatch.context() as failing, pytest.raises(GuestFailure, match="Input/output"):

@@ -163,6 +163,22 @@ def test_a_drain_keeps_both_copies_if_an_unreported_arrival_has_lost_its_disk(si
     assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
 
 
+def test_a_revert_on_one_host_that_has_taken_effect_and_failed_shows_the_old_flavor(
+    site, server_id
+):
+    async def revert_and_fail(host, wanted, *rest):
+        await apply(host, replace(wanted, power="stopped"), *rest)
+        raise GuestFailure("It does not start.")
+
+    site.admin.act(server_id, "resize", {"flavorRef": "c4"}).expect(202)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    apply, site.hypervisor.apply = site.hypervisor.apply, revert_and_fail
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.admin.wait_for(server_id, "ERROR")
+    assert (site.admin.show(server_id).server["flavor"]["vcpus"], cores_used(site.admin)) == (2, 2)
+    site.assert_books_balance()
+
+
 def test_a_drained_guest_that_has_arrived_and_stopped_keeps_both_copies(site, server_id):
     async def arrive_stopped(host, wanted, *rest):
         await apply(host, replace(wanted, power="stopped") if wanted.is_on else wanted, *rest)

@@ -421,14 +421,15 @@ class LibvirtHypervisor:
 
     async def _restore(self, key: Key, failed: Guest) -> None:
         """Return to the record after a failure, or else record how the guest was left."""
-        guest, files = self._guests[key], self._files(key)
+        files = self._files(key)
         with suppress(GuestFailure):
             await in_thread(files.tidy)
         with suppress(GuestFailure):
             if failed.task in (_RESIZE, _REVERT):
                 await self._restore_size(key, failed)
             if failed.task != _STOP:
-                await self._power.set(key, guest, files, partial(self._before_old_guest_runs, key))
+                before_running = partial(self._before_old_guest_runs, key)
+                await self._power.set(key, self._guests[key], files, before_running)
         with suppress(GuestFailure):
             await self._look(key)
         with suppress(GuestFailure):
@@ -443,8 +444,11 @@ class LibvirtHypervisor:
         if await in_thread(files.has_grown, failed.generation):
             await self._power.cut(key)
             await in_thread(files.keep_growth if key in self._may_have_run else files.undo_growth)
-        elif failed.task == _REVERT:
-            await in_thread(files.extend_disk, shape.disk_gb)
+        elif failed.task == _REVERT and (await in_thread(files.footprint)).disk_gb < shape.disk_gb:
+            # Its disk has gone back, which cannot be undone, so the site must hear that it has.
+            await self._power.cut(key)
+            self._guests[key] = replace(failed, power="stopped")
+            await self._record_step(key, self._guests[key])
 
     async def _clear_away(self, key: Key) -> None:
         """A failed launch frees its room, so it must not be reported while a domain may run."""
