@@ -78,3 +78,18 @@ def test_an_index_that_stays_behind_holds_a_poll_for_four_seconds(make_fleet, mo
     polls(fleet, fleet.tenant.at(f"{HERE}/node-1"), 4)
     fleet.world.run_for(10)
     assert 3.9 < max(waits_s) < 4.2
+
+
+def test_indexes_in_touch_with_each_other_answer_polls_while_most_sites_are_out(make_fleet):
+    fleet, far = make_fleet(sites=7), ["site-004", "site-005", "site-006", "site-007"]
+    poller = Poller(fleet, fleet.tenant.at(HERE))
+    doomed = fleet.tenant.at(far[0]).boot(site=far[0])
+    poller.poll().expect(200)
+    fleet.cut(*far)
+    fleet.tenant.at(far[0]).destroy(doomed).expect(204)
+    replies = polls(fleet, poller.client, 10)
+    assert {reply.status for reply in replies} == {200}
+    assert poller.poll().expect(200).headers["skerry-unavailable-sites"] == "4"
+    fleet.heal()
+    poller.poll(after_s=15).expect(200)
+    assert poller.seen == {doomed: "DELETED"}

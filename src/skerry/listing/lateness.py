@@ -19,6 +19,7 @@ from skerry.runtime import Clock
 
 # A copy is compared from this age.
 LAGGING_S = 2.0
+NEARLY_DOUBTED_S = DOUBTED_S - 2 * ROUND_S
 # For peers that are silent, and for rows that are known to be missing.
 PATIENCE_S = 2 * BOUND_S
 # For silent peers after a cut. Listings must be fresh in 10 s, and noticing a heal takes time.
@@ -70,8 +71,19 @@ class Lateness:
         return [n for n in self.served_sites if held.get(n, -math.inf) < oldest]
 
     def is_in_minority(self) -> bool:
-        """Whether most sites are about to be doubted, so that it is this node that is cut off."""
-        return 2 * len(self.lacking(DOUBTED_S - 2 * ROUND_S)) > len(self.served_sites)
+        """Whether most sites are about to be doubted."""
+        return 2 * len(self.lacking(NEARLY_DOUBTED_S)) > len(self.served_sites)
+
+    def is_cut_off(self) -> bool:
+        """If its peers have answered since, it is those sites that are out."""
+        return self.is_in_minority() and not self._is_compared(NEARLY_DOUBTED_S)
+
+    def _is_compared(self, age_s: float) -> bool:
+        """Whether enough peers have answered about every copy of that age."""
+        if (since := self.must_compare_since(age_s)) == -math.inf:
+            return True
+        peers, since = self.compared_at.values(), max(since, self._now() - LEASE_S)
+        return sum(at >= since for at in peers) >= min(len(peers), max(len(peers) // 2, 1))
 
     def hear_another_site(self, is_listing: bool) -> None:
         if is_listing:
@@ -130,12 +142,8 @@ class Lateness:
             return State.AWAY
         if any(self._age_s(key) > DOUBTED_S for key in owed):
             return State.BEHIND
-        if (since := self.must_compare_since(DOUBTED_S)) > -math.inf:
-            peers = self.compared_at.values()
-            answered = sum(at >= max(since, now - LEASE_S) for at in peers)
-            if answered < min(len(peers), max(len(peers) // 2, 1)):
-                return State.UNCOMPARED
-        return State.UNCOMPARED if self._doubts_others(asking_site) else State.LEVEL
+        is_sure = self._is_compared(DOUBTED_S) and not self._doubts_others(asking_site)
+        return State.LEVEL if is_sure else State.UNCOMPARED
 
     def _is_away(self, asking_site: str) -> bool:
         """From when it hears no other site, until it has caught up with its peers.

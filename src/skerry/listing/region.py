@@ -145,7 +145,7 @@ class RegionListing:
         It waits for rows that a peer has offered, as at a heal every node may be pulling some.
         """
         lateness, project = self._lateness, query.project or None
-        while lateness.state(project, peer.site) >= State.BEHIND or lateness.is_in_minority():
+        while lateness.state(project, peer.site) >= State.BEHIND or lateness.is_cut_off():
             if not lateness.owed(project) or self._clock.monotonic() > arrived_at + DOUBTED_S:
                 raise self._behind()
             await asyncio.sleep(GAP_S)
