@@ -108,6 +108,16 @@ def test_the_ports_of_a_cut_site_are_unknown_with_their_true_age(fleet):
     assert devices(tenant, f"complete=true&network_id={well['network_id']}") == [near]
 
 
+@pytest.mark.parametrize("entry", ["site-001", "site-004"], ids=["elsewhere", "there"])
+def test_the_page_after_the_last_port_is_empty_while_a_site_is_cut(fleet, entry):
+    """openstacksdk asks for it whenever it has a limit."""
+    boot(tenant := fleet.tenant.at(entry), entry)
+    fleet.cut("site-004")
+    fleet.world.run_for(20)
+    (port,) = tenant.get(f"{PORTS}?limit=2").expect(200).json["ports"]
+    assert devices(tenant, f"limit=2&marker={port['id']}") == []
+
+
 def test_a_cut_site_never_says_that_there_is_no_port_elsewhere(fleet):
     far = boot(fleet.tenant, "site-002")
     fleet.cut("site-004")

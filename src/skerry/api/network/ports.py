@@ -1,6 +1,6 @@
 """A port for each server that has an address.
 
-While a site that could hold a match is unavailable, finding nothing is a 503.
+While a site that could hold a match is unavailable, finding nothing on a first page is a 503.
 """
 
 import asyncio
@@ -30,7 +30,7 @@ _FILTERS = (
 async def list_ports(services: Services, request: Request) -> Response:
     search = _Search(services, request)
     (ports, marker), freshness = await fleet_for(services, request).answer(search.page)
-    if not ports:
+    if not ports and "marker" not in request.args:
         _refuse_to_guess(freshness)
     body: Row = {"ports": [port for port, _ in ports]}
     if marker:
