@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A tool that makes sure of an aggregate made a twin while its site was cut. | The list left that site out, and said so only in a header. | Each site keeps a copy of its aggregates at its region, and the list shows that for a silent site. A site that cannot reach its region refuses a new aggregate with no zone. |
+| A tool that makes sure of an aggregate made a twin while its site was cut. | The list left that site out, and said so only in a header. | Each site keeps a copy of its aggregates at its region, and the list shows that for a silent site. A new name is confirmed [only once the region has it](bug-aggregate-made-in-a-cut-not-listed.md). |
 | `GET /subnets` listed one subnet. | Each site alone knew its network. | The region has that too, and the list asks the regions. A subnet that none can give has null addresses. |
 | A security group was still there after its delete's 204. | The default group is not stored, and Tempest's clean-up accepts only 204 or 404. | As in Neutron, the group that is made again has a new id. The project counts the deletions. |
 
@@ -22,14 +22,11 @@ A model that tested these fixes found two faults in them.
 - A keyed launch that named its security group by id got 400 when it was repeated after the group's deletion, as the group was checked
   before the key was looked up. A deleted group is now refused only if the key has no answer.
 
-**What remains.** The list lacks an aggregate that its site made during a cut or a moment before it, and those of a silent site whose region is silent too,
-as all are from a cut site. `Skerry-Unavailable-Sites` still counts them. `tests/api/compute/test_aggregates_in_a_cut.py` is expected to fail.
-Other sites see the same whether or not the cut one has made an aggregate. So either their list is refused whenever a site is silent, or a cut site refuses every change to its aggregates, as 0.5.0 did not.
-The second would still leave the list at a cut site short.
+**What remains.** The list lacks the aggregates of a silent site whose region is silent too, as all are from a cut site. `Skerry-Unavailable-Sites` counts them.
 A keyed launch that named a host and no site gets 400 if it is repeated after that host's removal, as its site is then unknown. It makes
 no second server, and has a test that is expected to fail.
 
 **Cost.** A list of subnets waits for the regions, for at most 2 s, where it waited for nobody. A list of aggregates waits as much more if a site
-is silent, and a new aggregate with no zone waits for its region. A site tells its region of each change, and again every ten minutes.
+is silent. A site tells its region of each change, and again every ten minutes.
 
 **Tests.** `tests/api/test_stock_client_traps.py`, and one in `tests/operations/test_stragglers.py`.

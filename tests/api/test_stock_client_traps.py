@@ -129,12 +129,12 @@ def test_a_cut_sites_aggregates_are_listed_as_they_last_were(make_fleet):
     fleet.admin.post(url, {"aggregate": {"name": "new"}}).expect(200)
 
 
-def test_a_cut_site_creates_an_aggregate_only_if_it_is_named(make_fleet):
+def test_a_cut_site_creates_no_aggregate(make_fleet):
     fleet = make_fleet(sites=4, replicas=1)
     inside, url = fleet.admin.at("site-004"), f"{COMPUTE}/os-aggregates"
     fleet.cut("site-004")
     inside.post(url, {"aggregate": {"name": "gpu"}}).expect(503)
-    inside.post(url, {"aggregate": {"name": "gpu", "availability_zone": "site-004"}}).expect(200)
+    inside.post(url, {"aggregate": {"name": "gpu", "availability_zone": "site-004"}}).expect(503)
 
 
 def test_a_name_that_is_no_valid_pattern_finds_its_server(fleet):

@@ -14,7 +14,7 @@ from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, 
 from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate
 from skerry.net.channel import encode
 from skerry.net.topology import Group
-from skerry.runtime.errors import OTHER_VERSION, Conflict, Invalid, NotFound, Unavailable
+from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 MAX_AGGREGATES = 256
 # Of all a site's. They are listed in one reply, and a host leaves them in one transaction.
@@ -46,19 +46,8 @@ class Aggregates:
         self._homes, self._calls = homes, AdminCalls(homes, copy)
         self._hosts = HostAdmin(homes, copy)
 
-    async def create(self, caller: Caller | None, name: str, site: str | None) -> Aggregate:
-        """With no site, at this one, unless its lists may lack a namesake that is elsewhere."""
-        if site is None:
-            region = self._homes.topology.group(self._homes.site).region
-            try:
-                await self._homes.read(region, outlines.NETWORKS, None, outlines.TIMEOUT_S)
-            except Unavailable as error:
-                if OTHER_VERSION not in error.message:
-                    raise Unavailable(
-                        f"Another site may have an aggregate of that name: {error} Nothing was "
-                        f"done. To create one here, give the availability_zone {self._homes.site}."
-                    ) from None
-        return await self._calls.write(caller, site or self._homes.site, CREATE, name)
+    async def create(self, caller: Caller | None, name: str, site: str) -> Aggregate:
+        return await self._calls.write(caller, site, CREATE, name)
 
     async def everywhere(self, caller: Caller | None) -> tuple[list[Aggregate], list[str]]:
         """And the sites that are silent. Theirs are as their regions last heard of them."""

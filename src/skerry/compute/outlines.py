@@ -5,7 +5,8 @@ A list of subnets then need not ask every site, and a cut site's aggregates do n
 
 import asyncio
 from collections import defaultdict
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 import msgspec
@@ -22,9 +23,10 @@ from skerry.net.rpc import any_node
 from skerry.net.topology import group_of
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.batches import until_full
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError, Unavailable
 
 TIMEOUT_S = 2.0
+HEARD_WITHIN_S = 4.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
 # In case the region lost it in some way that it does not know of.
 REPEAT_S = 600.0
@@ -174,6 +176,32 @@ async def known_networks(homes: Homes) -> dict[str, Network]:
             sites[site.region].append(site)
     await asyncio.gather(*map(ask, sites))
     return found
+
+
+@asynccontextmanager
+async def naming(homes: Homes, caller: Caller, site: str, name: str) -> AsyncIterator[None]:
+    """Around a change that names an aggregate. Once that is confirmed, other sites list it."""
+    region = homes.topology.group(site).region
+    try:
+        # A site of 0.5.0 tells its region nothing, and a region of 0.5.0 keeps nothing.
+        is_outlined = site in await homes.read(region, NETWORKS, None, TIMEOUT_S)
+    except Unavailable as error:
+        if OTHER_VERSION not in error.message:
+            raise Unavailable(
+                f"An aggregate of {site} is named only if its region can be told, and {error}"
+            ) from None
+        is_outlined = False
+    yield
+    try:
+        async with asyncio.timeout(HEARD_WITHIN_S):
+            while is_outlined:
+                if any(each.name == name for each in await known_aggregates(homes, caller, [site])):
+                    return
+                await asyncio.sleep(FIRST_RETRY_S)
+    except TimeoutError:
+        raise OutcomeUnknown(
+            f"{site} has the aggregate, but other sites may not list it until {region} hears of it."
+        ) from None
 
 
 async def known_aggregates(

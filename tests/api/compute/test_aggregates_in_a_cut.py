@@ -1,15 +1,67 @@
-"""What the list of aggregates still gets wrong."""
+"""Once an aggregate has been given a name, other sites list it, even if its own is cut."""
 
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.compute import aggregates, outlines
+
+URL, SITE = f"{COMPUTE}/os-aggregates", "site-004"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its region has yet to hear of it")
-def test_an_aggregate_that_a_cut_site_made_is_listed_elsewhere_or_the_list_is_refused(make_fleet):
-    fleet, url = make_fleet(sites=4, replicas=1), f"{COMPUTE}/os-aggregates"
-    fleet.cut("site-004")
-    aggregate = {"name": "gpu", "availability_zone": "site-004"}
-    fleet.admin.at("site-004").post(url, {"aggregate": aggregate}).expect(200)
-    reply = fleet.admin.get(url)
-    assert reply.status == 503 or [each["name"] for each in reply.json["aggregates"]] == ["gpu"]
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(sites=4, replicas=1)
+
+
+def create(admin, name):
+    return admin.post(URL, {"aggregate": {"name": name, "availability_zone": SITE}})
+
+
+def rename(admin, made, name):
+    return admin.put(f"{URL}/{made.json['aggregate']['id']}", {"aggregate": {"name": name}})
+
+
+def names(admin):
+    return [each["name"] for each in admin.get(URL).expect(200).json["aggregates"]]
+
+
+def test_a_cut_site_changes_its_aggregates_but_gives_none_a_name(fleet):
+    inside = fleet.admin.at(SITE)
+    made = create(inside, "ssd").expect(200)
+    fleet.cut(SITE)
+    create(inside, "gpu").expect(503)
+    rename(inside, made, "gpu").expect(503)
+    assert names(inside) == names(fleet.admin) == ["ssd"]
+    rename(inside, made, "ssd").expect(200)
+    path, host = f"{URL}/{made.json['aggregate']['id']}/action", {"host": f"{SITE}-host-01"}
+    inside.post(path, {"add_host": host}).expect(200)
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_name_is_listed_though_its_site_is_cut_as_it_answers(fleet, is_renamed):
+    inside = fleet.admin.at(SITE)
+    made = create(inside, "ssd" if is_renamed else "gpu").expect(200)
+    if is_renamed:
+        rename(inside, made, "gpu").expect(200)
+    fleet.cut(SITE)
+    assert names(fleet.admin) == ["gpu"]
+
+
+def test_a_site_that_is_cut_in_the_act_does_not_confirm_it(fleet, monkeypatch):
+    made = aggregates._create
+
+    def cut_and_create(*arguments):
+        fleet.cut(SITE)
+        return made(*arguments)
+
+    monkeypatch.setattr(aggregates, "_create", cut_and_create)
+    assert b"other sites may not list it" in create(fleet.admin.at(SITE), "gpu").expect(504).body
+    fleet.heal()
+    fleet.world.run_for(15)
+    assert names(fleet.admin) == ["gpu"]
+
+
+def test_a_site_that_tells_its_region_nothing_is_not_waited_for(make_fleet, monkeypatch):
+    """As one of 0.5.0."""
+    monkeypatch.setattr(outlines.Outliner, "__init__", lambda *_: None)
+    create(make_fleet(sites=4, replicas=1).admin, "gpu").expect(200)

@@ -127,9 +127,9 @@ def test_a_host_at_a_cut_site_is_unavailable_and_not_missing(fleet, name):
 
 def test_a_cut_site_finds_its_own_hosts(fleet):
     host = register(fleet, "site-001", "rack7")
+    aggregate = new_aggregate(fleet.admin, availability_zone="site-001")
     fleet.cut("site-001")
     assert statuses(fleet.admin, host) == dict.fromkeys(LOOK_UPS, 200)
-    aggregate = new_aggregate(fleet.admin, availability_zone="site-001")
     add_host(fleet.admin, aggregate, "rack7").expect(200)
 
 

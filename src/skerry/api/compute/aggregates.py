@@ -7,6 +7,7 @@ from skerry.api.compute.fields import MAX_INTEGER, Fields, Key, Name, Text, show
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.orders import AggregateChange
+from skerry.compute.outlines import naming
 from skerry.models.hosts import Aggregate
 from skerry.runtime.errors import Invalid, NotFound
 
@@ -67,11 +68,13 @@ async def create(call: Call) -> Response:
     aggregates, zone = call.services.compute.aggregates, sent.availability_zone
     if zone and all(site.name != zone for site in call.services.homes.topology.sites()):
         raise Invalid(f"There is no site {zone}. A zone is a site; an aggregate cannot make one.")
-    aggregate = await aggregates.create(caller, sent.name, zone)
-    if zone:
-        with after("The aggregate was created"):
-            change = AggregateChange(metadata={ZONE: zone})
-            aggregate = await aggregates.change(caller, aggregate.id, change)
+    site = zone or call.services.homes.site
+    async with naming(call.services.homes, caller, site, sent.name):
+        aggregate = await aggregates.create(caller, sent.name, site)
+        if zone:
+            with after("The aggregate was created"):
+                change = AggregateChange(metadata={ZONE: zone})
+                aggregate = await aggregates.change(caller, aggregate.id, change)
     row = _render(call, aggregate)
     del row["hosts"], row["metadata"]
     return json_response({"aggregate": row})
@@ -86,9 +89,11 @@ async def update(call: Call) -> Response:
     if not (sent.name or sent.availability_zone):
         raise Invalid("Give a name or an availability_zone.")
     zone = sent.availability_zone
-    return await _change(
-        call, AggregateChange(name=sent.name, metadata={ZONE: zone} if zone else {})
-    )
+    change = AggregateChange(name=sent.name, metadata={ZONE: zone} if zone else {})
+    if sent.name and sent.name != (before := await _fetch(call)).name:
+        async with naming(call.services.homes, call.request.caller, before.site, sent.name):
+            return await _change(call, change)
+    return await _change(call, change)
 
 
 async def delete(call: Call) -> Response:

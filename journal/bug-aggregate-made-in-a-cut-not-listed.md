@@ -1,0 +1,16 @@
+# Other sites did not list an aggregate that was made during its site's cut
+
+**Found by** a model, reading an earlier fix.
+
+**How it showed.** A cut site created an aggregate in its own zone. The list at other sites was answered without it, which stock clients read as absence.
+
+**Cause.** A silent site's aggregates are listed from its region's copy, and the site confirmed a new one whether or not the region had heard.
+
+**Fix.** A create or a rename is refused unless the site's region answers, and confirmed only once that lists the name (`outlines.naming`). If it does not within 4 s, the answer is 504.
+
+Other sites see the same whether or not a cut one has made an aggregate. So the only other fix is to refuse their list whenever a site is silent, and among 300 one always is.
+
+**Cost.** A cut site, or one whose region is down, cannot create or rename an aggregate, as it could in 0.5.0. It can still change one's hosts and metadata, or delete it.
+Each new name waits for the region at least twice. A site or region of 0.5.0 is not waited for.
+
+**Tests.** `tests/api/compute/test_aggregates_in_a_cut.py`.
