@@ -4,9 +4,10 @@ BIN := .venv/bin
 CORES := $(shell nproc)
 # The slow tests in these folders run in the simulator, so a busy machine cannot fail them.
 SIMULATED := $(addprefix tests/,api compute directory listing quota simulation)
+QUICK := $(BIN)/pytest -n $(CORES) --maxprocesses 12 --dist worksteal
 SLOW := $(BIN)/pytest -n $(CORES) --dist worksteal -m slow --durations 10
 
-.PHONY: setup demo test test-slow test-slow-real test-slow-simulated test-waits lint
+.PHONY: setup demo test test-fleets test-slow test-slow-real test-slow-simulated test-waits lint
 
 setup: .venv/installed
 
@@ -21,7 +22,10 @@ demo: setup
 	$(BIN)/skerry demo
 
 test: setup
-	$(BIN)/pytest -n $(CORES) --maxprocesses 12 --dist worksteal -m "not slow"
+	$(QUICK) -m "not slow and not fleets"
+
+test-fleets: setup
+	$(QUICK) -m fleets
 
 test-slow: test-slow-real test-slow-simulated test-waits
 

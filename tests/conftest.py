@@ -9,6 +9,20 @@ from simulation.world import World
 if TYPE_CHECKING:
     from simulation.fleet import Fleet
 
+STARTS_A_FLEET = {"make_fleet", "make_office"}
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Keeps `make test` short: of a file's tests that start a fleet, it runs only the first."""
+    sampled = set()
+    for item in items:
+        if STARTS_A_FLEET.isdisjoint(item.fixturenames) or item.get_closest_marker("slow"):
+            continue
+        if item.path in sampled:
+            item.add_marker("fleets")
+        sampled.add(item.path)
+
 
 @pytest.fixture
 def world() -> Iterator[World]:
