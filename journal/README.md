@@ -175,6 +175,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A frozen worker gave a page that was older than it said](bug-frozen-worker-aged-a-page.md)
 - [A guest that panics without saying so stays ACTIVE](bug-unreported-panic.md)
 - [A hand-over under load often lost its election](bug-hand-over-loses-its-election.md)
+- [A hard reboot left a disk smaller than its flavor's](bug-hard-reboot-leaves-disk-small.md)
 - [A healthy site's poll was refused as another site's cut ended](bug-polls-refused-at-a-heal.md)
 - [A host named SITE/x could act for every host of its site](bug-slashed-host-name.md)
 - [A host's name was taken as another host's number](bug-host-name-taken-as-a-number.md)
@@ -194,6 +195,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A mistaken vouch started no recount](bug-mistaken-vouch.md)
 - [A mistaken vouch was noticed, and then undid the lost changes everywhere](bug-vouch-buried-lost-changes.md)
 - [A move at a cut site waited for a deleted image](bug-move-waited-for-a-deleted-image.md)
+- [A move erased the only disk, as the other copy still had its record](bug-record-taken-for-a-disk.md)
 - [A named site's servers were missing from a listing](bug-named-sites-rows-missing.md)
 - [A new leader's refusal blamed a healthy site](bug-new-leader-blamed-a-healthy-site.md)
 - [A node trusted its copy of the directory however stale it was](bug-stale-directory.md)
@@ -228,6 +230,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A restored region undid what other groups still held](bug-restore-undoes-what-others-hold.md)
 - [A restored site removed a host that it had not heard](bug-unheard-host-removed.md)
 - [A restored site trusted the fences in its backup](bug-restore-trusts-old-fences.md)
+- [A revert returned the disk, and then said that it had failed](bug-revert-took-effect-and-denied-it.md)
 - [A revert that crossed a leader of 0.5.0 went on as a migration](bug-revert-lost-its-direction.md)
 - [A revert that had failed still cost the server its newer disk](bug-newer-disk-erased-after-a-failed-revert.md)
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](bug-only-copy-erased.md)
@@ -287,6 +290,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Four commands acted on a state that had passed](bug-commands-go-by-an-earlier-state.md)
 - [Four refusals of a launch were wrong](bug-wrong-refusals-of-launches.md)
 - [Guards were checked by the command, and not where its change was made](bug-guards-checked-too-early.md)
+- [Healthy index nodes refused polls while most sites were out](bug-polls-refused-while-most-sites-are-out.md)
 - [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](bug-large-aggregates-and-feeds.md)
 - [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
 - [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
@@ -296,6 +300,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
 - [Open: two kinds of refusal in chaos runs that have no test yet](bug-chaos-refusals-not-traced.md)
 - [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)
+- [Other sites did not list an aggregate that was made during its site's cut](bug-aggregate-made-in-a-cut-not-listed.md)
 - [Pages of images and flavors had no bound in bytes](bug-pages-without-a-bound.md)
 - [Parallel edits of one record got 409](bug-parallel-edits.md)
 - [Polls were told to start over for a loss that was older than they were](bug-polls-refused-after-lost-indexes.md)
@@ -316,6 +321,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Two pulls of one copy ended each other for ever](bug-pulls-end-each-other.md)
 - [Two replaced nodes came back and served as their site](bug-replaced-nodes-return-and-serve.md)
 - [Whether a site had enrolled was guessed](bug-enrolment-was-guessed.md)
+- [With any site cut, a list of ports that had a limit failed](bug-paged-ports-end-in-503.md)
 - [With no fault, quota refused what fits](bug-quota-refuses-what-fits.md)
 - [Withdrawing old token keys missed a node that had been replaced](bug-withdrawal-misses-replaced-node.md)
 - [`openstack role remove` exited with 0 though the access stayed](bug-role-remove-hides-refusal.md)
