@@ -7,7 +7,6 @@ from tests.store.group import SimulatedGroup
 from tests.store.test_races import Script
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("rivals", ["ab", "ba"])
 def test_two_replicas_that_stand_at_once_do_not_split_the_vote(rivals):
     script = Script("abc")
@@ -21,15 +20,14 @@ def test_two_replicas_that_stand_at_once_do_not_split_the_vote(rivals):
 def test_a_rival_that_hears_nothing_holds_up_one_round_at_most():
     script = Script("abc")
     for _ in range(2):
-        script.time_out("c")
-        script.time_out("a")
+        for name in "ca":
+            script.now = script[name].deadline
+            script[name].tick(script.now)
+            script.step(name)
         script.talk("abc", delay=lambda _, to, message: to == "c")
-        if script["a"].leadership:
-            break
     assert script["a"].leadership
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("round_trip_s", [0.127, 0.25])
 def test_a_far_flung_region_replaces_a_frozen_leader_before_it_refuses_anything(round_trip_s):
     with World(1) as world:

@@ -65,9 +65,9 @@ class ElectionTimer:
         return now >= self.deadline
 
     def await_votes(self, now: float, is_pre_vote: bool) -> None:
-        """A split vote is retried soon; one that keeps failing may be waiting for slow disks."""
+        """A real vote needs two syncs besides its round trip, and the disks may be slow."""
         wait_s = self._timing.election_s[0] / 3 * self._random.uniform(0.5, 1.0)
         if not is_pre_vote:
-            wait_s *= 2 ** min(self._candidacies, MAX_BACKOFF_DOUBLINGS)
             self._candidacies += 1
+            wait_s *= 2 ** min(self._candidacies, MAX_BACKOFF_DOUBLINGS)
         self.deadline = now + wait_s

@@ -93,6 +93,7 @@ class Raft:
         self._read_asked = self._read_sent = self._read_answered = random.getrandbits(60) + 1
         self._read_sent_at = now
         self._timer = ElectionTimer(timing, random, now)
+        self._made_way_for: set[str] = set()
         self._agreed = 0
         self._owes_ack = self._has_refused_a_worse_log = False
         if not self.state.epoch:
@@ -259,6 +260,8 @@ class Raft:
 
     def _set_leader(self, leader: str | None) -> None:
         self.leader, self._read_sent, self.has_news = leader, self._read_answered, True
+        if leader:
+            self._made_way_for.clear()
 
     def _stand_down(self, now: float) -> None:
         if self.leadership or self.campaign:
@@ -425,11 +428,24 @@ class Raft:
         elif request.is_pre_vote:
             if not (self.leader and self._timer.heard_leader_lately(now)):
                 self.stable.send(candidate, Vote(state.term, state.incarnations, True))
+                self._make_way(candidate, request.last, now)
         elif state.voted_for in (None, candidate):
             state.voted_for, self.campaign = candidate, None
             self.stable.is_dirty = True
             self._timer.restart(now)
             self.stable.promise(candidate, Vote(state.term, state.incarnations, False))
+
+    def _make_way(self, rival: str, last: Position, now: float) -> None:
+        """Two that stand at once each hear the other's request before its vote, and one gives way.
+
+        It does so once for each rival until there is a leader, as the rival may hear nothing.
+        """
+        is_standing = self.campaign is not None and self.campaign.is_pre_vote
+        is_outranked = (last, rival) > (self.log.position, self.name)
+        if is_standing and is_outranked and rival not in self._made_way_for:
+            self._made_way_for.add(rival)
+            self.campaign = None
+            self._timer.restart(now)
 
     def _count_vote(self, voter: str, vote: Vote, now: float) -> None:
         campaign, config = self.campaign, self.log.config
