@@ -13,7 +13,6 @@ from tests.compute.test_siting import fill
 HERE = "site-001"
 
 
-@pytest.mark.xfail(strict=True)
 @keyed_or_not
 def test_a_launch_that_lost_its_room_while_it_waited_for_rights_says_so(fleet, monkeypatch, key):
     def accept(mail, sender, post, usual=Mail._accept):
@@ -34,7 +33,6 @@ def test_a_launch_that_lost_its_room_while_it_waited_for_rights_says_so(fleet, m
     assert f"waited 7 s for {HERE}, which held too few of its rights" in text
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_launch_that_its_region_kept_waiting_names_it(fleet, monkeypatch):
     async def write(store, group, name, *more, usual=RoutingStore.write):
         answer = await usual(store, group, name, *more)

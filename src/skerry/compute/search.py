@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from skerry.compute import canvass
 from skerry.compute.canvass import PATIENCE_S, Canvass, Question, Room
+from skerry.compute.delays import long_wait
 from skerry.mapper import Homes
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import NoCapacity, Overloaded, OverQuota, Refused, Unavailable
@@ -79,7 +80,7 @@ class Search:
             more = f" and {len(unknown) - SITES_NAMED} more" * (len(unknown) > SITES_NAMED)
             return Unavailable(
                 f"No site that answered in time has room, but {', '.join(unknown[:SITES_NAMED])}"
-                f"{more} might. Nothing was created."
+                f"{more} might.{long_wait()} Nothing was created."
             )
         if self._over_quota:
             return self._over_quota[0]

@@ -7,6 +7,7 @@ key, the refusal must also hold for every copy of the request (`attempts.py`).
 from skerry.compute import canvass
 from skerry.compute.affinity import Overtaken
 from skerry.compute.attempts import Attempts, serve_routes
+from skerry.compute.delays import long_wait
 from skerry.compute.key_claims import KeyClaims
 from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch
 from skerry.compute.orders import Launched
@@ -73,7 +74,7 @@ class Siting:
     def time_for_attempt(self) -> float:
         left_s = time_left(self._clock)
         if left_s < MIN_ATTEMPT_S:
-            raise Unavailable("No site with room answered in time. Nothing was created.")
+            raise Unavailable(f"The request ran out of time.{long_wait()} Nothing was created.")
         return left_s
 
     async def _attempts(self, launch: Launch, project_id: str) -> Attempts:

@@ -15,6 +15,7 @@ from skerry.net.rpc import Allow, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import Invalid
+from skerry.runtime.timing import spent
 from skerry.store.interface import Change, LocalReplica, Store, View, Writes
 
 Argument = TypeVar("Argument")
@@ -89,7 +90,13 @@ class Homes:
 
         Like a read, it ends by the errand's deadline, which `timeout_s` can only bring forward.
         """
-        result = await self._store.write(group, procedure.name, encode(argument), timeout_s)
+        now = self.runtime.clock.monotonic
+        times, began_at = spent.get(), now()
+        try:
+            result = await self._store.write(group, procedure.name, encode(argument), timeout_s)
+        finally:
+            if times:
+                times.waited_s[group] = times.waited_s.get(group, 0.0) + now() - began_at
         return procedure.decode_reply(result)
 
     async def read(
