@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from skerry.compute.key_claims import CLAIM
 from skerry.quota.mail import Mail
 from skerry.store.routing import RoutingStore
