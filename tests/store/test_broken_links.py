@@ -7,7 +7,6 @@ from tests.store.group import SimulatedGroup
 kinds = pytest.mark.parametrize("kind", ["site", "region"])
 
 
-@pytest.mark.xfail(strict=True)
 @kinds
 @pytest.mark.parametrize("voters", [3, 5])
 @pytest.mark.parametrize("way", ["both", "to the leader", "from the leader"])
@@ -60,7 +59,6 @@ def test_a_leader_does_not_make_way_for_one_that_reaches_no_more(world):
     assert (group.leader(), group.status(leader).term) == (leader, term)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(("kind", "within_s"), [("site", 2.3), ("region", 4.0)])
 def test_a_deaf_leader_is_replaced_before_it_would_step_down(world, kind, within_s):
     group = SimulatedGroup(world, kind=kind)

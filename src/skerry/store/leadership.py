@@ -13,7 +13,8 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from skerry.store.messages import Ack, Append, Config, Entry, Probe, ReadIndex, TakeOver
+from skerry.store.messages import Ack, Append, Config, Entry, Probe, ReadIndex, RollCall, TakeOver
+from skerry.store.roll_call import Roll
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 
@@ -43,8 +44,12 @@ class Follower:
     unacknowledged_bytes: int = 0
 
     @property
+    def is_heard(self) -> bool:
+        return self.silent_beats <= BEATS_BETWEEN_ACKS + 1
+
+    @property
     def is_live(self) -> bool:
-        return self.is_healthy and self.silent_beats <= BEATS_BETWEEN_ACKS + 1
+        return self.is_healthy and self.is_heard
 
 
 class Leadership:
@@ -68,7 +73,8 @@ class Leadership:
         self._round = self._probed = 0
         self._reads: deque[tuple[int, float, Follower | None, int]] = deque()
         self._asks_everybody = True
-        self._told_successor = False
+        self._told_successor = self._may_be_deaf = False
+        self.roll = Roll(timing)
         self._adopt(self._log.config)
         # Logs are compared by term alone, so founders that were told different voters would never
         # notice. A term's first entry says them again.
@@ -124,7 +130,7 @@ class Leadership:
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
         follower.is_late = ack.is_late
         if not ack.recovering:
-            follower.silent_beats = 0
+            self._hear(follower)
         if not ack.accepted:
             return self._rewind(follower, ack)
         index, unacknowledged = ack.index, follower.unacknowledged
@@ -141,7 +147,7 @@ class Leadership:
             self.count_syncs(now)
 
     def hear_echo(self, follower: Follower, number: int, now: float) -> None:
-        follower.silent_beats = 0
+        self._hear(follower)
         if number > follower.echoed:
             follower.echoed = number
             self._count_echoes(now)
@@ -181,6 +187,7 @@ class Leadership:
             heard += follower.is_voter and follower.silent_beats <= self._timing.silent_beats
             if now - follower.sent_at > self._timing.heartbeat_s / 4:
                 follower.is_due = True
+        self._call_roll()
         is_voter = self._stable.name in self._log.config.voters
         return heard >= self._others_needed and (is_voter or self._log.commit < self.first_index)
 
@@ -192,6 +199,8 @@ class Leadership:
     def flush(self, now: float) -> None:
         log, successor = self._log, self.successor
         self.needs_flush = False
+        if self._may_be_deaf:
+            return
         self._round += 1
         if log.commit < log.last and not self._asks_everybody and self.hedge_at == math.inf:
             self.hedge_at = now + self._timing.hedge_s
@@ -208,6 +217,26 @@ class Leadership:
         if successor and not self._told_successor and log.last == log.commit == successor.match:
             self._told_successor = True
             self._stable.send(successor.name, TakeOver(self.term, self._stable.state.incarnations))
+
+    def _hear(self, follower: Follower) -> None:
+        follower.silent_beats = 0
+        if self._may_be_deaf and len(self._heard()) >= self._others_needed:
+            self._may_be_deaf, self.needs_flush = False, True
+
+    def _heard(self) -> list[str]:
+        return [follower.name for follower in self._voters if follower.is_heard]
+
+    def _call_roll(self) -> None:
+        """With no quorum it sends only probes, which keep no follower from electing another."""
+        stable, heard = self._stable, self._heard()
+        self.roll.call(heard)
+        self._may_be_deaf = len(heard) < self._others_needed
+        if self._may_be_deaf:
+            self._ask_everybody()
+            self._probe()
+        elif len(heard) < len(self._voters):
+            for name in heard:
+                stable.send(name, RollCall(self.term, stable.state.incarnations))
 
     def _adopt(self, config: Config) -> None:
         self.followers = {

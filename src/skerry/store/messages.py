@@ -156,5 +156,16 @@ class ReadIndex(_Message, frozen=True, tag=13):
     index: Count
 
 
+class RollCall(_Message, frozen=True, tag=14):
+    pass
+
+
+class Present(_Message, frozen=True, tag=15):
+    """Answers a roll call with the voters that have echoed this follower since the one before."""
+
+    reached: list[str]
+
+
 _Steady = Append | Ack | Probe | Echo | ReadRequest | ReadIndex
-Message = _Steady | VoteRequest | Vote | TakeOver | Survey | SurveyReply | Fetch | Copy
+_Electoral = VoteRequest | Vote | TakeOver | RollCall | Present
+Message = _Steady | _Electoral | Survey | SurveyReply | Fetch | Copy

@@ -30,9 +30,11 @@ from skerry.store.messages import (
     Fetch,
     Message,
     Position,
+    Present,
     Probe,
     ReadIndex,
     ReadRequest,
+    RollCall,
     Survey,
     SurveyReply,
     TakeOver,
@@ -49,6 +51,8 @@ ACK_WAIT_S = 0.1
 READ_RETRY_S = 0.2
 # If the work itself is too much, each successor is starved in turn, and moving only adds to it.
 STARVED_HAND_OVER_EVERY_S = 30.0
+# Its successor may have a reason of its own to hand back.
+LOST_LINK_HAND_OVER_EVERY_S = 30.0
 
 WENT_BACK = "A majority of the disks went back in time. Move this data directory aside."
 
@@ -76,7 +80,8 @@ class Raft:
         self.disk_is_failing: Callable[[], object] = lambda: False
         # Set by the caller: its timers ran late lately; and so late, so long, that it refuses work.
         self.is_late = self.is_starved = False
-        self._starved_hand_over_at = now
+        self._starved_hand_over_at = self._lost_link_hand_over_at = now
+        self._reached: list[str] = []
         # Set by anything but steady replication and reads; the caller then looks, and clears it.
         self.has_news = True
         # Set when this log cannot be extended without a snapshot; the caller fetches and clears it.
@@ -240,6 +245,12 @@ class Raft:
             case TakeOver() if is_current and not self.leadership:
                 self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
                 self._campaign(now, is_pre_vote=False)
+            case RollCall() if is_current:
+                self._answer_roll_call(sender)
+            case Echo() if is_current and sender not in self._reached:
+                self._reached.append(sender)
+            case Present() if is_current and self.leadership:
+                self._escape_lost_link(self.leadership, sender, message.reached, now)
             case Survey():
                 self.may_have_forgotten |= self.recovery is not None
                 answer_survey(self.stable, sender, message, self.recovery is not None)
@@ -389,6 +400,22 @@ class Raft:
         if prompt and now >= self._starved_hand_over_at:
             self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
             leadership.hand_over(prompt[0], "short_of_cpu", now)
+
+    def _answer_roll_call(self, leader: str) -> None:
+        state, reached, self._reached = self.state, self._reached, []
+        self.stable.send(leader, Present(state.term, state.incarnations, reached))
+        for voter in self.log.config.voters:
+            if voter not in (self.name, leader):
+                self.stable.send(voter, Probe(state.term, state.incarnations, 0))
+
+    def _escape_lost_link(
+        self, leadership: Leadership, voter: str, reached: list[str], now: float
+    ) -> None:
+        is_better = leadership.roll.is_better_placed(voter, reached)
+        fit = [f for f in leadership.successors() if f.name == voter and not f.is_late]
+        if is_better and fit and not leadership.successor and now >= self._lost_link_hand_over_at:
+            self._lost_link_hand_over_at = now + LOST_LINK_HAND_OVER_EVERY_S
+            leadership.hand_over(fit[0], "lost_link", now)
 
     def _may_stand(self, is_pre_vote: bool) -> bool:
         """A change of members that some hold and some lack can leave the best log with no voter."""
