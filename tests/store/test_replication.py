@@ -87,18 +87,25 @@ def test_a_deposed_leader_discards_what_it_had_in_flight(group):
     assert group.do("add", via=leader) == b"2"
 
 
-@pytest.mark.parametrize("cut_from", ["everybody", "the leader"])
-def test_a_cut_off_follower_deposes_nobody(group, cut_from):
+def test_a_cut_off_follower_deposes_nobody(group):
     leader, follower, _ = group.roles()
     term = group.status(leader).term
-    if cut_from == "everybody":
-        group.isolate(follower)
-    else:
-        group.world.internet.partition([leader.name], [follower.name])
+    group.isolate(follower)
     group.world.run_for(10)
     group.world.internet.heal()
     group.settle()
     assert group.status(leader).term == term
+
+
+def test_a_follower_that_is_cut_from_the_leader_costs_one_hand_over_and_no_election(group):
+    leader, follower, other = group.roles()
+    term, leadership = group.status(leader).term, group.replica(leader).raft.leadership
+    group.world.internet.partition([leader.name], [follower.name])
+    group.world.run_for(10)
+    group.world.internet.heal()
+    group.settle()
+    assert leadership.is_sealed
+    assert (group.leader(), group.status(other).term) == (other, term + 1)
 
 
 def test_one_broken_connection_to_the_leader_deposes_nobody(group):
