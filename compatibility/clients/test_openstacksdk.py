@@ -61,3 +61,9 @@ def test_role_assignments_are_paged_to_their_end(lab, limit):
     identity = lab.connect("admin", "site-001").identity
     whole = [each.links for each in identity.role_assignments()]
     assert [each.links for each in identity.role_assignments(limit=limit)] == whole != []
+
+
+def test_services_with_a_limit_are_each_listed_once(lab):
+    compute = lab.connect("admin", "site-001").compute
+    whole = [each.id for each in compute.services()]
+    assert [each.id for each in compute.services(limit=2)] == whole != []

@@ -89,6 +89,21 @@ def test_a_flavor_that_was_deleted_by_hand_is_made_again(lab, tofu, tmp_path):
     tofu("destroy", "-auto-approve", user="admin")
 
 
+def test_a_quota_set_must_repeat_the_fixed_limits(lab, tofu, tmp_path):
+    admin, plan = lab.connect("admin", "site-001"), tmp_path / "shop.tf"
+    project = admin.identity.create_project(name="limited")
+    head = plan.read_text().partition("resource ")[0]
+    head += f'resource "openstack_compute_quotaset_v2" "it" {{\nproject_id = "{project.id}"\n'
+    head += "cores = 7\ninstances = 5\nram = 9000\n"
+    plan.write_text(head + "}\n")
+    assert "fixed_ips" in tofu("apply", "-auto-approve", user="admin", exits=FAILED)
+    fixed = "fixed_ips = -1\nserver_group_members = -1\nmetadata_items = 128\n"
+    plan.write_text(head + fixed + "key_pairs = 100\nserver_groups = 100\n}\n")
+    tofu("apply", "-auto-approve", user="admin")
+    tofu("plan", "-detailed-exitcode", user="admin", exits=NO_CHANGES)
+    assert admin.compute.get_quota_set(project.id).cores == 7
+
+
 def test_application_credentials_outlast_the_next_apply(tofu, tmp_path):
     plan = tmp_path / "shop.tf"
     text = plan.read_text().partition("resource ")[0]

@@ -158,3 +158,17 @@ def test_an_invalid_pattern_finds_the_servers_so_named_or_is_refused(fleet, name
 @pytest.mark.parametrize("control", ["\x7f", "\x9b"])
 def test_a_name_holds_no_control_character(fleet, control):
     fleet.tenant.launch(name=f"vm{control}").expect(400)
+
+
+@pytest.mark.parametrize("version", ["2.1", "2.69"])
+def test_the_services_after_the_last_are_none(fleet, version):
+    """openstacksdk asks for them whenever it has a limit, which this list ignores."""
+
+    def services(query):
+        headers = {"OpenStack-API-Version": f"compute {version}"}
+        return fleet.admin.request("GET", f"{COMPUTE}/os-services?{query}", headers=headers)
+
+    first, *rest = services("limit=1").expect(200).json["services"]
+    assert services(f"limit=1&marker={first['id']}").json["services"] == rest != []
+    assert services(f"limit=1&marker={rest[-1]['id']}").json["services"] == []
+    services("marker=none").expect(400)

@@ -58,6 +58,12 @@ async def list_services(call: Call) -> Response:
         for host in await all_hosts(call, is_named)
         if filters.host in (None, host.name) and filters.binary in (None, BINARY)
     ]
+    # Nova has none, but openstacksdk sends one after a list that had a limit.
+    if marker := call.request.args.get("marker"):
+        ids = await in_slices(call, (str(public_id(call, host)) for host in hosts))
+        if marker not in ids:
+            raise Invalid(f"The marker {marker[:100]!r} is not in this list.")
+        hosts = hosts[ids.index(marker) + 1 :]
     return json_response({"services": await in_slices(call, (_render(call, h) for h in hosts))})
 
 

@@ -153,7 +153,10 @@ def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
     sent = query(request, _Filters)
     check_fields(version, sent, _SINCE)
     if switch(sent.deleted, "deleted"):
-        raise Invalid("Deleted servers are listed only by changes-since or changes-before.")
+        raise Invalid(
+            "Leave out deleted=true. Deleted servers are listed only by changes-since or "
+            "changes-before, beside the others that changed."
+        )
     host, order = sent.host or sent.node, _order(request)
     if (host or "host" in order or "-host" in order) and not is_admin:
         raise Forbidden("Only an admin may filter or sort servers by host.")
