@@ -5,6 +5,7 @@ import pytest
 from skerry.compute import claim_recovery
 from skerry.models.servers import LaunchKey
 from tests.compute.sites import listed
+from tests.quota.test_mistaken_vouch import vouch_after
 from tests.quota.test_restored_projects import by_restore
 
 REGION = "region-01"
@@ -79,3 +80,10 @@ def test_a_repeat_makes_no_second_server_while_that_site_is_still_cut(fleet):
     go_back()
     fleet.world.run_for(10)
     fleet.tenant.at("site-005").launch(key="k").expect(503)
+
+
+def test_a_mistaken_vouch_that_loses_only_a_claim_makes_no_second_server(fleet):
+    first = []
+    vouch_after(fleet, lambda: first.append(fleet.tenant.at("site-004").boot(key="k")))
+    fleet.world.run_for(30)
+    assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first[0]

@@ -125,6 +125,7 @@ RIGHTS = {
     "directory.check_token": NODES,
     "directory.position": NODES | OPERATOR,
     "directory.seen": REGIONS,
+    "directory.milestone": REGIONS,
     "directory.unheard": REGIONS,
     "directory.take_back": REGIONS,
     "directory.take_early": REGIONS,

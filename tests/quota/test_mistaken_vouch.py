@@ -9,7 +9,7 @@ from tests.quota.test_restored_projects import keep_launching
 REGION = "region-01"
 
 
-def vouch_after(fleet, change, is_mistaken=True, group=REGION):
+def vouch_after(fleet, change, is_mistaken=True, group=REGION, lives_s=5):
     """Only the replica that stays away keeps the change, if the vouch is mistaken."""
     absent, (forgetful, behind) = fleet.leader(group), fleet.followers(group)
     fleet.world.run_for(5)
@@ -19,7 +19,7 @@ def vouch_after(fleet, change, is_mistaken=True, group=REGION):
     fleet.world.run_for(5)
     behind.kill()
     change()
-    fleet.world.run_for(5)
+    fleet.world.run_for(lives_s)
     absent.kill(), forgetful.power_off()
     if is_mistaken:
         forgetful.drive.restore(image)
@@ -91,8 +91,13 @@ def test_a_site_pays_nothing_before_its_hosts_are_heard(make_fleet, is_mistaken,
     assert (replies.count(202), replies[-1]) == (limit - 10, 403)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only silent machines know")
-def test_nor_does_it_pay_again_what_it_paid_to_a_site_that_is_now_cut(make_fleet):
+only_the_cut_site_knows = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-mistaken-vouch.md"
+)
+
+
+@pytest.mark.parametrize("lives_s", [5, pytest.param(0, marks=only_the_cut_site_knows)])
+def test_nor_does_it_pay_again_what_it_paid_to_a_site_that_is_now_cut(make_fleet, lives_s):
     fleet = make_fleet(sites=5)
     tenant = fleet.new_tenant("web", cores=4)
 
@@ -100,6 +105,6 @@ def test_nor_does_it_pay_again_what_it_paid_to_a_site_that_is_now_cut(make_fleet
         tenant.launch(4, "site-004").expect(202)
         fleet.cut("site-004")
 
-    vouch_after(fleet, change)
+    vouch_after(fleet, change, lives_s=lives_s)
     fleet.world.run_for(30)
     assert tenant.launch(1, "site-005").status in (403, 503)

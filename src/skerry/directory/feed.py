@@ -154,9 +154,8 @@ class FeedReader:
         while True:
             while (wait_s := subscription.heard_at + UNHEARD_AFTER_S - self._now()) > 0:
                 await asyncio.sleep(max(wait_s, PACE_S / 4))
-            for site in homes.topology.served_sites():
-                for member in site.members if site.region == homes.group else ():
-                    homes.rpc.send(member.name, _UNHEARD, self._source(subscription))
+            for name in homes.topology.nodes_of_sites_in(homes.group):
+                homes.rpc.send(name, _UNHEARD, self._source(subscription))
             await asyncio.sleep(TELL_EVERY_S)
 
     async def _go_around(self, subscription: _Subscription) -> None:

@@ -1,8 +1,9 @@
 """A region that was vouched for asks the fleet whether its disks have gone back all the same.
 
 Every group knows how far the region's log had come, and a site also when its ledgers last spoke.
-If one has seen more than the region holds, the region begins as after a restore. Until it has
-asked, it decides nothing. It cannot wait for every group, as a vouch follows a machine's death.
+Its own sites know its last milestone. If one has seen more than the region holds, the region begins
+as after a restore. Until it has asked, it decides nothing. It cannot wait for every group, as a
+vouch follows a machine's death.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from functools import partial
 
 import msgspec
 
-from skerry.directory import log
+from skerry.directory import log, milestones
 from skerry.directory.nearby import LOOK_TIMEOUT_S
 from skerry.directory.placement import project_region
 from skerry.directory.vouched import is_in_doubt
@@ -37,6 +38,7 @@ _SEEN = Procedure[None, Seen]("directory.seen", None, Seen)
 
 def serve_vouch_checks(homes: Homes) -> None:
     homes.serve_read(_SEEN, partial(_seen, homes.topology), lambda peer: peer.role == "region")
+    milestones.keep_milestones(homes)
     if homes.rpc.identity.role == "region":
         _Checker(homes)
 
@@ -46,7 +48,8 @@ def _seen(topology: Topology, reader: Reader, _: None) -> Seen:
     held = log.position(reader, region.number)
     rights = reader.query(Rights)
     stamps = (r.heard for r in rights if project_region(topology, r.project_id) == region.name)
-    return Seen(max(held.sequence, held.previewed), max(stamps, default=0))
+    revision = max((milestones.heard_from(reader, region.name), *stamps))
+    return Seen(max(held.sequence, held.previewed), revision)
 
 
 class _Checker:

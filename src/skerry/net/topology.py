@@ -147,6 +147,10 @@ class Topology:
     def served_sites(self) -> list[Group]:
         return self._served_sites
 
+    def nodes_of_sites_in(self, region: str) -> list[str]:
+        sites = (site for site in self._served_sites if site.region == region)
+        return [member.name for site in sites for member in site.members]
+
     def enrolled_sites(self) -> list[Group]:
         """For a restored region, which may have forgotten that a site opened."""
         return [site for site in self._sites if site.is_enrolled or self.may_have_served(site)]
