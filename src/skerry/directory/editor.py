@@ -191,6 +191,8 @@ class Editor:
         body = None if after is None else encode_record(after)
         name = None if after is None else after.unique_name
         is_renamed = name is not None and (before is None or before.unique_name != name)
+        if name is not None and is_renamed:
+            await self._require_no_known_holder(kind, key, name)
 
         async def attempt(lapsed: Holder | None) -> bytes | None:
             if name is not None and is_renamed and self._home(name) is not home:
@@ -212,6 +214,18 @@ class Editor:
             stored = await attempt(rival.holder)
         return None if stored is None else decode_record(kind, stored)
 
+    async def _require_no_known_holder(self, kind: type[R], key: Key, name: str) -> None:
+        """A restore can make a name's home forget the claim of another region's record."""
+        if self._homes.rpc.identity.role == "operator":
+            return
+        for known in self._homes.local.query(kind).where(name=name).all():
+            its_key = key_of(known)
+            is_abroad = self._home(its_key[0]) is not self._home(name)
+            if is_abroad and its_key != key and known.unique_name == name:
+                holder, _ = await self.fetch(kind, its_key)
+                if holder is not None and holder.unique_name == name:
+                    raise name_taken(kind, name)
+
     def _home(self, id_or_name: str) -> Group:
         return home_of(self._homes.topology, id_or_name)
 
@@ -219,6 +233,10 @@ class Editor:
 def not_found(kind: type[DirectoryRecord], identifier: str) -> NotFound:
     noun = kind.schema.name.replace("_", " ").capitalize()
     return NotFound(f"{noun} {identifier[:255]} could not be found.")
+
+
+def name_taken(kind: type[DirectoryRecord], name: str) -> Conflict:
+    return Conflict(f"A {kind.schema.name} with the name {name!r} already exists.")
 
 
 def _read(kind: type[R], body: bytes | None, version: int) -> tuple[R | None, int]:

@@ -12,6 +12,7 @@ import msgspec
 
 from skerry.directory import log, rules, set_aside, stamps
 from skerry.directory.ageing import Ageing
+from skerry.directory.editor import name_taken
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
@@ -120,7 +121,7 @@ class DirectoryHome:
         kind = self._kind_homed_here(Address(claim.kind, key))
         owner = tx.get(kind, *key)
         if owner is not None and owner.unique_name == claim.name:
-            raise Conflict(f"A {_noun(kind)} with the name {claim.name!r} already exists.")
+            raise name_taken(kind, claim.name)
         if log.version(tx, self._origin, kind, key) == claim.holder.basis:
             log.append(tx, self._origin, kind, key, owner)
 
