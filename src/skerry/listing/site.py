@@ -154,7 +154,8 @@ class SiteListing:
         self._note(server.id, server.project_id, server, server.revision)
 
     def note_read(self, server: Server) -> None:
-        if (site := site_in(server.id)) != self._number:
+        site = site_number_of(server.id)
+        if site is not None and site != self._number:
             self.forwarded.add_read(server, site)
 
     def note_launch(self, project_id: str, ids: Sequence[str], servers: Iterable[Server]) -> None:
