@@ -8,7 +8,8 @@ but all that it had written since the resize was gone. The simulator's `disks` s
 **Cause.** The driver "undid" the step by extending the reverted disk again.
 
 **Fix.** Once the disk has gone back, the revert has taken effect, as a rebuild has once its disk is made. The guest is recorded with its old size, and stopped. The server goes to ERROR
-with its old flavor and the cause, and a hard reboot starts it. So the writes go only when the revert that gave them up is shown as done.
+with its old flavor and the cause, and a hard reboot starts it. So the writes go only when the revert that gave them up is shown as done. One that a fence
+calls off while its guest shuts down leaves the disk alone.
 
 **Not taken.** Keeping the newer data until the older guest runs. As a second snapshot it could not be dropped while QEMU has the disk open, so it would hold room that nobody claims. As a
 second file it needs a copy of the old disk, and a revert must never lack room. Neither would help once the older guest may have run.

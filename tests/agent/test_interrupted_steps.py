@@ -188,6 +188,32 @@ def test_a_revert_that_cannot_start_has_taken_effect_if_its_disk_has_gone_back(
     assert host.driver.guests("h") == [replace(revert, power="stopped") if has_grown else resize]
 
 
+def test_a_revert_that_is_called_off_during_its_shutdown_keeps_the_disk(host, monkeypatch):
+    async def write_off():
+        revert = asyncio.ensure_future(host.applying(host.after(resize, "revert", shape=SMALL)))
+
+        async def shut_down(*_):
+            revert.cancel()
+            await asyncio.wait([revert])
+
+        monkeypatch.setattr(host.driver._power, "shut_down", shut_down)
+        await asyncio.wait([revert])
+        await host.driver.settle("h", resize.server_id)
+
+    resize = host.do(host.apply(host.new(power="stopped")), "resize", shape=LARGE)
+    assert on_disk(host, resize, "write -P 7")
+    host.run(write_off())
+    assert on_disk(host, resize, "read -P 7")
+    assert host.driver.guests("h") == [resize]
+
+
+def test_a_resize_gives_a_disk_of_its_images_size_the_whole_gigabyte(host):
+    guest = host.apply(host.new((1, 128, 0), power="stopped"))
+    assert not on_disk(host, guest, "read")
+    host.do(guest, "resize", shape=SMALL)
+    assert on_disk(host, guest, "read")
+
+
 def test_a_resize_that_cannot_be_recorded_leaves_no_larger_guest_running(host, monkeypatch):
     guest = host.apply(host.new())
     with monkeypatch.context() as failing, pytest.raises(GuestFailure, match="Input/output"):

@@ -179,6 +179,23 @@ def test_a_revert_on_one_host_that_has_taken_effect_and_failed_shows_the_old_fla
     site.assert_books_balance()
 
 
+@pytest.mark.parametrize("start", [("resize", {"flavorRef": "c4"}), ("migrate", None)])
+@pytest.mark.parametrize(("end", "status"), [("confirm", "SHUTOFF"), ("revert", "ACTIVE")])
+def test_a_guest_that_stops_before_its_move_is_confirmed_shows_that(
+    site, server_id, start, end, status
+):
+    site.admin.act(server_id, *start).expect(202)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    host = site.host_of(server_id)
+    site.hypervisor._place(host, replace(site.guests_of(server_id)[host], power="stopped"))
+    site.findings()  # Every agent says hello again.
+    assert site.admin.show(server_id).server["OS-EXT-STS:power_state"] == 4
+    site.admin.act(server_id, f"{end}Resize").expect(202, 204)
+    site.world.run_for(1)
+    assert site.admin.show(server_id).server["status"] == status
+    assert list(site.powers_of(server_id).values()) == ["running" if end == "revert" else "stopped"]
+
+
 def test_a_drained_guest_that_has_arrived_and_stopped_keeps_both_copies(site, server_id):
     async def arrive_stopped(host, wanted, *rest):
         await apply(host, replace(wanted, power="stopped") if wanted.is_on else wanted, *rest)

@@ -365,9 +365,12 @@ class LibvirtHypervisor:
             await self._power.cut(key)  # A start that passed its deadline may yet happen.
         return key in self._may_have_run
 
-    def _before_step_runs(self, key: Key) -> None:
+    def _require_wanted(self, key: Key) -> None:
         if key in self._abandoned:
             raise GuestFailure(_CALLED_OFF)
+
+    def _before_step_runs(self, key: Key) -> None:
+        self._require_wanted(key)
         self._may_have_run.add(key)
 
     def _before_old_guest_runs(self, key: Key) -> None:
@@ -395,13 +398,17 @@ class LibvirtHypervisor:
             await self._power.cut(key)
             # A fence may have written off a revert, so that the site still shows the larger disk.
             shown_gb = old_gb if grows or has_new_disks else max(old_gb, new_gb)
-            if true_gb < shown_gb and wanted.task != _REVERT:
+            # A disk of its image's size is measured in whole gigabytes, and may be smaller.
+            if (true_gb < shown_gb or wanted.task == _RESIZE) and wanted.task != _REVERT:
                 await in_thread(files.extend_disk, shown_gb)
             if grows:
                 await self._hold_room_for_snapshot(key)  # The guest may have written more.
                 await in_thread(files.grow_disk, new_gb, wanted.generation)
+            elif wanted.task == _REVERT:
+                self._require_wanted(key)
+                await in_thread(files.undo_growth)
             elif not has_new_disks:
-                await in_thread(files.undo_growth if wanted.task == _REVERT else files.keep_growth)
+                await in_thread(files.keep_growth)
         if has_new_disks:
             if found:
                 # This makes sure of room for the next record, before the old disk goes.
