@@ -54,7 +54,10 @@ async def _in_time(work: Callable[..., Any], *arguments: Any) -> Any:
 @contextmanager
 def modelled_drivers() -> Iterator[None]:
     roomy = Mock(**{"disk_usage.return_value.total": 1 << 60})
-    with patch.multiple(driver, in_thread=_in_time, shutil=roomy, ImageCache=Mock()):
+    with (
+        patch.multiple(driver, in_thread=_in_time, shutil=roomy, ImageCache=Mock()),
+        patch("skerry.agent.libvirt.records.in_thread", _in_time),
+    ):
         yield
 
 

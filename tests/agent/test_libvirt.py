@@ -176,7 +176,7 @@ def sent_by_a_neighbour(host, tmp_path):
 def test_an_arrival_that_has_started_is_kept_although_its_agent_then_dies(real_host, tmp_path):
     host = real_host
     arrival, _ = sent_by_a_neighbour(host, tmp_path)
-    record, has_died = host.driver._record, asyncio.Event()
+    record, has_died = host.driver._records.store, asyncio.Event()
 
     async def die_once_running(key, guest):
         if guest.power == "running":
@@ -188,7 +188,7 @@ def test_an_arrival_that_has_started_is_kept_although_its_agent_then_dies(real_h
         asyncio.ensure_future(host.applying(arrival))  # noqa: RUF006 (it never ends)
         await has_died.wait()
 
-    host.driver._record = die_once_running
+    host.driver._records.store = die_once_running
     host.run(arrive())
     emulators = qemus(host.machine.pid)
     host.restart()

@@ -6,9 +6,6 @@ has no record is removed at the next start. A guest has one job at a time, which
 but fails where it would start a guest for an instruction that has been called off.
 
 A failed step is undone only if its guest cannot have run since the step first began.
-
-A fence may write that instruction off. So a guest is listed at the size that it really has, while
-its record keeps the size that the step began with. Nothing is undone, as it may have run since.
 """
 
 import asyncio
@@ -23,7 +20,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from skerry.agent.driver import GuestFailure, fits, unsized
+from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.config_drive import config_drive
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
@@ -31,6 +28,8 @@ from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.images import ImageCache
 from skerry.agent.libvirt.neighbours import Neighbours
 from skerry.agent.libvirt.power import Key, PowerSwitch
+from skerry.agent.libvirt.records import Records
+from skerry.agent.libvirt.room import Room
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.staging import Staging
 from skerry.compute.lifecycle import ARRIVING, STEPS
@@ -56,7 +55,6 @@ _RESTARTS = (*_SHUTS_DOWN, _HARD_REBOOT, _REBUILD)
 # The directories of an absolute path, but not of a URL.
 _DIRECTORIES = re.compile(r"""(?<![\w/.\]-])(?:/[^\s/'"]+)+/""")
 _CALLED_OFF = "The step was called off."
-_NO_ROOM = "The guest does not fit on its host."
 
 log = logging.getLogger(__name__)
 
@@ -65,25 +63,17 @@ class LibvirtHypervisor:
     def __init__(
         self, runtime: Runtime, hosts: list[HostSpec], directory: Path, settings: LibvirtSettings
     ) -> None:
-        self._specs = hosts
+        self._specs, self._names = hosts, [host.name for host in hosts]
         self._runtime, self._directory, self._settings = runtime, directory, settings
         self._daemon = Daemon(settings, self._note_news)
         self._power = PowerSwitch(runtime, self._daemon, settings.shutdown_s)
         self._cache = ImageCache(
             runtime, directory / "images", settings.cache_mb << 20, settings.source_host
         )
-        self._cache.spare_bytes = self._spare_bytes
-        self._physical = {host.name: host.shape for host in hosts}
-        offered = (sum(host.shape.disk_gb for host in hosts) << 30) + (settings.cache_mb << 20)
-        # For disks, snapshots and images together.
-        self._total_bytes = min(offered, shutil.disk_usage(directory).total)
-        self._snapshot_bytes: dict[Key, int] = {}
-        self._ratios = Ratios()
-        self._guests: dict[Key, Guest] = {}
-        # The true size of each guest that an interrupted step has left unlike its record.
-        self._true_shapes: dict[Key, Shape] = {}
-        # Those whose records give no size for their disks, as their last instructions gave none.
-        self._sized_by_image: set[Key] = set()
+        self._records = Records(self._daemon, self._files, self._note_news)
+        self._guests = self._records.guests
+        size = shutil.disk_usage(directory).total
+        self._room = Room(hosts, size, self._cache, settings.cache_mb, self._records, self._needs)
         # The room that each guest's job may come to need, and the job. Its result is its error.
         self._jobs: dict[Key, tuple[Shape, asyncio.Task[str | None]]] = {}
         self._abandoned: set[Key] = set()
@@ -111,7 +101,7 @@ class LibvirtHypervisor:
                 self._daemon.kind = "kvm"
             else:
                 log.warning("KVM does not work here, so guests are emulated, which is slow")
-            for host in self._physical:
+            for host in self._names:
                 for path in sorted((self._directory / "guests" / host).glob("*")):
                     await self._take_over((host, path.name))
         except GuestFailure as failure:
@@ -125,12 +115,7 @@ class LibvirtHypervisor:
         guest = self._files(key).read_record()
         if guest is None:
             return await self._remove(key)
-        if not guest.shape.disk_gb:
-            self._sized_by_image.add(key)
-        measured = await self._measured(key, guest)
-        # A resize that a kill interrupted comes again, and must find the size that it began with.
-        self._guests[key] = guest if self._snapshot_bytes.get(key) else measured
-        await self._compare_size(key)
+        await self._records.take_over(key, guest)
 
     async def join(self, rpc: Rpc) -> None:
         """Begin to exchange images and disks with the site's other hosts."""
@@ -144,11 +129,11 @@ class LibvirtHypervisor:
                 f"Cannot listen for the site's other hosts: {cause_of(error)}."
             ) from None
         links = self._directory / "staged"
-        Staging(rpc, list(self._physical), self._cache, links, self._awaiting_image)
+        Staging(rpc, self._names, self._cache, links, self._awaiting_image)
 
     def guests(self, host: str) -> list[Guest]:
         return [
-            replace(guest, shape=self._true_shapes.get(key, guest.shape))
+            replace(guest, shape=self._records.true_shapes.get(key, guest.shape))
             for key, guest in self._guests.items()
             if key[0] == host
         ]
@@ -161,10 +146,10 @@ class LibvirtHypervisor:
         return [key[1] for key, (room, _) in jobs if key[0] == host and room != Shape()]
 
     def sized_by_image(self, host: str) -> list[str]:
-        return sorted(key[1] for key in self._sized_by_image if key[0] == host)
+        return sorted(key[1] for key in self._records.sized_by_image if key[0] == host)
 
     def allow_overcommit(self, ratios: Ratios) -> None:
-        self._ratios = ratios
+        self._room.ratios = ratios
 
     async def console(self, host: str, server_id: str) -> bytes:
         if (host, server_id) not in self._guests:
@@ -198,7 +183,7 @@ class LibvirtHypervisor:
                 log.warning("%s stays on %s after a failure: %s", key[1], host, failure)
                 return
             # A report tells no size, and the site heeds none that is listed during a move.
-            self._has_news |= key in self._true_shapes or wanted.task in (_RESIZE, _REVERT)
+            self._has_news |= key in self._records.true_shapes or wanted.task in (_RESIZE, _REVERT)
             raise self._for_tenant(key, failure) from None
 
     async def check_disk(self, host: str, wanted: Guest) -> None:
@@ -251,7 +236,7 @@ class LibvirtHypervisor:
             if draft is not None:
                 await self._await_daemon(may_give_up=found is None)
             await self.settle(*key)
-            self._check_room(key, wanted.shape)
+            self._room.check(key, wanted.shape)
             await self._run(key, wanted.shape, self._carry_out(key, found, wanted, draft))
 
     async def watch(self) -> None:
@@ -346,7 +331,7 @@ class LibvirtHypervisor:
                 # A flavor with no disk gets its image's size.
                 disk_gb = (await in_thread(self._files(key).footprint, True)).disk_gb
                 room = replace(wanted.shape, disk_gb=disk_gb)
-                self._check_room(key, room)
+                self._room.check(key, room)
                 self._jobs[key] = room, self._jobs[key][1]
             await self._change(key, found, wanted, has_new_disks=draft is not None)
         except GuestFailure:
@@ -385,7 +370,7 @@ class LibvirtHypervisor:
         files = self._files(key)
         if found and found.generation != wanted.generation and wanted.task in _RESTARTS:
             old_gb, new_gb = found.shape.disk_gb, wanted.shape.disk_gb
-            true_gb = self._true_shapes.get(key, found.shape).disk_gb
+            true_gb = self._records.true_shapes.get(key, found.shape).disk_gb
             if true_gb > old_gb and not await in_thread(files.has_grown, wanted.generation):
                 old_gb = true_gb
             if wanted.task == _RESIZE and 0 < new_gb < old_gb:
@@ -412,7 +397,7 @@ class LibvirtHypervisor:
         if has_new_disks:
             if found:
                 # This makes sure of room for the next record, before the old disk goes.
-                await self._write_record(key, found)
+                await self._records.write(key, found)
                 await in_thread(files.note_rebuild, replace(wanted, power="stopped"))
             else:
                 # A domain, or its saved memory, may have outlived the disk that it belongs to.
@@ -421,10 +406,10 @@ class LibvirtHypervisor:
             if found or wanted.task == ARRIVING:
                 # A rebuild's old disk is gone, and what an arrival writes must outlive a kill.
                 self._guests[key] = replace(wanted, power="stopped")
-                await self._record_step(key, self._guests[key])
+                await self._records.store_step(key, self._guests[key])
                 await in_thread(files.tidy)
         await self._power.set(key, wanted, files, partial(self._before_step_runs, key))
-        await self._record_step(key, wanted)
+        await self._records.store_step(key, wanted)
 
     async def _restore(self, key: Key, failed: Guest) -> None:
         """Return to the record after a failure, or else record how the guest was left."""
@@ -440,9 +425,9 @@ class LibvirtHypervisor:
         with suppress(GuestFailure):
             await self._look(key)
         with suppress(GuestFailure):
-            await self._record(key, self._guests[key])
+            await self._records.store(key, self._guests[key])
         with suppress(GuestFailure):
-            await self._compare_size(key)
+            await self._records.compare_size(key)
 
     async def _restore_size(self, key: Key, failed: Guest) -> None:
         shape, files = self._guests[key].shape, self._files(key)
@@ -455,7 +440,7 @@ class LibvirtHypervisor:
             # Its disk has gone back, which cannot be undone, so the site must hear that it has.
             await self._power.cut(key)
             self._guests[key] = replace(failed, power="stopped")
-            await self._record_step(key, self._guests[key])
+            await self._records.store_step(key, self._guests[key])
 
     async def _clear_away(self, key: Key) -> None:
         """A failed launch frees its room, so it must not be reported while a domain may run."""
@@ -470,16 +455,13 @@ class LibvirtHypervisor:
         await self._power.cut(key)
         await self._daemon.call(Domains.remove, *key)
         await in_thread(self._files(key).remove)
-        self._guests.pop(key, None)
-        self._true_shapes.pop(key, None)
-        self._sized_by_image.discard(key)
-        self._snapshot_bytes.pop(key, None)
+        self._records.forget(key)
         self._may_have_run.discard(key)
         self._unwanted.discard(key)
 
     async def _set_aside(self, key: Key, stopped: Guest) -> None:
         await self._power.cut(key)
-        await self._record(key, stopped)
+        await self._records.store(key, stopped)
         self._unwanted.discard(key)
 
     async def _look(self, key: Key) -> None:
@@ -494,87 +476,19 @@ class LibvirtHypervisor:
             except GuestFailure as failure:
                 log.warning("cannot start %s again: %s", key[1], failure)
         seen = replace(guest, power=power or "stopped")
-        if seen != guest or key in self._true_shapes:
-            await self._compare_size(key)
+        if seen != guest or key in self._records.true_shapes:
+            await self._records.compare_size(key)
         if seen != guest:
             log.info("%s on %s is now %s", key[1], key[0], seen.power)
             # First in memory, since a full disk is one reason why a guest pauses.
             self._guests[key], self._has_news = seen, True
-            await self._write_record(key, seen)
-
-    async def _write_record(self, key: Key, guest: Guest) -> None:
-        stored = unsized(guest) if key in self._sized_by_image else guest
-        await in_thread(self._files(key).write_record, stored)
-
-    async def _record_step(self, key: Key, wanted: Guest) -> None:
-        if wanted.shape.disk_gb:
-            self._sized_by_image.discard(key)
-        else:
-            self._sized_by_image.add(key)
-        await self._record(key, wanted)
-
-    async def _record(self, key: Key, guest: Guest) -> None:
-        measured = await self._measured(key, guest)
-        await self._write_record(key, measured)
-        self._guests[key] = measured
-        self._has_news |= measured != guest
-        if key in self._true_shapes:
-            await self._compare_size(key)
-
-    async def _compare_size(self, key: Key) -> None:
-        recorded = self._guests[key].shape
-        before = self._true_shapes.get(key, recorded)
-        shape = replace(before, vcpus=recorded.vcpus, ram_mb=recorded.ram_mb)
-        if domain := await self._daemon.call(Domains.size, *key):
-            shape = replace(domain, disk_gb=shape.disk_gb)
-        with suppress(GuestFailure):
-            shape = replace(shape, disk_gb=(await in_thread(self._files(key).footprint)).disk_gb)
-        self._has_news |= shape != before
-        if shape == recorded:
-            self._true_shapes.pop(key, None)
-        else:
-            self._true_shapes[key] = shape
-
-    async def _measured(self, key: Key, guest: Guest) -> Guest:
-        """With the size that its disk really has, if that is more, so that its site claims it."""
-        try:
-            disk_gb, snapshot_bytes = await in_thread(self._files(key).footprint)
-        except GuestFailure as failure:
-            log.warning("cannot measure the disk of %s: %s", key[1], failure)
-            return guest
-        self._snapshot_bytes[key] = snapshot_bytes
-        return replace(guest, shape=guest.shape.at_least(Shape(disk_gb=disk_gb)))
-
-    def _held(self) -> dict[Key, Shape]:
-        held = {key: guest.shape for key, guest in self._guests.items()}
-        rooms = ((key, room) for key, (room, _) in self._jobs.items())
-        for key, room in (*self._true_shapes.items(), *rooms):
-            held[key] = held.get(key, Shape()).at_least(room)
-        return held
-
-    def _check_room(self, key: Key, wanted: Shape) -> None:
-        held = {other: shape for other, shape in self._held().items() if other[0] == key[0]}
-        own, capacity = held.get(key, Shape()), self._ratios.stretch(self._physical[key[0]])
-        if not fits(wanted, own, capacity - sum(held.values(), Shape())):
-            raise GuestFailure(_NO_ROOM)
-        more_gb = wanted.disk_gb - own.disk_gb
-        if more_gb > 0 and not self._cache.make_room(self._bytes_for(more_gb)):
-            raise GuestFailure(f"{_NO_ROOM} Its file system lacks the room.")
+            await self._records.write(key, seen)
 
     async def _hold_room_for_snapshot(self, key: Key) -> None:
-        """It keeps all that the disk holds now, while the guest may overwrite all of that."""
-        size = (await in_thread(self._files(key).disk.stat)).st_size
-        if not self._cache.make_room(size - self._snapshot_bytes.get(key, 0)):
-            raise GuestFailure(f"{_NO_ROOM} It lacks room to keep the old disk for a revert.")
-        self._snapshot_bytes[key] = size
+        self._room.hold_for_snapshot(key, (await in_thread(self._files(key).disk.stat)).st_size)
 
-    def _spare_bytes(self) -> int:
-        """What would be left for images, if every guest filled its disk."""
-        disks = self._bytes_for(sum(shape.disk_gb for shape in self._held().values()))
-        return self._total_bytes - disks - sum(self._snapshot_bytes.values())
-
-    def _bytes_for(self, disk_gb: int) -> int:
-        return int((disk_gb << 30) / max(1, self._ratios.disk))
+    def _needs(self) -> dict[Key, Shape]:
+        return {key: room for key, (room, _) in self._jobs.items()}
 
     def _files(self, key: Key) -> GuestFiles:
         return GuestFiles(self._directory.joinpath("guests", *key))
