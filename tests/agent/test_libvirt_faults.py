@@ -96,10 +96,11 @@ def test_a_revert_that_cannot_start_leaves_the_disk_the_size_of_its_record(real_
     host = real_host
     guest = host.do(host.apply(host.new(power="stopped")), "resize", shape=Shape(1, 128, 2))
     host.driver.allow_overcommit(Ratios(cpu=1000))
+    revert = host.after(guest, "revert", power="running", shape=Shape(2000, 128, 1))
     with pytest.raises(GuestFailure, match="CPUs"):
-        host.do(guest, "revert", power="running", shape=Shape(2000, 128, 1))
-    assert host.driver.guests("h") == [guest]
-    assert files_of(host, guest).footprint().disk_gb == 2
+        host.apply(revert)
+    assert host.driver.guests("h") == [replace(revert, power="stopped")]
+    assert files_of(host, guest).footprint().disk_gb == 1
 
 
 def test_frozen_guests_are_stopped_in_time_and_hold_up_no_other(real_host):
