@@ -173,6 +173,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A follower failed the reads that met its disk filling up](bug-reads-at-a-filling-disk.md)
 - [A frozen QEMU hung its stop, and five hung their host](bug-frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](bug-frozen-worker-aged-a-page.md)
+- [A guest that died before its move was confirmed read as running](bug-dead-guest-awaits-confirmation.md)
 - [A guest that panics without saying so stays ACTIVE](bug-unreported-panic.md)
 - [A hand-over under load often lost its election](bug-hand-over-loses-its-election.md)
 - [A hard reboot left a disk smaller than its flavor's](bug-hard-reboot-leaves-disk-small.md)
@@ -183,6 +184,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A keyed launch that named no site made a twin through another site](bug-keyed-twin-through-another-site.md)
 - [A keyed repeat got 409 once its affinity group had moved](bug-keyed-repeat-after-group-moved.md)
 - [A large page hid every other site](bug-large-page-hides-sites.md)
+- [A launch that ran out of time named no cause](bug-late-launch-named-no-cause.md)
 - [A launch that was shed on its way to a site got 503](bug-shed-launch-got-503.md)
 - [A leader that alone lost one group stalled quota with it](bug-leader-loses-some-groups.md)
 - [A ledger gave away a reserve whose site had not said what it holds](bug-unheard-reserve-given-away.md)
@@ -207,13 +209,16 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A refusal blamed sites that were only late](bug-late-sites-were-blamed.md)
 - [A refused launch left its key's route or its group's pin behind](bug-refused-launch-binds.md)
 - [A region of an older release looked leaderless to its own sites](bug-old-region-looks-leaderless.md)
+- [A region split its vote five times in a row](bug-region-split-its-vote.md)
 - [A region that had missed a revocation spoke for a site that had stored it](bug-region-witness-behind-the-site.md)
+- [A region that was restored without another gave that one's names out again](bug-restore-frees-names.md)
 - [A region's leader that alone lost another region hid revocations from its sites](bug-region-leader-hides-revocations.md)
 - [A region's restore dropped a limit that had just been confirmed](bug-restore-drops-a-fresh-limit.md)
 - [A region's restore dropped a reserve that had just been confirmed](bug-restore-drops-a-fresh-reserve.md)
 - [A removed host came back with guests that had been deleted](bug-removed-host-returns.md)
 - [A replacement lost its outer addresses, and a cut site stopped a rotation](bug-replacement-and-rotation-stumble.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](bug-strange-and-unreadable-files.md)
+- [A request with a bare line feed was read in two ways](bug-known-head-with-a-bare-line-feed.md)
 - [A resize or a move that failed late discarded what its guest had written](bug-failed-step-discarded-writes.md)
 - [A resize that a kill and a fence interrupted left a guest larger than its server](bug-interrupted-resize-unlisted.md)
 - [A restart left waiting requests unanswered](bug-restart-left-requests-unanswered.md)
@@ -294,11 +299,11 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](bug-large-aggregates-and-feeds.md)
 - [Mixed versions passed quotas, and only the changelog warned](bug-mixed-versions.md)
 - [On a full disk, a stop started the guest again](bug-stop-on-a-full-disk.md)
+- [One broken link, or a deaf leader, refused calls](bug-one-broken-link-refused-calls.md)
 - [One slow page named a healthy site](bug-slow-page-named-a-site.md)
 - [One tenant's logins got other tenants' logins refused](bug-login-storm.md)
 - [Open: some work has no bound](bug-work-without-a-bound.md)
 - [Open: stolen keys reach far](bug-stolen-keys-reach-far.md)
-- [Open: two kinds of refusal in chaos runs that have no test yet](bug-chaos-refusals-not-traced.md)
 - [OpenTofu replaced an application credential at every apply](bug-credential-replaced-at-every-apply.md)
 - [Other sites did not list an aggregate that was made during its site's cut](bug-aggregate-made-in-a-cut-not-listed.md)
 - [Pages of images and flavors had no bound in bytes](bug-pages-without-a-bound.md)
@@ -325,5 +330,5 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [With no fault, quota refused what fits](bug-quota-refuses-what-fits.md)
 - [Withdrawing old token keys missed a node that had been replaced](bug-withdrawal-misses-replaced-node.md)
 - [`openstack role remove` exited with 0 though the access stayed](bug-role-remove-hides-refusal.md)
-- [openstacksdk could not page role assignments](bug-role-assignments-cannot-be-paged.md)
+- [openstacksdk could not page role assignments or services](bug-role-assignments-cannot-be-paged.md)
 - [openstacksdk took a refused check of a role for its absence](bug-refused-role-check-read-as-absent.md)

@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 import pytest
 import uvloop
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from skerry.api import server
@@ -352,6 +352,7 @@ NOISE = st.sampled_from([b"", b"\r\n", b"\n", b" ", b"?", b"#", b"\xe9", b"0", G
 
 @settings(max_examples=300, deadline=None)
 @given(st.lists(st.tuples(st.sampled_from(WHOLE), st.integers(0, 70), NOISE, st.integers(0, 4))))
+@example([(WHOLE[3], 29, b"\n", 0)])
 def test_known_header_lines_give_just_what_the_parser_would(damaged):
     pieces = [sent[:at] + noise + sent[at + cut :] for sent, at, noise, cut in damaged]
     known = {}

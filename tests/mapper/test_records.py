@@ -1,5 +1,6 @@
 """The native reads and writes of one record, and the cache of decoded ones."""
 
+import gc
 import sys
 import tracemalloc
 from contextlib import suppress
@@ -113,6 +114,7 @@ def test_no_call_keeps_or_drops_a_reference(new_home):
     def counts(rounds):
         for _ in range(rounds):
             work()
+        gc.collect()
         shared = None, PEER, keys, Crate._table, Transaction, Reader
         return [*map(sys.getrefcount, shared), tracemalloc.get_traced_memory()[0] // 1000]
 

@@ -74,7 +74,9 @@ class RequestReader:
             self._learn(lines, self.arrivals[0].request)
 
     def _learn(self, lines: bytes, request: Request) -> None:
-        if "transfer-encoding" not in request.headers:
+        # An older parser lets a bare CR or LF end a line, and so may have ended the head sooner.
+        is_regular = lines.count(b"\r") == lines.count(b"\n") == lines.count(b"\r\n")
+        if is_regular and "transfer-encoding" not in request.headers:
             if len(self._known) >= MAX_KNOWN_HEADS:
                 self._known.clear()
             self._known[lines] = request.headers, len(request.body)
