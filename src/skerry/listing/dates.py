@@ -6,7 +6,8 @@ bound by which polls overlap is left for the difference between two such clocks.
 together, so a change is also dated by the latest time that the wall clock has ever shown.
 
 If all have restarted since a poll's time, it lists the whole zone. That is enough unless the site
-has since been restored or forgotten a deletion, so each node saves when it last saw either.
+has since been restored or forgotten a deletion, so each node saves when it last saw either. That is
+by the fleet's time, which polls take from their `Date`, and not by its own clock.
 """
 
 import asyncio
@@ -19,7 +20,7 @@ from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
 from skerry.listing.fleet_time import FleetTime
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.witness import MAX_AHEAD_S, MAX_BEHIND_S
-from skerry.mapper import Homes
+from skerry.mapper import REVISIONS_PER_SECOND, Homes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import HEDGE_AFTER_S, Method
 from skerry.net.topology import Identity
@@ -30,6 +31,22 @@ WAIT_S = BOUND_S - 2 * MAX_AHEAD_S
 FILE = "listing-losses"
 # How long a neighbour's wall clock is reckoned forward by this node's monotonic one.
 COMPARED_FOR_S = 10.0
+# For how long a node may have failed to save the time before it stopped.
+UNSAVED_S = 110.0
+
+
+class _Loss(NamedTuple):
+    """A revision that is past the site's last loss. A poll for a later time follows that."""
+
+    revision: int
+    time: float
+    # If the fleet's time was not known then, how late it may have been by this node's clock.
+    unchecked_wall: float | None = None
+
+    @property
+    def sureness(self) -> tuple[bool, bool]:
+        """It is dated again once a node knows more of the fleet's time."""
+        return self.unchecked_wall is None, self.unchecked_wall != self.time
 
 
 class _Dated(NamedTuple):
@@ -42,6 +59,7 @@ class _Dated(NamedTuple):
     was_set_back: bool = False
     voters: tuple[str, ...] = ()
     given_before: float = -math.inf
+    is_saved_floor_checked: bool = True
 
 
 class _Asked(NamedTuple):
@@ -63,8 +81,7 @@ class Dates:
         self._applied, self._revision = Arrivals(), FROM_THE_START
         self._by_wall, self._latest_wall = Arrivals(), -math.inf
         self._set_back_from = -math.inf
-        # A revision that is past the site's last loss, and a time by which it had been applied.
-        self._saved = 0, math.inf
+        self._saved = _Loss(0, math.inf)
         # A neighbour's wall clock, and when it was asked.
         self._compared = math.inf, -math.inf
         if not homes.is_worker:
@@ -91,10 +108,17 @@ class Dates:
                 f"Most nodes of {self._homes.site} do not answer, or disagree with the clock of "
                 f"{self._rpc.name}, so some changes could be missed. Ask again with the same times."
             )
-        # A saved time is by a clock that nobody checked, so most must agree with it.
-        saved = sorted((each.saved_floor for each in dated), reverse=True)[len(voters) // 2]
+        # A `Date` falls back when all restart, so an earlier process may have given the same time.
+        given_before = max(each.given_before for each in heard.values())
+        is_new = time + MAX_BEHIND_S > given_before
+        floors = (
+            each.saved_floor if is_new or each.is_saved_floor_checked else FROM_THE_START
+            for each in dated
+        )
+        # A saved time may be by a clock that nobody checked, so most must agree with it.
+        saved = sorted(floors, reverse=True)[len(voters) // 2]
         # The clocks may have come back wrong from a restart, and then cannot place an older time.
-        is_placed = latest > -math.inf or all(time > each.given_before for each in heard.values())
+        is_placed = latest > -math.inf or time > given_before + UNSAVED_S
         floor = max(saved, *(each.floor for each in dated)) if is_placed else saved
         return Floors(floor, floor)
 
@@ -137,24 +161,41 @@ class Dates:
         time, span_s = asked.time, asked.span_s + asked.lag_s
         since = self._clock.monotonic() - span_s * (1 + math.copysign(MAX_DRIFT, span_s))
         floor = self._by_wall.floor(time, self._applied.floor(since, self._revision))
-        revision, wall = self._saved
-        lost = min(revision, deletions.forgotten_revision(self._homes.local))
-        saved_floor = lost if lost and wall + asked.lag_s < time else FROM_THE_START
+        lost = min(self._saved.revision, deletions.forgotten_revision(self._homes.local))
+        saved_floor = lost if lost and self._follows_loss(time + MAX_BEHIND_S) else FROM_THE_START
         was_set_back = self._set_back_from >= time
         voters = self._homes.replica.status().voters
-        given_before = self._fleet_time.given_before
-        return _Dated(floor, saved_floor, self._clock.wall(), was_set_back, voters, given_before)
+        given_before, is_checked = self._fleet_time.given_before, self._saved.unchecked_wall is None
+        if self._fleet_time.now() is None:
+            # New disks say nothing, but a restore's revision follows the operator's clock.
+            given_before = max(given_before, self._homes.local.restored_at / REVISIONS_PER_SECOND)
+        wall = self._clock.wall()
+        return _Dated(floor, saved_floor, wall, was_set_back, voters, given_before, is_checked)
+
+    def _follows_loss(self, time: float) -> bool:
+        """A time that this site's `Date` has yet to reach came from some other clock."""
+        wall, fleets = self._saved.unchecked_wall, self._fleet_time.now()
+        is_own = fleets is not None and time <= fleets.earliest
+        return time > self._saved.time and (wall is None or is_own or time > wall)
 
     async def _keep(self, disk: Disk | None) -> None:
         self._date()
-        if disk and (saved := await files.load(self._homes.runtime, disk, FILE, tuple[int, float])):
+        if disk and (saved := await files.load(self._homes.runtime, disk, FILE, _Loss)):
             self._saved = saved
         while True:
             self._date()
-            if disk and deletions.forgotten_revision(self._homes.local) > self._saved[0]:
-                self._saved = self._revision, self._latest_wall
-                await files.save(disk, FILE, self._saved)
+            loss, saved = self._loss_now(), self._saved
+            is_new = deletions.forgotten_revision(self._homes.local) > saved.revision
+            if disk and (is_new or loss.sureness > saved.sureness):
+                self._saved = loss
+                await files.save(disk, FILE, loss)
             await asyncio.sleep(BOUND_S / 2)
+
+    def _loss_now(self) -> _Loss:
+        if (fleets := self._fleet_time.now()) and fleets.is_bounded:
+            return _Loss(self._revision, fleets.latest + MAX_AHEAD_S)
+        wall = self._latest_wall + MAX_BEHIND_S
+        return _Loss(self._revision, fleets.earliest if fleets else wall, wall)
 
     def _date(self) -> None:
         if (wall := self._clock.wall()) < self._latest_wall - MAX_AHEAD_S:

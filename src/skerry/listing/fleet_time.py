@@ -26,6 +26,8 @@ from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Elsewhere, SkerryError
 
 RENEW_S = 60.0
+# After a restart in a cut, times that are within twice this cannot be told from earlier ones.
+SAVE_S = 5.0
 FILE = "listing-time"
 
 
@@ -102,17 +104,16 @@ class FleetTime:
             saved = await files.load(self._rpc.runtime, disk, FILE, Span)
             self.given_before = saved.latest if saved else -math.inf
             self._take(saved and Span(saved.earliest, math.inf), self._now())
-        saved_until = -math.inf
+        renew_at = -math.inf
         while True:
-            await self._learn(ask)
+            if not self._is_known or self._now() >= renew_at:
+                await self._learn(ask)
+                renew_at = self._now() + RENEW_S
             if disk and (span := self.now()):
-                given = span.latest if span.is_bounded else span.earliest
-                if span.is_bounded or given + RENEW_S > saved_until:
-                    saved_until = given + 2 * RENEW_S
-                    if not span.is_bounded:
-                        saved_until = max(saved_until, self.given_before)
-                    await files.save(disk, FILE, Span(span.earliest, saved_until))
-            await asyncio.sleep(RENEW_S if self._is_known else BOUND_S / 2)
+                given = (span.latest if span.is_bounded else span.earliest) + 2 * SAVE_S
+                given = given if span.is_bounded else max(given, self.given_before)
+                await files.save(disk, FILE, Span(span.earliest, given))
+            await asyncio.sleep(SAVE_S if self._is_known else BOUND_S / 2)
 
     async def _serve(self, _peer: Identity, _request: None) -> Span:
         if span := self.now():

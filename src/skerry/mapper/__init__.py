@@ -6,9 +6,11 @@ from skerry.mapper.homes import Homes, Procedure, RecordChange
 from skerry.mapper.query import Page, Query, UnindexedQuery
 from skerry.mapper.schema import Record, carried_over, decode_record, encode_record, model
 from skerry.mapper.transaction import Reader, Transaction
+from skerry.store.founding import REVISIONS_PER_SECOND
 from skerry.store.interface import UNCONFIRMED, Parked, Postponed
 
 __all__ = [
+    "REVISIONS_PER_SECOND",
     "UNCONFIRMED",
     "Homes",
     "Page",
