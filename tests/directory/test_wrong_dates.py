@@ -4,14 +4,15 @@ import pytest
 
 from simulation.fleet import COMPUTE, PASSWORD
 from skerry.directory import ageing
+from skerry.directory.sign_in import ELEVATED_TOKEN_LIFE_S, TOKEN_LIFE_S
 from skerry.models.directory import Revocation
 
 FLAVORS = f"{COMPUTE}/flavors"
-DAY_S = 86_400
+DAY_S, SITE = 86_400, "site-004"
 
 
-def set_clocks(fleet, skew_s):
-    for group in fleet.groups:
+def set_clocks(fleet, skew_s, groups=None):
+    for group in groups or fleet.groups:
         for node in fleet.nodes(group):
             node.wall_skew_s = skew_s
 
@@ -55,9 +56,50 @@ def test_a_revocation_goes_once_both_clocks_call_it_old(fleet, monkeypatch, skew
     assert fleet.leader("region-01").program.homes.local.query(Revocation).count() == left
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-revoked-token-returns-after-clock-jump.md")
 def test_a_token_signed_under_a_wrong_date_lasts_no_longer_than_others(fleet):
     set_clocks(fleet, 2 * DAY_S)
+    client = log_in(fleet)
+    set_clocks(fleet, DAY_S)
+    client.get(FLAVORS).expect(401)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+@pytest.mark.parametrize("skew_s", [3600, 2 * DAY_S])
+def test_a_site_that_is_ahead_serves_tokens_that_end_in_time(make_fleet, skew_s, is_cut):
+    fleet = make_fleet(sites=4, hosts=1, workers=1)
+    fleet.new_tenant("leaver").boot(1, SITE)
+    fleet.world.run_for(10)
+    if is_cut:
+        fleet.cut(SITE)
+    set_clocks(fleet, skew_s, [SITE])
+    fleet.world.run_for(130)
+    client = fleet.anonymous.at(SITE).login("leaver", PASSWORD, "leaver")
+    for node in fleet.nodes(SITE):
+        client.at(node).get(FLAVORS).expect(200)
+        for worker in fleet.workers(node):
+            worker.call(worker.program.services.tokens.check, client.token)
+    client.launch(1, SITE).expect(202)
+    for later_s, status in ((TOKEN_LIFE_S - 300, 200), (TOKEN_LIFE_S, 401), (2 * DAY_S, 401)):
+        set_clocks(fleet, later_s, ["site-001", "region-01"])
+        fleet.world.run_for(130)
+        client.at("site-001").get(FLAVORS).expect(status)
+    set_clocks(fleet, skew_s + TOKEN_LIFE_S + 1, [SITE])
+    client.get(FLAVORS).expect(401)
+
+
+def test_any_regions_node_that_is_ahead_signs_an_admins_token_that_ends_in_time(fleet):
+    fleet.world.run_for(10)
+    for node in fleet.nodes("region-01"):
+        ends_by = node.runtime.clock.wall() + ELEVATED_TOKEN_LIFE_S + 5
+        node.wall_skew_s = 2 * DAY_S
+        caller = node.run(node.program.directory.sign_in.with_password("admin", PASSWORD, "admin"))
+        assert caller.claims.expires_at_s <= ends_by
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-revoked-token-returns-after-clock-jump.md")
+def test_nor_does_one_last_longer_once_the_witnesses_agree_on_the_wrong_date(fleet):
+    set_clocks(fleet, 2 * DAY_S)
+    fleet.world.run_for(130)
     client = log_in(fleet)
     set_clocks(fleet, DAY_S)
     client.get(FLAVORS).expect(401)

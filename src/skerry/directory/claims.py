@@ -50,6 +50,8 @@ class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """The audit ids of the tokens that it descends from, other than the login's."""
     restored_at: Sequence = 0
     """The latest restore of its signer's group."""
+    ahead_s: Moment = 0
+    """How far its signer's clock was ahead of the fleet's time, by which it is dated."""
 
 
 _DECODER = msgspec.msgpack.Decoder(Claims)

@@ -128,7 +128,8 @@ class SignIn:
         await make_visible(lambda user: user is not None and user.password == request.new)
 
     async def _judge(self, login: Login) -> Claims:
-        now_s = int(self._homes.runtime.clock.wall())
+        ahead_s = int(self._tokens.clock_ahead_s())
+        now_s = int(self._homes.runtime.clock.wall()) - ahead_s
         claims = Claims(
             signer=self._homes.rpc.name,
             user_id=login.subject_id,
@@ -142,6 +143,7 @@ class SignIn:
             audit_ids=(base64.urlsafe_b64encode(self._homes.runtime.secret_bytes(12)).decode(),),
             issued_at_s=now_s,
             expires_at_s=now_s + TOKEN_LIFE_S,
+            ahead_s=ahead_s,
         )
         if login.method == "password":
             claims = await self._prove_password(claims, login)
@@ -188,9 +190,10 @@ class SignIn:
         user = await self._enabled_user(credential.user_id)
         ends_s = claims.expires_at_s
         if credential.expires_at_us is not None:
-            ends_s = min(ends_s, credential.expires_at_us // 1_000_000)
-        if ends_s <= claims.issued_at_s:
-            raise Unauthenticated("The application credential has expired.")
+            lapses_s = credential.expires_at_us // 1_000_000
+            if lapses_s <= claims.issued_at_s + claims.ahead_s:
+                raise Unauthenticated("The application credential has expired.")
+            ends_s = min(ends_s, lapses_s)
         return replace(
             claims,
             user_id=user.id,

@@ -10,9 +10,14 @@ of. Only the home of the signer's group can tell which, so it is refused only on
 
 A restored site has forgotten the evidence that came after its backup. Until a region has given it
 back, only the tokens that the site has signed since are good there.
+
+A token is dated by the fleet's time if its signer's clock is ahead of that, and ends by the clock
+of the node that checks it. Only a node that is as far ahead allows for that, or it could accept
+none of its own tokens.
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -47,6 +52,8 @@ REGIONS_TO_TRY = 2
 OUTLIVED_WITHIN_S = 1.0
 ASK_EVERY_S = 1.0
 """Anybody can send a token that fits no key, so a node asks each home about them this seldom."""
+AS_FAR_AHEAD_S = 300.0
+"""More than the fleet's time can drift at a cut site in a token's life."""
 
 _Basis = User | Project | Grant | ApplicationCredential
 _CHECK = Method[str, None]("directory.check_token", str, None)
@@ -64,7 +71,6 @@ class UnknownSigner(InDoubt):
 class _Verified:
     caller: Caller
     public_key: bytes
-    expires_at_s: int
     good_only_at: str | None
     generation: int
     """When it was last found to be unrevoked."""
@@ -85,6 +91,7 @@ class Tokens:
         self._homes, self._signing_key = homes, signing_key
         self._former_keys: list[Ed25519PrivateKey] = []
         self._wall = homes.runtime.clock.wall
+        self.clock_ahead_s: Callable[[], float] = lambda: 0.0
         self._verified: dict[str, _Verified] = {}
         self._doubted: dict[str, _Doubted] = {}
         self._pauses: dict[str, asyncio.Task[None]] = {}
@@ -106,7 +113,7 @@ class Tokens:
                 f"This admin token is good only at {entry.good_only_at}, which issued it while it "
                 "could reach no region. Log in again."
             )
-        if entry.expires_at_s <= self._wall():
+        if self._has_expired(entry.caller.claims):
             raise _expired()
         if entry.generation != self._generation:
             claims = entry.caller.claims
@@ -192,6 +199,12 @@ class Tokens:
         await self.copy.prepare_to_witness(peer, *filter(None, (claims.user_id, claims.project_id)))
         self.check(token, group_of(peer.name))
 
+    def _has_expired(self, claims: Claims) -> bool:
+        now = self._wall()
+        if claims.ahead_s and (ahead_s := self.clock_ahead_s()) >= claims.ahead_s - AS_FAR_AHEAD_S:
+            now -= min(ahead_s, claims.ahead_s)
+        return claims.expires_at_s <= now
+
     def _require_remembered(self, claims: Claims) -> None:
         local, site = self._homes.local, self._homes.group
         is_since = group_of(claims.signer) == site and claims.restored_at == local.restored_at
@@ -207,7 +220,7 @@ class Tokens:
         claims = unverified.claims
         group_name = group_of(claims.signer)
         group = self._homes.topology.find(group_name)
-        if claims.expires_at_s <= self._wall():
+        if self._has_expired(claims):
             raise _expired()
         if group and group.retired:
             raise _badly_signed()
@@ -219,7 +232,7 @@ class Tokens:
         is_elevated = claims.elevated or claims.role == "admin"
         only_at = group_name if is_elevated and group.kind != "region" else None
         _make_room(self._verified, MAX_CACHED_TOKENS)
-        entry = _Verified(Caller.of(token, claims), public_key, claims.expires_at_s, only_at, -1)
+        entry = _Verified(Caller.of(token, claims), public_key, only_at, -1)
         self._verified[token] = entry
         return entry
 

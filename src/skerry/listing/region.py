@@ -76,7 +76,7 @@ class RegionListing:
         self.collection = Collection(homes.rpc, self.index, self._codec, disk)
         self._lateness, self._polls = self.collection.lateness, self.collection.polls
         self._hearings = Hearings(homes.rpc)
-        FleetTime.of_index(homes.rpc)
+        self.fleet_time = FleetTime.of_index(homes.rpc)
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
         self._provisions = Provisions(self._clock, self.index, self._codec)

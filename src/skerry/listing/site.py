@@ -70,6 +70,7 @@ class SiteListing:
         self._sources = Sources(
             homes, self._mirror, self._indexes, self.forwarded, self._codec, disk
         )
+        self.fleet_time = self._sources.fleet_time
         self._markers = Markers(homes, tokens, self._mirror, self._sources.look_up)
         homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
         if not homes.is_worker:

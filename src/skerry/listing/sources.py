@@ -103,8 +103,8 @@ class Sources:
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
         self._kept = KeptRows(homes, indexes, codec, disk)
         self.reuse = Reuse(homes.runtime, indexes)
-        self._fleet_time = FleetTime.of_site(homes, indexes, disk)
-        self._dates = Dates(homes, self._fleet_time, disk)
+        self.fleet_time = FleetTime.of_site(homes, indexes, disk)
+        self._dates = Dates(homes, self.fleet_time, disk)
         # When this node heard of each site's retirement, after which it no longer names that site.
         self._retired_at: dict[int, float] = {}
         self._read_fleet_map()
@@ -144,7 +144,7 @@ class Sources:
         if polled is not None and any(copy.sites != copy.exact for copy in copies):
             return polled  # An index answered, so the witnesses have checked it.
         others = (copy.wall + now - copy.asked_at for copy in copies)
-        fleets = self._fleet_time.now()
+        fleets = self.fleet_time.now()
         wall = fleets.earliest if fleets else min(others, default=math.inf)
         return wall if wall < (polled or self._homes.runtime.clock.wall()) - MAX_LEAD_S else polled
 
@@ -202,7 +202,7 @@ class Sources:
         indexed = await self._ask(wanted, NO_SITE if may_patch else self._number)
         asked_at = indexed.answered.copy.asked_at if indexed.answered else self._now()
         clock = math.inf, self._now()
-        if not indexed.answered and not await self._fleet_time.recall() and wanted.since is None:
+        if not indexed.answered and not await self.fleet_time.recall() and wanted.since is None:
             clock = await self._dates.neighbours_wall()
         if await self._mirror.sync(began_at) is None:
             return None
