@@ -226,3 +226,17 @@ def test_a_patient_write_is_refused_when_its_leader_steps_down(group):
         rider.result(within_s=1.0)
     group.world.run_for(31.0)
     assert all(TABLE + b"r" not in group.values(node) for node in group.nodes)
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("killed_after_s", [6.0, 7.0])
+def test_a_postponed_transaction_that_moves_late_is_still_refused_in_time(group, killed_after_s):
+    leader, follower, _ = group.roles()
+    waiting = group.begin(follower, "wait")
+    group.world.run_for(killed_after_s)
+    leader.kill()
+    group.leader()
+    for node in group.nodes:
+        node.drive.sync_s = (0.2, 0.2)
+    with pytest.raises(Unavailable, match="waited too long"):
+        waiting.result()
