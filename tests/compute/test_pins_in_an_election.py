@@ -1,11 +1,9 @@
 """Losing a region's leader costs an affinity group's first launch time, and no refusal."""
 
-import pytest
 
 from simulation.fleet.client import COMPUTE
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_first_member_waits_for_its_region_to_replace_a_deaf_leader(fleet):
     tenant, world = fleet.tenant.at("site-001"), fleet.world
     body = {"server_group": {"name": "together", "policy": "affinity"}}

@@ -228,7 +228,6 @@ def test_a_patient_write_is_refused_when_its_leader_steps_down(group):
     assert all(TABLE + b"r" not in group.values(node) for node in group.nodes)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("killed_after_s", [6.0, 7.0])
 def test_a_postponed_transaction_that_moves_late_is_still_refused_in_time(group, killed_after_s):
     leader, follower, _ = group.roles()

@@ -40,7 +40,7 @@ MAX_PARKED = 8192
 MAX_TRANSACTION_BYTES = 8 << 20
 MAX_WAITERS_PER_REQUEST = 16
 # A parked request is refused this much before its deadline, so that the refusal commits in time.
-LAST_WORD_SHARE = 0.05
+LAST_WORD_S = 0.4
 # A commit's messages and syncs cost more than its transactions. So once commits come this close
 # together, and have for this many, the requests of each such interval share one.
 PACE_S = 0.004
@@ -146,7 +146,7 @@ class Transactions:
             return request.wait()
         outcomes.check_stamp(stamp_ms, int(self._wall() * 1000))
         now = self._now()
-        patience_s = (deadline - now) * (1 - LAST_WORD_SHARE)
+        patience_s = max(deadline - now - LAST_WORD_S, (deadline - now) / 2)
         request = Request(self, body, patience_s, request_id, stamp_ms, deadline, now)
         return self.start(request, PACE_S if self._is_gathering else self._pace_s())
 
