@@ -11,6 +11,9 @@ No time is then left to try another site. The refusal was right, but it blamed s
 **Fix.** A launch counts how long it has waited for each home. If that is over half of its time, a refusal for lack of time names the home that it waited for longest,
 and says whether it waited there for rights. That also covers a key's claim at a slow region, and an affinity group's pin. The chaos check is unchanged.
 
+Seed 820003, on cores with no idle time, showed the same of any launch. A leader that ran over 0.1 s late let the store's timer end it before the quota's own, with
+"The request waited too long". A postponed transaction now gives the store the refusal to use.
+
 **Cost.** Two readings of the clock for each write.
 
 **Test.** `tests/compute/test_out_of_time.py`.

@@ -40,3 +40,17 @@ def test_a_launch_that_its_region_kept_waiting_names_it(fleet, monkeypatch):
     monkeypatch.setattr(RoutingStore, "write", write)
     text = fleet.tenant.at(HERE).launch(key="k").expect(503).body.decode()
     assert f"waited 7 s for {fleet.regions[0]}." in text
+
+
+def test_a_launch_that_lacks_rights_says_so_though_its_leader_runs_late(fleet, monkeypatch):
+    tenant = fleet.new_tenant("new", instances=1).at(HERE)
+    tenant.destroy(tenant.boot(1, "site-002")).expect(204)
+    fleet.world.run_for(3)
+    monkeypatch.setattr(Mail, "_accept", lambda *_: None)
+    leader = fleet.leader(HERE)
+    launch = tenant.at(leader).begin_launch(1, HERE)
+    fleet.world.run_for(7.4)
+    leader.pause()
+    fleet.world.run_for(0.3)
+    leader.resume()
+    assert "too few of its rights" in launch.result().expect(503).body.decode()

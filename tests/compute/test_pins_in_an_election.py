@@ -1,6 +1,5 @@
 """Losing a region's leader costs an affinity group's first launch time, and no refusal."""
 
-
 from simulation.fleet.client import COMPUTE
 
 

@@ -23,7 +23,7 @@ from skerry.quota.notes import Envelope
 from skerry.quota.rights import Purse, last_restore
 from skerry.quota.step import Site, Step
 from skerry.quota.turn import Memory, Turn
-from skerry.quota.waiting import Line, Waiter
+from skerry.quota.waiting import Line, Waiter, unreachable
 from skerry.runtime.errors import Conflict, Overloaded
 
 MAX_WAITING = 2048
@@ -163,7 +163,8 @@ class Holder:
                 f"{MAX_WAITING} launches of project {project_id} are already waiting for quota "
                 f"at {self._site.name}. Nothing was done. Try again in a second."
             )
-        return Postponed(partial(self._park, project_id, unit, least, most))
+        park = partial(self._park, project_id, unit, least, most)
+        return Postponed(park, unreachable(project_id, []))
 
     def _park(self, project_id: str, unit: Size, least: int, most: int, parked: Parked) -> None:
         if waiter := self._running:

@@ -13,7 +13,7 @@ from skerry.quota.notes import Verdict
 from skerry.runtime.errors import OverQuota, Refused, Unavailable
 
 _UNITS = ("instances", "cores", "ram")
-# A launch gives up this long before the store would end it, whose refusal could name no cause.
+# A launch gives up this long before the store would end it, whose refusal can name no site.
 LAST_WORD_S = 0.1
 OPENING_CHECK_S = 0.1
 MAX_SITES_NAMED = 10

@@ -90,10 +90,13 @@ class Parked(Protocol):
 
 
 class Postponed(Exception):
-    """Raised by a transaction that cannot decide yet; `hold` is given the handle to it."""
+    """Raised by a transaction that cannot decide yet; `hold` is given the handle to it.
 
-    def __init__(self, hold: Callable[[Parked], None]) -> None:
-        self.hold = hold
+    If its time runs out, it ends with `overdue`, which can say what it waited for.
+    """
+
+    def __init__(self, hold: Callable[[Parked], None], overdue: Refused | None = None) -> None:
+        self.hold, self.overdue = hold, overdue
 
 
 class Heavy(Exception):

@@ -76,6 +76,7 @@ class Request(msgspec.Struct, eq=False):
     is_overtaking: bool = False
     """It runs ahead of its owner's other heavy ones, so it must end now or go behind them."""
     timer: asyncio.TimerHandle | None = None
+    overdue: Refused | None = None
     waiters: list[asyncio.Future[Any]] = []
 
     def is_late(self, now: float) -> bool:
@@ -95,6 +96,9 @@ class Request(msgspec.Struct, eq=False):
 
         self.body = refusal
         self.retry()
+
+    def give_up(self) -> None:
+        self.refuse(self.overdue or _too_late())
 
     def wait(self) -> asyncio.Future[Any]:
         future = self.owner.loop.create_future()
@@ -206,7 +210,7 @@ class Transactions:
             self._is_running, failure = True, None
             try:
                 if request.is_late(self._now()):
-                    raise _too_late()
+                    raise request.overdue or _too_late()
                 result = request.body(tx)
             except Exception as raised:
                 failure = raised
@@ -272,12 +276,13 @@ class Transactions:
     def _park(self, request: Request, cause: Postponed | Heavy) -> None:
         if request not in self._parked:
             self._parked[request] = None
-            request.timer = self.loop.call_later(request.patience_s, request.refuse, _too_late())
+            request.timer = self.loop.call_later(request.patience_s, request.give_up)
         if isinstance(cause, Heavy):
             self._runtime.spawn(self._run_in_turn(request, cause.owner), "a heavy transaction")
         elif not request.is_overtaking:
             if not request.was_postponed:
                 request.was_postponed, request.postponed_at = True, self._now()
+            request.overdue = cause.overdue
             cause.hold(request)
 
     async def _run_in_turn(self, request: Request, owner: str) -> None:
