@@ -160,8 +160,10 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A burst of large listings froze its node](bug-listing-burst-froze-its-node.md)
 - [A busy site refused the launches that an election had held up](bug-election-backlog-taken-for-overload.md)
 - [A census overlooked a site that had spent all it was paid](bug-census-overlooks-a-holder.md)
+- [A change of leader failed two kinds of launch](bug-election-outlasted-a-launch.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](bug-old-copy-misses-an-agent.md)
 - [A credential or a grant outlived the deletion that should have ended it](bug-cascade-skipped.md)
+- [A cut site dated its restore by its own clocks](bug-restore-dated-by-unchecked-clocks.md)
 - [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
 - [A directory change was confirmed after a restore had lost it](bug-restore-during-a-directory-change.md)
