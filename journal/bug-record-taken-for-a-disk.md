@@ -11,11 +11,13 @@ comes by itself, then erased the other copy. So did the revert of a stopped serv
 fails, both copies stay and the move awaits confirmation, also in a drain. A revert now goes on if the copy that it leaves is stopped, even if that step failed, so the good copy can be had.
 
 The first version failed such a step and did no more. The simulator's `disks` seed 65 then ran a guest twice, as an earlier try had started it and been killed. A failed
-check now returns the guest to its record, as any failed step does.
+check now returns the guest to its record, as any failed step does. A model that tested the fix found two more holes. A return that was already recorded as running
+counted as done in spite of the failure, so its guest is now stopped. And a disk that QEMU had marked corrupt passed, so that mark is read.
 
 **Not taken.** Listing such a guest as absent. Its QEMU may still run on the deleted file, or someone may have moved the file to mend it, and a hard reboot would then replace it.
 
-**What it does not see.** Damage inside a disk that still opens.
+**What it does not see.** Other damage inside a disk that still opens, such as a file that is cut short. `qemu-img check` passed one of those too, and no fix was tried.
+`test_a_disk_that_has_lost_its_end_is_not_vouched_for` is expected to fail.
 
 **Cost.** One `qemu-img info` for each confirmation and revert.
 

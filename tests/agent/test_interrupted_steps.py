@@ -1,6 +1,7 @@
 """A step that a kill interrupted may never come again, as a fence writes it off."""
 
 import asyncio
+import os
 import shutil
 import subprocess
 
@@ -96,6 +97,36 @@ def test_a_record_is_no_proof_of_a_disk(host, lost):
     assert "/" not in str(failure.value)
     host.do(guest, "rebuild")
     host.run(host.driver.check_disk("h", guest))
+
+
+def test_a_disk_that_qemu_has_marked_corrupt_is_not_vouched_for(host):
+    guest = host.apply(host.new(power="stopped"))
+    with files_of(host, guest).disk.open("r+b") as disk:
+        disk.seek(79)  # The last byte of the header's incompatible features.
+        disk.write(b"\2")
+    with pytest.raises(GuestFailure, match="corrupt"):
+        host.run(host.driver.check_disk("h", guest))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A disk that is cut short still opens"
+)
+def test_a_disk_that_has_lost_its_end_is_not_vouched_for(host):
+    guest = host.apply(host.new(power="stopped"))
+    disk = files_of(host, guest).disk
+    empty_size = disk.stat().st_size
+    assert on_disk(host, guest, "write -P 7")
+    os.truncate(disk, empty_size)
+    with pytest.raises(GuestFailure):
+        host.run(host.driver.check_disk("h", guest))
+
+
+def test_a_return_that_was_recorded_and_then_lacks_its_disk_fails_with_its_guest_off(host):
+    returned = host.do(host.apply(host.new(power="stopped")), "start", task=RETURNING)
+    files_of(host, returned).disk.unlink()
+    with pytest.raises(GuestFailure):
+        host.run(host.driver.check_disk("h", returned))
+    assert (host.driver.guests("h"), host.running()) == ([replace(returned, power="stopped")], [])
 
 
 def test_a_return_that_has_started_and_then_lacks_a_file_fails_with_its_guest_off(host):

@@ -126,6 +126,8 @@ class GuestFiles:
     def check_disks(self) -> None:
         """The record can outlive them."""
         _qemu_img("info", "--backing-chain", "--force-share", "-f", "qcow2", self.disk)
+        if _info(self.disk)["format-specific"]["data"].get("corrupt"):
+            raise GuestFailure("QEMU has marked the disk as corrupt.")
         self.config_drive.stat()
 
     def image_sha256(self) -> str:

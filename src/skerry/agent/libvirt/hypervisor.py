@@ -32,7 +32,7 @@ from skerry.agent.libvirt.records import Records
 from skerry.agent.libvirt.room import Room
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.staging import Staging
-from skerry.compute.lifecycle import ARRIVING, STEPS
+from skerry.compute.lifecycle import ARRIVING, RETURNING, STEPS
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import SETTING_ASIDE, Guest, GuestOptions, Hypervisor, Ratios
@@ -194,6 +194,9 @@ class LibvirtHypervisor:
             # A kill or a power cut may have left the guest with another power than its record's.
             await self._daemon.wait()
             await self.settle(*key)
+            if wanted.task == RETURNING:
+                # Its site takes a return that runs for done, and would erase the other copy.
+                self._guests[key] = replace(self._guests[key], power="stopped")
             await self._run(key, Shape(), self._restore(key, wanted))
             raise self._for_tenant(key, failure) from None
 
