@@ -127,6 +127,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A table of who may wait for whom](table-of-waits.md)
 - [Power cuts and a first install, on separate machines](separate-machines.md)
 - [The check of 0.5.0: aimed schedules, power cuts and new seeds](check-of-0.5.0.md)
+- [What became of each bug of 0.5.0](verdicts-on-0.5.0.md)
 - [Five doubts that 0.5.0's records left](leads-left-by-0.5.0.md)
 - [The final check: faults under the full peak](final-check.md)
 - [Figures from earlier commits](earlier-figures.md)
