@@ -9,6 +9,9 @@
 
 **Fix.** A pointer to a member that has refused for its version counts as that refusal.
 
+A model then found keyed launches getting 503 during a region's upgrade. An upgraded follower that forwarded a write to an older leader hid the
+same refusal, and retried until its deadline. It now passes it on.
+
 **Cost.** None known.
 
 **Test.** `tests/operations/test_older_regions.py`.

@@ -218,8 +218,9 @@ class RoutingStore:
                     break
             except OutcomeUnknown:
                 may_land = True
-            except Unavailable:
-                pass
+            except Unavailable as error:
+                if OTHER_VERSION in error.message and not may_land:
+                    raise
             except Refused as error:
                 if may_land:
                     raise OutcomeUnknown(f"The write may have taken effect: {error}") from None
