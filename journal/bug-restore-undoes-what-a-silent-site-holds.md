@@ -58,10 +58,11 @@ A model found the first four by testing the operator's tools, and the last by re
 | Giving a lost role again ended the lost credentials. | A new grant was read as a lost role, and any edit of `enabled` as a disabling. | Each has a stamp of its own. |
 | A user had two credentials of one name. | The name was checked only when the credential was first stored. | It is checked at each attempt. |
 | A lost disabling was dropped if both versions' tags did not fit together. | The merged record was invalid. | The lost tags that do not fit are left out. |
+| With two regions restored, a credential was dropped if its user's region asked first. | Its grant was absent there, and was taken for deleted. | Another region's grant counts as deleted only once that region's copy can show it. |
 
 **Cost.** Four kinds of record, a field in each directory record, five calls and one command. While a site is awaited, the region asks it
 every 2 s, every group keeps a small row for each record that is deleted, and each record of that region carries its stamps. They stay
 until its next change after that. A site on 0.5.0 that holds lost changes is as if cut from that region's directory until it is upgraded
 or given up. Launches and reads are not touched.
 
-**Tests.** `tests/operations/test_stragglers.py` and `test_second_restores.py`, and the last in `test_going_back.py`.
+**Tests.** `tests/operations/test_stragglers.py` and `test_second_restores.py`, `test_two_restored_regions.py`, and the last in `test_going_back.py`.

@@ -21,7 +21,7 @@ from skerry.directory.procedures import CHANGE_AGAIN, SET_QUOTA_AGAIN
 from skerry.directory.set_aside import Inquiry
 from skerry.directory.stamps import Version
 from skerry.directory.taking_back import believed_sites, search_of
-from skerry.mapper import Homes, Reader, Transaction, decode_record, replace
+from skerry.mapper import Homes, Transaction, decode_record, replace
 from skerry.models.directory import (
     ApplicationCredential,
     Deletion,
@@ -182,7 +182,7 @@ class Latecomers:
 
         def wanted(old: DirectoryRecord | None) -> DirectoryRecord | None:
             joined = merged(kind, ours(old), lost)
-            if joined.record is None or (old is None and _is_orphan(homes.local, joined.record)):
+            if joined.record is None or (old is None and _is_orphan(homes, joined.record)):
                 return None
             return replace(joined.record, stamps=joined.stamps)
 
@@ -234,8 +234,9 @@ class Latecomers:
             del keys[: await self._homes.write_now(log_some)]
 
 
-def _is_orphan(reader: Reader, record: DirectoryRecord) -> bool:
+def _is_orphan(homes: Homes, record: DirectoryRecord) -> bool:
     """Whether a later change would have deleted it."""
+    reader = homes.local
     match record:
         case Grant() | ServerGroup():
             return not reader.row(Project, record.project_id)
@@ -245,7 +246,20 @@ def _is_orphan(reader: Reader, record: DirectoryRecord) -> bool:
             user = reader.get(User, record.user_id)
             grant = reader.get(Grant, record.project_id, record.user_id)
             made_at = Version.of(record).when(stamps.WHOLE)
-            if not (user and grant) or dict(user.stamps).get(stamps.DISABLING, 0) > made_at:
+            if not user or dict(user.stamps).get(stamps.DISABLING, 0) > made_at:
                 return True
+            if grant is None:
+                return not _may_lack_grant(homes, record)
             return grant.has_ended(record.project_sequence or made_at, record.role)
     return False
+
+
+def _may_lack_grant(homes: Homes, credential: ApplicationCredential) -> bool:
+    """Another region's may be yet to come. If it comes as deleted, `cascades.py` follows that."""
+    home, key = (
+        home_of(homes.topology, credential.project_id),
+        (credential.project_id, credential.user_id),
+    )
+    is_behind = log.position(homes.local, home.number).settled < credential.project_sequence
+    may_return = log.may_return(homes.local, home.number, Grant, key)
+    return home.name != homes.group and (is_behind or may_return)
