@@ -17,6 +17,8 @@
 | A witness counts only if it has listened since the copy's time | After an upgrade or a new witness, a site that stays cut would stop every empty search until it healed. |
 | Keep either on disk | A disk can go back, and the last seconds would be missing all the same. |
 
+The first fix let the two nodes of a minority of five hand the old time back to each other, as a model found on real processes. A node that hears too few now takes no neighbour's.
+
 **Limits.** Contact that only a minority of a site had, while parted from the rest, is lost if those nodes end. Beside an index node of 0.5.0, which tells the witnesses nothing, any majority of them counts.
 
 **Cost.** For the rest of a cut, a site's node refuses empty searches if it was apart from most of its site and one of those has restarted or died, unless another watched throughout.

@@ -103,3 +103,22 @@ def test_a_name_is_free_once_every_witness_has_restarted_during_a_cut(fleet, cut
         fleet.world.run_for(gap_s)
     fleet.world.run_for(25)
     assert searches(fleet, NODES, "free") == {()}
+
+
+def test_two_nodes_of_five_do_not_vouch_for_each_other(make_fleet):
+    fleet = make_fleet(sites=4, replicas=5)
+    fleet.tenant.at(CUT).boot(site=CUT, name="old")
+    fleet.world.run_for(60)
+    *most, fourth, fifth = fleet.nodes(CUT)
+    pair = [fourth.name, fifth.name]
+    everybody = (each.name for group in fleet.groups for each in fleet.nodes(group))
+    fleet.world.internet.partition(pair, [name for name in everybody if name not in pair])
+    launch_web(fleet, NODES[0])
+    for node in most:
+        node.kill()
+    fleet.heal()
+    fleet.cut(CUT)
+    for node in most:
+        node.start()
+    fleet.world.run_for(10)
+    assert () not in searches(fleet, pair)

@@ -87,13 +87,15 @@ class Contact:
         now, members = self._now(), self._rpc.topology.group(self._rpc.group).members
         enrolled = sum(bool(member.token_keys) for member in members)
         self._site_heard_at = max([self._site_heard_at, *(asked_at - a.heard_s for a in others)])
+        self._compared_at = asked_at
         if 2 * (len(others) + 1) <= enrolled:
+            # The others of a minority would only hand the old time back.
             self._watched_from = max(self._watched_from, asked_at)
+            return
         watched_from = [self._watched_from, *(now - ages.watched_s for ages in others)]
         if len(others) + 1 >= enrolled:
             watched_from.append(max([self._started_at, *(now - a.started_s for a in others)]))
         self._watched_from = min(watched_from)
-        self._compared_at = asked_at
 
     async def _run(self) -> None:
         while True:
