@@ -149,6 +149,8 @@ def test_many_later_pages_do_not_push_the_place_out(tenant, servers, rename, mon
     for name in "wxyz":
         rename("a", name)
         assert names(tenant.list(BY_CHANGE)) == f"bc{name}"
+        rename("c", "c")
+        assert names(tenant.list(f"{BY_CHANGE}&limit=2")) == f"b{name}"
     tenant.list(f"{BY_CHANGE}&marker={servers['a']}").expect(400)
 
 
@@ -160,3 +162,35 @@ def test_a_page_with_room_for_only_its_marker_is_not_left_empty(
     assert names(tenant.list(order)) == "a"
     rename("a", "aa")
     assert names(tenant.list(f"{order}&marker={servers['a']}")) == "b"
+
+
+@pytest.mark.parametrize("limit", [1, 2, 9])
+def test_a_listing_that_had_no_link_does_not_stand_in_the_way_of_the_next(tenant, rename, limit):
+    assert names(tenant.list(BY_CHANGE)) == "abc"
+    for name in "ac":
+        rename(name, name)
+    assert by_ids(tenant, f"{BY_CHANGE}&limit={limit}") == "bac"
+
+
+@pytest.mark.parametrize("first_walk", ["has ended", "was given up", "may go on"])
+def test_an_old_end_does_not_outrank_a_row_within_a_later_page(
+    fleet, tenant, servers, rename, monkeypatch, first_walk
+):
+    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 10)
+    first = tenant.list(f"{BY_NAME}&limit=1")
+    if first_walk == "has ended":
+        rest_by_link(tenant, first)
+    rename("a", "bb")
+    fleet.world.run_for(10 * (first_walk == "was given up"))
+    assert names(tenant.list(BY_NAME)) == "bbbc"
+    reply = tenant.list(f"{BY_NAME}&marker={servers['a']}")
+    assert reply.status == 400 if first_walk == "may go on" else names(reply) == "c"
+
+
+def test_a_place_from_before_its_page_is_not_held_against_a_marker(tenant, servers, rename):
+    rename("a", "bb")
+    assert names(tenant.list(BY_NAME)) == "bbbc"
+    rename("a", "a")
+    assert names(tenant.list(f"{BY_NAME}&limit=1")) == "a"
+    rename("a", "bb")
+    assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "bc"

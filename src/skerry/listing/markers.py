@@ -64,7 +64,7 @@ class Markers:
     def note(self, caller: Caller, query: ListQuery, start: Start, page: MixedPage) -> None:
         if not query.is_by_id:
             positions = list(map(query.position, page.rows))
-            self._ends.note(_order(caller, query), start.latest, positions)
+            self._ends.note(_order(caller, query), start.latest, positions, bool(page.cursor))
 
     async def start(self, caller: Caller, query: ListQuery) -> Start:
         if (marker := query.marker) is None:

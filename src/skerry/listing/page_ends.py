@@ -4,8 +4,9 @@ A client's next request may reach any node or worker of the site. So every node 
 and every node is asked, which outlasts a restart and a missed message.
 
 One user's pages can end with the same server in different places. Each is open until a request
-goes on from it, and an id may stand for any that is open. Some clients go on from another row
-than the last, so a digest of each row's place is kept too.
+goes on from it, and an id may stand for any that is open. A listing's last page is never open, as
+its client lacks nothing. Some clients go on from another row than the last, so a digest of each
+row's place is kept too, and an id may also stand for where a page has had it since.
 """
 
 from dataclasses import dataclass, field
@@ -20,13 +21,13 @@ from skerry.net.topology import Identity
 MAX_REMEMBERED = 16_384
 MAX_PLACES = 8
 DIGEST_BYTES, MAX_DIGESTS = 8, 131_072
-# Most pages are never gone on from. After this long, one gives way to the next that ends alike.
+# Most pages are never gone on from. After this long, one gives way to the next with its server.
 GIVEN_UP_AFTER_S = 900.0
 
 # A page's user, order and direction.
 Order = tuple[str, str, bool]
-# Also where it went on from, where it ended, and the digests of its rows' places.
-_Page = tuple[Order, bytes | None, bytes | None, bytes]
+# Also where it went on from, where it ended, the digests of its rows' places, and if more follow.
+_Page = tuple[Order, bytes | None, bytes | None, bytes, bool]
 # Where pages ended with a server, and whether any page had it in the place that was asked about.
 _Known = tuple[list[bytes], bool]
 
@@ -38,13 +39,17 @@ PAGE_END = Method[tuple[Order, bytes], _Known]("listing.page_end", tuple[Order, 
 class _Pages:
     """Those in one order that ended with one server."""
 
-    # For a request that is repeated when none is open.
+    # For a request that is repeated, or follows a last page, when none is open.
     last: bytes
+    # How many bytes of digests came before the latest of them.
+    noted_bytes: int = 0
     # By position: how many are open, and when the latest of them ended.
     open: dict[bytes, tuple[int, float]] = field(default_factory=dict)
 
-    def add(self, position: bytes, now: float, descending: bool) -> None:
+    def give_way(self, now: float) -> None:
         self.open = {at: each for at, each in self.open.items() if now - each[1] < GIVEN_UP_AFTER_S}
+
+    def add(self, position: bytes, now: float, descending: bool) -> None:
         self.open[position] = self.open.get(position, (0, now))[0] + 1, now
         if len(self.open) > MAX_PLACES:
             # A page that is taken to have ended earlier than it did skips nothing.
@@ -64,15 +69,17 @@ class PageEnds:
         self._rpc = rpc = homes.rpc
         # Both oldest first.
         self._pages: dict[tuple[Order, bytes], _Pages] = {}
-        self._digests = bytearray()
+        self._digests, self._noted_bytes = bytearray(), 0
         rpc.serve(PAGE_ENDED, self._serve_ended, rpc.own_group)
         rpc.serve(PAGE_END, self._serve_end, rpc.own_group)
 
-    def note(self, order: Order, began: bytes | None, positions: list[bytes]) -> None:
+    def note(
+        self, order: Order, began: bytes | None, positions: list[bytes], has_more: bool
+    ) -> None:
         """The page has been dated, so it does not wait."""
         if began or positions:
             digests = b"".join(_digest(order, position) for position in positions)
-            page = order, began, positions[-1] if positions else None, digests
+            page = order, began, positions[-1] if positions else None, digests, has_more
             self._rpc.runtime.spawn(ask_site(self._rpc, PAGE_ENDED, page), "note a page's end")
 
     async def places(self, order: Order, now: bytes) -> list[bytes]:
@@ -82,23 +89,33 @@ class PageEnds:
         return ends or [now for _, is_listed in known if is_listed]
 
     async def _serve_ended(self, _peer: Identity, page: _Page) -> None:
-        order, began, ended, digests = page
+        order, began, ended, digests, has_more = page
         if began and (pages := self._pages.get((order, began[-ID_BYTES:]))):
             pages.close(began)
         if ended:
             key = order, ended[-ID_BYTES:]
             self._pages[key] = pages = self._pages.pop(key, None) or _Pages(ended)
-            pages.add(ended, self._rpc.runtime.clock.monotonic(), descending=order[2])
+            pages.noted_bytes, now = self._noted_bytes, self._rpc.runtime.clock.monotonic()
+            pages.give_way(now)
+            if has_more:
+                pages.add(ended, now, descending=order[2])
+            else:
+                pages.last = ended
             if len(self._pages) > MAX_REMEMBERED:
                 del self._pages[next(iter(self._pages))]
         self._digests += digests
+        self._noted_bytes += len(digests)
         del self._digests[: -DIGEST_BYTES * MAX_DIGESTS]
 
     async def _serve_end(self, _peer: Identity, asked: tuple[Order, bytes]) -> _Known:
         order, now = asked
-        if pages := self._pages.get((order, now[-ID_BYTES:])):
+        if not (pages := self._pages.get((order, now[-ID_BYTES:]))):
+            return [], _digest(order, now) in self._digests
+        since = max(len(self._digests) - (self._noted_bytes - pages.noted_bytes), 0)
+        if self._digests.find(_digest(order, now), since) < 0:
             return list(pages.open) or [pages.last], False
-        return [], _digest(order, now) in self._digests
+        pages.give_way(self._rpc.runtime.clock.monotonic())
+        return [*pages.open, now], True
 
 
 def _digest(order: Order, position: bytes) -> bytes:
