@@ -19,7 +19,7 @@ and each site when its ledgers last spoke (`directory/vouch_check.py`). It decid
 A limit always has such a witness, as it is [confirmed only once it is copied](bug-restore-drops-a-fresh-limit.md).
 
 That missed a payment to a site that was now cut, and a pin or a key's claim, which a model found on real processes. So each second in which it has
-written anything, a region now tells its own sites its revision, and they store it (`directory/milestones.py`). Any one of them shows any longer loss.
+changed one of those, a region now tells its own sites its revision, and they store it (`directory/milestones.py`). Any one of them shows any longer loss.
 
 **What remains.** A loss that no answering group or host saw shows only when the absent replica returns, and only if it had learnt that the lost
 entries were committed. For a region that is a loss of its last second or so alone, or one while all of its sites are silent. The last test in
@@ -35,7 +35,7 @@ restored site launches nothing until each has reported, so an honest vouch would
 
 **Cost.** One election, and a restore's recount, after a mistaken vouch. After any vouch for a site, launches wait for its agents, and for up to 20 s if a host is dead.
 After any vouch for a region, its directory, quotas, pins and claims wait for a round trip to every group, and for 5 to 7 s if one is silent. A site's stolen key can turn that vouch into a recount.
-A region that is writing commits one more transaction a second, and so does each of its sites.
+A region that is changing those commits one more transaction a second, and so does each of its sites.
 
 **Tests.** `tests/quota/test_mistaken_vouch.py`, the last in `tests/compute/test_restored_claims.py`, `test_a_group_acts_as_restored_once_when_its_loss_is_known` in `tests/store/test_vouching.py`, and
 `test_a_host_shows_that_a_vouch_was_mistaken_while_the_other_replica_stays_away` in `tests/compute/test_restored_guests.py`.
