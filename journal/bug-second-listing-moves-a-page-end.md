@@ -27,12 +27,14 @@ and that listing ended with it too. The first walk then got an empty page, and m
 - A page with no link stayed open, so openstacksdk's next sorted list ended in 400. Its client lacks nothing, so it is no longer opened.
 - An old end outranked a later page that had the server in its middle, and a client that went on from there met the same rows without end. Both places now count, so it gets 400 for as long as the old page is open.
 
+A row from within a page also skipped others if it moved and was listed again, as in 0.5.0. A digest now names the server too, and one that was within a page somewhere else in the last 15 minutes counts as having no page.
+So a client that goes on from within pages gets 400 for that long after its marker has moved.
+
 **Still open.** It takes both a lost place and a second listing. The place is lost at another site, by a restart of every node, or by a pause of 15 minutes. If that user has since been given the changed server there,
 the site sees just what it sees of a walk that began with that listing, and has to answer that. The id is all that the request carries.
-A row from within a page also loses its place if it moves, and has since been listed in its new place or once ended a page. To refuse every server that was ever listed in two places would stop such clients for good.
 A site with no page also trusts that `updated_at` has not gone back with a clock.
 
 **Cost.** An id that was answered before can get 400: at a site that did not list it, beside an unfinished listing of the same user, and after a page from a node of 0.5.0.
 The default order and `next` links are not affected. A sorted page sends each node of its site 8 bytes for each row, of which a node keeps 1 MiB.
 
-**Tests.** `tests/listing/test_moved_markers.py`. The last two in `tests/listing/test_open_bugs.py` are expected to fail.
+**Tests.** `tests/listing/test_moved_markers.py`. The last in `tests/listing/test_open_bugs.py` is expected to fail.

@@ -194,3 +194,22 @@ def test_a_place_from_before_its_page_is_not_held_against_a_marker(tenant, serve
     assert names(tenant.list(f"{BY_NAME}&limit=1")) == "a"
     rename("a", "bb")
     assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "bc"
+
+
+def test_a_row_within_a_page_is_no_marker_for_a_while_once_it_is_listed_elsewhere(
+    fleet, tenant, servers, rename, monkeypatch
+):
+    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 10)
+    assert names(tenant.list(f"{BY_NAME}&limit=2")) == "ab"
+    rename("a", "bb")
+    assert names(tenant.list(BY_NAME)) == "bbbc"
+    tenant.list(f"{BY_NAME}&marker={servers['a']}").expect(400)
+    fleet.world.run_for(10)
+    assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "c"
+
+
+def test_a_pages_end_stays_a_marker_though_another_page_had_it_there(tenant, servers, rename):
+    assert names(tenant.list(f"{BY_NAME}&limit=1")) == "a"
+    assert names(tenant.list(BY_NAME)) == "abc"
+    rename("a", "z")
+    assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "bc"

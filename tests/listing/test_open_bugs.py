@@ -46,14 +46,3 @@ def test_a_marker_that_has_changed_skips_nothing_at_a_site_that_has_listed_it_si
     assert list(found(tenant.at("site-002").list(order))) == ["b", "a"]
     reply = tenant.at("site-002").list(f"{order}&marker={first}")
     assert reply.status == 400 or second.encode() in reply.body
-
-
-@open_bug("only a page's end is remembered once the server has been listed in another place")
-def test_a_marker_from_within_a_page_skips_nothing_after_another_listing(fleet):
-    tenant, order = fleet.tenant.at("site-001"), "sort_key=display_name&sort_dir=asc"
-    first, second, _ = (tenant.boot(site="site-001", name=name) for name in "abd")
-    assert list(found(tenant.list(f"{order}&limit=2"))) == ["a", "b"]
-    tenant.put(f"/compute/v2.1/servers/{first}", {"server": {"name": "c"}}).expect(200)
-    assert list(found(tenant.list(order))) == ["b", "c", "d"]
-    reply = tenant.list(f"{order}&marker={first}")
-    assert reply.status == 400 or second.encode() in reply.body

@@ -12,6 +12,7 @@ row's place is kept too, and an id may also stand for where a page has had it si
 from dataclasses import dataclass, field
 from hashlib import blake2b
 
+from skerry.listing.arrivals import Arrivals
 from skerry.listing.neighbours import ask_site
 from skerry.mapper import Homes
 from skerry.mapper.selection import ID_BYTES
@@ -20,7 +21,7 @@ from skerry.net.topology import Identity
 
 MAX_REMEMBERED = 16_384
 MAX_PLACES = 8
-DIGEST_BYTES, MAX_DIGESTS = 8, 131_072
+DIGEST_BYTES, SERVER_BYTES, MAX_DIGESTS = 8, 5, 131_072
 # Most pages are never gone on from. After this long, one gives way to the next with its server.
 GIVEN_UP_AFTER_S = 900.0
 
@@ -28,8 +29,9 @@ GIVEN_UP_AFTER_S = 900.0
 Order = tuple[str, str, bool]
 # Also where it went on from, where it ended, the digests of its rows' places, and if more follow.
 _Page = tuple[Order, bytes | None, bytes | None, bytes, bool]
-# Where pages ended with a server, and whether any page had it in the place that was asked about.
-_Known = tuple[list[bytes], bool]
+# Where pages ended with a server, whether any page had it in the place that was asked about, and
+# whether one lately had it in a place of which only the digest is kept.
+_Known = tuple[list[bytes], bool, bool]
 
 PAGE_ENDED = Method[_Page, None]("listing.page_ended", _Page, None)
 PAGE_END = Method[tuple[Order, bytes], _Known]("listing.page_end", tuple[Order, bytes], _Known)
@@ -70,6 +72,7 @@ class PageEnds:
         # Both oldest first.
         self._pages: dict[tuple[Order, bytes], _Pages] = {}
         self._digests, self._noted_bytes = bytearray(), 0
+        self._noted_at = Arrivals()
         rpc.serve(PAGE_ENDED, self._serve_ended, rpc.own_group)
         rpc.serve(PAGE_END, self._serve_end, rpc.own_group)
 
@@ -85,8 +88,10 @@ class PageEnds:
     async def places(self, order: Order, now: bytes) -> list[bytes]:
         """Where a client may have been given the server that is now there. Empty if unknown."""
         known = await ask_site(self._rpc, PAGE_END, (order, now))
-        ends = [position for positions, _ in known for position in positions]
-        return ends or [now for _, is_listed in known if is_listed]
+        if any(is_lost for *_, is_lost in known):
+            return []
+        ends = [position for positions, *_ in known for position in positions]
+        return ends or [now for _, is_listed, _ in known if is_listed]
 
     async def _serve_ended(self, _peer: Identity, page: _Page) -> None:
         order, began, ended, digests, has_more = page
@@ -103,20 +108,43 @@ class PageEnds:
                 pages.last = ended
             if len(self._pages) > MAX_REMEMBERED:
                 del self._pages[next(iter(self._pages))]
+        self._noted_at.note(self._rpc.runtime.clock.monotonic(), self._noted_bytes)
         self._digests += digests
         self._noted_bytes += len(digests)
         del self._digests[: -DIGEST_BYTES * MAX_DIGESTS]
 
     async def _serve_end(self, _peer: Identity, asked: tuple[Order, bytes]) -> _Known:
         order, now = asked
-        if not (pages := self._pages.get((order, now[-ID_BYTES:]))):
-            return [], _digest(order, now) in self._digests
-        since = max(len(self._digests) - (self._noted_bytes - pages.noted_bytes), 0)
-        if self._digests.find(_digest(order, now), since) < 0:
-            return list(pages.open) or [pages.last], False
-        pages.give_way(self._rpc.runtime.clock.monotonic())
-        return [*pages.open, now], True
+        pages, moment = (
+            self._pages.get((order, now[-ID_BYTES:])),
+            self._rpc.runtime.clock.monotonic(),
+        )
+        since = pages.noted_bytes if pages else 0
+        is_listed = _digest(order, now) in self._listed(order, now, since)
+        if pages and is_listed:
+            pages.give_way(moment)
+        known = [now, *([pages.last, *pages.open] if pages else [])]
+        lately = max(since, self._noted_at.floor(moment - GIVEN_UP_AFTER_S, self._noted_bytes))
+        is_lost = bool(self._listed(order, now, lately) - {_digest(order, at) for at in known})
+        ends = [*pages.open, *[now] * is_listed] or [pages.last] if pages else []
+        return ends, is_listed, is_lost
+
+    def _listed(self, order: Order, position: bytes, since_bytes: int) -> set[bytes]:
+        """The digests of the places in which pages have had that position's server."""
+        digests, server, found = (
+            self._digests,
+            _digest(order, position)[:SERVER_BYTES],
+            set[bytes](),
+        )
+        at = max(len(digests) - (self._noted_bytes - since_bytes), 0)
+        while (at := digests.find(server, at)) >= 0:
+            if at % DIGEST_BYTES == 0:
+                found.add(bytes(digests[at : at + DIGEST_BYTES]))
+            at += 1
+        return found
 
 
 def _digest(order: Order, position: bytes) -> bytes:
-    return blake2b(repr(order).encode() + position, digest_size=DIGEST_BYTES).digest()
+    """Its first bytes are the server's, wherever that stands."""
+    parts = (position[-ID_BYTES:], SERVER_BYTES), (position, DIGEST_BYTES - SERVER_BYTES)
+    return b"".join(blake2b(repr(order).encode() + p, digest_size=n).digest() for p, n in parts)
