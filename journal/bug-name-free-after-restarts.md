@@ -19,7 +19,10 @@
 
 The first fix let the two nodes of a minority of five hand the old time back to each other, as a model found on real processes. A node that hears too few now takes no neighbour's.
 
-**Limits.** Contact that only a minority of a site had, while parted from the rest, is lost if those nodes end. Beside an index node of 0.5.0, which tells the witnesses nothing, any majority of them counts.
+**Still open.** Contact that only a minority of a site had, while parted from the rest, is lost if those nodes end. The last test is expected to fail. The rest see just what they
+see when a node dies in a plain cut, so refusing would stop a cut site's empty searches at the loss of any one node. Not tried: a node with no majority could save each contact before it lists.
+
+**Limit.** Beside an index node of 0.5.0, which tells the witnesses nothing, any majority of them counts.
 
 **Cost.** For the rest of a cut, a site's node refuses empty searches if it was apart from most of its site and one of those has restarted or died, unless another watched throughout.
 An index node that was away refuses them during some site's cut if most witnesses have restarted, no peer is sure, and one is out of reach.

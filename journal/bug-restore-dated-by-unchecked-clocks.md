@@ -17,8 +17,9 @@
 
 A poll for a time that the site's `Date` has not reached must also be past the restore by the wall clock. That covers disks that had long failed to save the time.
 
-**Limits.** A poll can still miss a restore in a cut if the new machines' clocks and the operator's are all slow. It can also if no node could save the time for over 5 s before it stopped,
-and the client waits until the `Date` has passed its time.
+**Still open.** A poll can still miss a restore in a cut if the new machines' clocks and the operator's are all slow. It can also if no node could save the time for over 5 s before it stopped,
+and the client waits until the `Date` has passed its time. The first has a test that is expected to fail, and the second is by reading. With no right clock and no saved time,
+an old poll cannot be told from a new one, so the only other answer is to refuse every poll until the heal.
 
 **Cost.** A site's node writes a small file every 5 s, where it did once a minute. A site that is restored in a cut with slow clocks refuses polls until they have caught up.
 One that restarts again in that cut makes its pollers start over once more.

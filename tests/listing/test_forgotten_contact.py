@@ -122,3 +122,17 @@ def test_two_nodes_of_five_do_not_vouch_for_each_other(make_fleet):
         node.start()
     fleet.world.run_for(10)
     assert () not in searches(fleet, pair)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a process that ended knew")
+def test_a_site_denies_nothing_that_one_node_listed_alone_before_it_restarted(fleet):
+    for name in NODES[1:]:
+        lose_uplink(fleet, name, CUT)
+    fleet.world.internet.partition(NODES[:1], NODES[1:])
+    launch_web(fleet, NODES[0])
+    fleet[NODES[0]].kill()
+    fleet.heal()
+    fleet.cut(CUT)
+    fleet[NODES[0]].start()
+    fleet.world.run_for(10)
+    assert () not in searches(fleet, NODES[1:])

@@ -118,3 +118,13 @@ def test_a_poller_can_start_over_soon_after_a_restore_in_a_cut(fleet, off_s):
     fleet.world.run_for(15)
     for _ in range(10):
         start_over(fleet).poll().expect(200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No clock in reach shows the time")
+def test_it_is_refused_if_new_machines_and_the_operator_all_have_slow_clocks(fleet):
+    fleet.cut(SITE)
+    poller = start_over(fleet)
+    set_clocks(fleet, -600)
+    fleet.operator.wall_skew_s = -600
+    restore_site(fleet, has_new_disks=True)
+    assert_is_refused(fleet, poller, 200)
