@@ -12,6 +12,9 @@ electing another until it stepped down, after 2.5 s, or 4.2 s in a region. Only 
 so on links that stay as they are nobody hands back. A leader that has heard no quorum for five heartbeats sends only probes. They hold off no election, and
 it goes on as before once a quorum has echoed.
 
+The first version also handed over at the end of some faults that broke no single link: three times in two chaos runs. Links come back some seconds apart, so a voter that nobody reached
+for a while now gets as long again, up to 5 s, to reach the leader.
+
 **Not taken.** Passing the follower's calls to its neighbours would leave its copy behind, so tokens and listings would still fail there. Carrying the protocol through a third node
 would need a second way for forwarded writes, snapshots and quota notes too.
 

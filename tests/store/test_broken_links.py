@@ -66,3 +66,17 @@ def test_a_deaf_leader_is_replaced_before_it_would_step_down(world, kind, within
     leader, *followers = group.roles()
     world.internet.block([node.name for node in followers], [leader.name])
     assert group.begin(followers[0], "add").result(within_s=within_s) == b"2"
+
+
+def test_a_follower_whose_links_come_back_one_by_one_moves_no_leader(world):
+    group = SimulatedGroup(world, kind="region")
+    leader, follower, _ = group.roles()
+    term = group.status(leader).term
+    group.isolate(follower)
+    world.run_for(20)
+    world.internet.heal()
+    world.internet.partition([leader.name], [follower.name])
+    world.run_for(4)
+    world.internet.heal()
+    group.settle()
+    assert (group.leader(), group.status(leader).term) == (leader, term)

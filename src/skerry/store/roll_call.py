@@ -9,11 +9,15 @@ from collections.abc import Iterable
 
 from skerry.store.timing import Timing
 
+# At the end of a cut, a voter's links can come back this far apart.
+HEAL_S = 5.0
+
 
 class Roll:
     def __init__(self, timing: Timing) -> None:
-        # A voter that has only just come back is given this many beats to reach the leader too.
         self._answers_needed = timing.election_s[0] / timing.heartbeat_s
+        self._most_misses = HEAL_S / timing.heartbeat_s
+        self._misses: Counter[str] = Counter()
         self._live: set[str] = set()
         self._answers: Counter[str] = Counter()
 
@@ -22,8 +26,13 @@ class Roll:
         if (names := set(live)) != self._live:
             self._live = names
             self._answers.clear()
+            self._misses.clear()
 
     def is_better_placed(self, voter: str, reached: Iterable[str]) -> bool:
-        """Takes its answer. It must reach all that the leader does and more, so none hands back."""
-        self._answers[voter] += {voter, *reached} > self._live
-        return self._answers[voter] >= self._answers_needed
+        """Takes its answer. It must reach all that the leader does and more, so none hands back.
+
+        One that nobody reached for a while is given as long again to reach the leader too.
+        """
+        (self._answers if {voter, *reached} > self._live else self._misses)[voter] += 1
+        grace = min(max(self._misses[voter] - self._answers_needed, 0), self._most_misses)
+        return self._answers[voter] >= self._answers_needed + grace
