@@ -5,13 +5,16 @@ rest linger while this process is short of CPU, and are the ones dropped if it f
 """
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
 from skerry.mapper import Homes
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity, group_of
 from skerry.quota.notes import Envelope
+from skerry.runtime.errors import SkerryError
 from skerry.runtime.strain import LATE_S
 
 # An id, by which a second copy is dropped; whether it is urgent; and the envelopes.
@@ -22,6 +25,8 @@ TO_LEADER: Method[tuple[str, Post], None] = Method("quota.to_leader", tuple[str,
 POSTS_REMEMBERED = 4096
 MAX_UNREAD = 8192
 MAX_ENVELOPES_A_POST = 64
+# A follower that its leader has not answered for this long takes no posts.
+UNHEARD_S = 1.0
 
 
 class Mail:
@@ -31,7 +36,8 @@ class Mail:
         self._other: deque[tuple[str, Envelope, float]] = deque(maxlen=MAX_UNREAD)
         self._outboxes: dict[bool, dict[str, list[Envelope]]] = {True: {}, False: {}}
         self._seen: dict[int, None] = {}
-        homes.rpc.can_take_posts = lambda: homes.is_leader or bool(self._other_leader)
+        self._asked_at, self._is_checking = math.inf, False
+        homes.rpc.can_take_posts = self._can_take_posts
         homes.rpc.receive(POST, self._receive, any_node)
         homes.rpc.receive(TO_LEADER, lambda _, passed: self._accept(*passed), homes.rpc.own_group)
 
@@ -80,6 +86,23 @@ class Mail:
             self._accept(group_of(peer.name), post)
         elif leader := self._other_leader:
             homes.rpc.send(leader, TO_LEADER, (group_of(peer.name), post))
+            if not self._is_checking:
+                self._is_checking = True
+                self._runtime.spawn(self._check_way_to_leader(), "check the way to the leader")
+
+    def _can_take_posts(self) -> bool:
+        is_heard = self._runtime.clock.monotonic() < self._asked_at + UNHEARD_S
+        return self._homes.is_leader or (is_heard and bool(self._other_leader))
+
+    async def _check_way_to_leader(self) -> None:
+        """Hearing the leader does not show that it gets what is passed on. A read does."""
+        self._asked_at = self._runtime.clock.monotonic()
+        while self._asked_at < math.inf:
+            with suppress(SkerryError):
+                await self._homes.sync()
+                self._asked_at = math.inf
+            await asyncio.sleep(UNHEARD_S)
+        self._is_checking = False
 
     def _accept(self, sender: str, post: Post) -> None:
         post_id, is_urgent, envelopes = post
