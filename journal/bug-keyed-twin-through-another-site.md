@@ -14,9 +14,16 @@ A site whose region is silent asks its four nearest sites whether the launch has
 still launch, so it notes the key in the launch's transaction, and claims it when it can. It does the same where the project has a reserve, which must need no other
 site; beside a region of 0.5.0; and for a region that one site's cut can silence. In those cases, a copy that races it or has landed further away still makes a twin.
 
-**What cannot be fixed.** A copy on each side of a cut. The cut site cannot tell a key that was used elsewhere from a new one, so it
-could avoid the twin only by refusing every such launch. The others cannot tell a key that the cut site has just used from a new one, so they
-could avoid it only by refusing them all while any site is cut. Keys that were used before the upgrade have no claim either.
+**What cannot be fixed.** A copy on each side of a cut. Let site A be cut, let B be another, and let each hold room and rights. Take a new key, and three histories:
+
+1. The request enters at A alone. A must launch it, as a cut site launches within its rights.
+2. It enters at B alone. B's side must launch it, or one cut site would stop such launches everywhere.
+3. It enters at both.
+
+No message crosses the cut, so A sees in 3 exactly what it sees in 1, and B's side what it sees in 2. Both launch. Giving each key to one side beforehand, as by a hash, breaks 1 or 2 for the keys of
+the other. Nor can the twins be made one afterwards: each client has been given another id, and each guest may have written to its disk.
+
+Keys that were used before the upgrade have no claim either.
 
 | option | why not |
 |---|---|

@@ -13,21 +13,25 @@ That alone left a silent host's addresses, and the quota. So each agent now keep
 its guests. A host that has not attached since its mark, and has seen that revision, proves a loss. The leader then steps down, and the
 next begins as after a restore: it waits for every host or its fence, and recounts. One host is enough, so a silent one's neighbours speak for it.
 
+That still missed a loss that only silent hosts saw, as when the other agents' disks went back too. So a site's leader also tells its region its revision, at most every
+2 s (`compute/region_witness.py`). After a blackout it asks before it tells any more, and a revision at or past its mark proves a loss in the same way. Launches wait up to 5 s for
+the answer, and then go on, as the site may be cut.
+
 **Not taken.** Waiting for every host after every power cut. One dead host would then stop a site until an operator fenced it, also in a cut.
 
-**Not fixed.** A loss that only silent hosts saw. An idle agent hears the revision every 2 s and stores it within 2 more, so that takes a loss of
-a few seconds, or agents whose disks went back too. It is noticed when such a host returns. A host that is newer than the disks is not waited for.
+**Not fixed.** A loss that no host or region in reach has seen. That takes a loss of under 4 s, or a site that is cut while it writes or when it returns, and whose other agents'
+disks went back too. It is noticed when a witness returns. A host that is newer than the disks is not waited for.
 
 **Why it cannot be.** Take a site that is cut off and holds rights for five servers. In one history a host dies, and then the site loses
 power. In another, five servers are first launched on that host, and every other disk at the site then goes back. Each machine that can
 be reached holds the same bytes in both, so the site must answer a launch alike. It has to accept in the first, or one dead host stops a
 cut site. Accepting in the second passes the quota.
 
-A copy of the revision at the region would not see launches during a cut. Addresses set aside for each host would protect those that the
+Addresses set aside for each host would protect those that the
 site chooses, but not fixed ones, nor the quota. Holding back what the silent host could have taken leaves a small project nothing. Making
 a neighbour store each revision before a host obeys it would close the gap of 4 s, but not the case above, and a dead neighbour would hold up boots.
 
 **Cost.** After a whole site's power cut, launches and steps wait for the agents, and for up to 20 s if a host is dead. An agent syncs one
-small file at most every 2 s. A power cut while a site runs both 0.5.0 and this release can be taken for a loss, which costs a recount.
+small file at most every 2 s, and a site that writes costs its region one commit as often. A cut site's launches wait for the first 5 s after a power cut. A power cut while a site runs both 0.5.0 and this release can be taken for a loss, which costs a recount.
 
 **Test.** The tests of `tests/compute/test_restored_guests.py` from `power_cycle` on. The very last shows what is not fixed.

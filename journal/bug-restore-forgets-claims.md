@@ -12,9 +12,12 @@ site for those, and takes no claim until it has asked once. It goes on asking th
 At first it took a site of 0.5.0 to have no such keys, though a newer endpoint may have claimed one and sent it there. Such a site is now asked until it is
 upgraded, and a key counts unless it is known to have named its site.
 
-**What remains.** While the first site stays silent, a repeat elsewhere still makes a second server. To the others it looks like a new launch, so
-they could only refuse every such launch, and one cut site would stop them all.
+That left a twin while the first site stayed silent, since to the others its repeat looked like a new launch. So each claim is now also noted at a second site: the entry site, or else the nearest
+that answers. No launch waits for that. A restored region makes claims from the notes that lead to silent sites, and what a site itself says later replaces them.
 
-**Cost.** For about ten seconds after a region's restore, a keyed launch with no site is treated as if that region were unreachable. Each site then reads its keys once.
+**What remains.** A twin needs the restore, and the silence of both the launch's site and the one with its note, or a note that was never stored. The rest of the fleet then holds the same
+bytes as if the launch had never been made. More notes would raise the number of sites that must be silent, but only refusing every such launch while they are would close it.
+
+**Cost.** For about ten seconds after a region's restore, a keyed launch with no site is treated as if that region were unreachable. Each site then reads its keys once. A keyed launch with no site costs a second site one commit, and a small row for as long as its key lasts.
 
 **Tests.** `tests/compute/test_restored_claims.py`. The last is expected to fail.

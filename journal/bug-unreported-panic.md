@@ -8,8 +8,11 @@ does that with its `pvpanic-mmio` module. Without it, the host sees only a proce
 **Not taken.** Reading "Kernel panic" on the console would cut the power of any guest that printed those words. A
 watchdog needs a driver and a daemon in the guest too.
 
-No rule at the host can be right for every guest. A panicked kernel spins, or halts, and does no I/O. So may a healthy guest that computes
-or idles, and cutting its power would lose its memory. ACTIVE says that the machine is on, which is true.
+**Why it cannot be fixed.** A panicked Linux prints its message and loops, with no I/O. Take any rule at the host that cuts that guest's power, and so decides after some time T. A healthy
+guest can print the same bytes, loop in the same way for longer than T, and then go on: a kernel that is stopped in a debugger, or one whose console replays a crash log before a long computation.
+Its devices show the host the same in both until T, so the rule cuts its power too, and loses its memory. Only the guest's own memory differs, and a host cannot interpret that for a system that it does not know.
+
+Showing SHUTOFF with the power left on would be false for both. ACTIVE says that the machine is on, which is true.
 
 **What changed.** The manual states the condition.
 

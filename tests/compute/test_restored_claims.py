@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.compute import claim_recovery
-from skerry.models.servers import LaunchKey
+from skerry.models.servers import KeyNote, LaunchKey
 from tests.compute.sites import listed
 from tests.quota.test_mistaken_vouch import vouch_after
 from tests.quota.test_restored_projects import by_restore
@@ -72,7 +72,6 @@ def test_a_site_of_the_release_before_gives_its_keys_once_it_is_upgraded(fleet):
     assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the cut site knows of the key")
 def test_a_repeat_makes_no_second_server_while_that_site_is_still_cut(fleet):
     go_back = by_restore(fleet, REGION)
     fleet.tenant.at("site-004").boot(key="k")
@@ -80,6 +79,19 @@ def test_a_repeat_makes_no_second_server_while_that_site_is_still_cut(fleet):
     go_back()
     fleet.world.run_for(10)
     fleet.tenant.at("site-005").launch(key="k").expect(503)
+    fleet.tenant.at("site-005").launch(key="new").expect(202)
+
+
+def test_a_note_of_an_attempt_that_never_landed_hides_no_server(fleet):
+    go_back = by_restore(fleet, REGION)
+    first = fleet.tenant.at("site-004").boot(key="k")
+    assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
+    fleet.cut("site-004"), fleet.cut("site-005")
+    go_back()
+    fleet.world.run_for(15)
+    fleet.heal()
+    fleet.world.run_for(15)
+    assert fleet.tenant.at("site-002").launch(key="k").expect(202).id == first
 
 
 def test_a_mistaken_vouch_that_loses_only_a_claim_makes_no_second_server(fleet):
@@ -87,3 +99,17 @@ def test_a_mistaken_vouch_that_loses_only_a_claim_makes_no_second_server(fleet):
     vouch_after(fleet, lambda: first.append(fleet.tenant.at("site-004").boot(key="k")))
     fleet.world.run_for(30)
     assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only silent sites know of the key")
+def test_a_repeat_makes_no_second_server_while_the_site_with_its_note_is_silent_too(fleet):
+    go_back = by_restore(fleet, REGION)
+    fleet.tenant.at("site-004").boot(key="k")
+    fleet.world.run_for(2)
+    (noted,) = (s for s in fleet.sites if fleet.leader(s).program.homes.local.query(KeyNote).all())
+    fleet.cut("site-004")
+    for node in fleet.nodes(noted):
+        node.kill()
+    go_back()
+    fleet.world.run_for(15)
+    fleet.tenant.at("site-001" if noted == "site-005" else "site-005").launch(key="k").expect(503)

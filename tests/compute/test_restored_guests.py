@@ -3,13 +3,14 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from skerry.compute import claims
+from skerry.compute import claims, region_witness
+from skerry.compute.settings import region_doubt
 from skerry.mapper import replace
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape
-from skerry.runtime.errors import Conflict
+from skerry.runtime.errors import Conflict, Unavailable
 from skerry.store.operations import VOUCH, Vouch
-from tests.compute.sites import HOST_1, HOST_2, HOST_3, new_flavor
+from tests.compute.sites import HOST_1, HOST_2, HOST_3, Site, new_flavor
 from tests.compute.test_real_hosts import SOUND, set_drivers
 from tests.compute.test_restore import back_up, kinds, restore
 
@@ -537,8 +538,7 @@ def test_a_host_shows_that_a_vouch_was_mistaken_while_the_other_replica_stays_aw
     site.admin.at(behind).launch(networks="auto").expect(409)
 
 
-@pytest.mark.xfail(strict=True, reason="A rollback that only silent hosts saw is not noticed")
-def test_disks_that_all_went_back_unannounced_are_noticed_with_no_host_that_saw_more(site):
+def roll_back_all_but_a_silent_host(site):
     images = power_cycle(site, lambda node: node.drive.image())
     site.agent.power_off()
     memory = site.agent.drive.image()
@@ -552,4 +552,38 @@ def test_disks_that_all_went_back_unannounced_are_noticed_with_no_host_that_saw_
     power_cycle(site, lambda node: node.drive.restore(images[node]))
     site.agent.start()
     site.world.run_for(25)
+
+
+def test_disks_that_all_went_back_unannounced_are_noticed_with_no_host_that_saw_more(site):
+    roll_back_all_but_a_silent_host(site)
+    site.admin.launch(networks="auto").expect(409, 503)
+
+
+def test_a_cut_site_launches_after_a_power_cut_and_starts_no_restore_when_it_heals(make_site):
+    fleet = make_site(sites=2, hosts=3, region_replicas=1).fleet
+    site = Site(fleet, "site-002")
+    site.admin = fleet.admin.at(site.name)
+    site.admin.boot(1, site.name)
+    fleet.world.run_for(5)
+    site.fleet.cut(site.name)
+    for node in (nodes := site.fleet.nodes(site.name)):
+        node.power_off()
+    for node in nodes:
+        node.start()
+    site.world.run_for(3)
+    site.admin.boot(1, site.name)
+    site.fleet.heal()
+    site.world.run_for(20)
+    assert (site.store.restored_at, region_doubt(site.store, site.name)) == (0, 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No machine in reach has seen what was lost"
+)
+def test_disks_that_all_went_back_unannounced_are_noticed_with_no_region_either(site, monkeypatch):
+    async def as_if_cut(*_):
+        raise Unavailable("The region is out of reach.")
+
+    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
+    roll_back_all_but_a_silent_host(site)
     site.admin.launch(networks="auto").expect(409, 503)

@@ -147,9 +147,13 @@ RIGHTS = {
     "compute.claim_key": SITES,
     "compute.release_key": SITES,
     "compute.landed_keys": REGIONS,
+    "compute.note_key": PEER | SITES,
+    "compute.noted_keys": REGIONS,
     "compute.find_key": SITES,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "quota.post": NODES,
+    "compute.tell_revision": SITES,
+    "compute.known_revision": SITES,
     "outlines.tell": SITES,
     "outlines.tell_again": REGIONS,
     "listing.push": NODES,

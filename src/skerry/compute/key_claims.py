@@ -15,11 +15,11 @@ from itertools import chain
 
 import msgspec
 
-from skerry.compute.claim_recovery import require_claims, serve_landed_keys
+from skerry.compute.claim_recovery import NOTE, require_claims, serve_landed_keys
 from skerry.directory.placement import project_region
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
-from skerry.models.servers import KeyClaim, LaunchKey, UntoldKey
+from skerry.models.servers import KeyClaim, KeyNote, LaunchKey, UntoldKey
 from skerry.net.topology import Identity
 from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError, Unavailable
 
@@ -114,6 +114,7 @@ class KeyClaims:
         """The claim that stands in its way, if any."""
         homes, region = self._homes, self._region(wanted.project_id)
         ask = Claiming(wanted, ended)
+        homes.runtime.spawn(self._leave_note(wanted), "note a key")
         with suppress(Unavailable, OutcomeUnknown):
             return await homes.write(region, CLAIM, ask, FIRST_TIMEOUT_S)
         answers = await self._ask_neighbours(wanted)
@@ -178,9 +179,25 @@ class KeyClaims:
                 is_silent = isinstance(error, Unavailable) and OTHER_VERSION not in error.message
                 return [] if is_silent else [None]
 
-        others = [site for site in homes.topology.served_sites() if site.name != homes.site]
-        near = homes.topology.nearest(homes.site, others)[:NEIGHBOURS]
-        return list(chain.from_iterable(await asyncio.gather(*(ask(site.name) for site in near))))
+        return list(chain.from_iterable(await asyncio.gather(*map(ask, self._neighbours()))))
+
+    def _neighbours(self) -> list[str]:
+        topology, here = self._homes.topology, self._homes.site
+        others = [site for site in topology.served_sites() if site.name != here]
+        return [site.name for site in topology.nearest(here, others)[:NEIGHBOURS]]
+
+    async def _leave_note(self, claim: KeyClaim) -> None:
+        """At one other site than its own, for `claim_recovery.py`. No launch waits for it."""
+        homes = self._homes
+        note = KeyNote(
+            project_id=claim.project_id,
+            key=claim.key,
+            fingerprint=claim.fingerprint,
+            sent_to=claim.sent_to,
+        )
+        for site in self._neighbours() if claim.sent_to == homes.site else [homes.site]:
+            with suppress(SkerryError):
+                return await homes.write(site, NOTE, note, NEIGHBOUR_TIMEOUT_S)
 
     def _find_landed(self, reader: Reader, request: Request) -> KeyClaim | None:
         project_id, key, fingerprint = request
@@ -229,6 +246,7 @@ class KeyClaims:
                     ask, asked = replace(ask, ended=rival.revision), region
             except SkerryError:
                 return silent.add(asked)
+            await self._leave_note(ask.wanted)
         with suppress(SkerryError):
             await homes.write_now(partial(_drop_unchanged, row))
 

@@ -15,7 +15,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.mapper import Homes, Procedure, Reader, Record, Transaction
-from skerry.models.servers import KeyClaim, KeyReminder, LaunchKey, LaunchRoute, Server
+from skerry.models.servers import KeyClaim, KeyNote, KeyReminder, LaunchKey, LaunchRoute, Server
 from skerry.net.rpc import any_node
 from skerry.runtime.errors import SkerryError
 
@@ -26,7 +26,7 @@ SWEEPS_A_LIFE = 3
 # A step takes about a millisecond, so a busy leader's sweep has a few percent of its core.
 ROWS_A_STEP, REST_S = 300, 0.03
 
-Row = LaunchKey | LaunchRoute | KeyClaim
+Row = LaunchKey | LaunchRoute | KeyClaim | KeyNote
 Named = tuple[str, str]
 
 # For each project and key, whether this site remembers a launch with it.
@@ -45,6 +45,7 @@ class KeyLife:
         homes.serve_read(KEYS_HELD, _keys_held, any_node)
         homes.while_leading(partial(self._sweep_for_ever, LaunchKey))
         homes.while_leading(partial(self._sweep_for_ever, LaunchRoute))
+        homes.while_leading(partial(self._sweep_for_ever, KeyNote))
         _clear_away(homes, KeyReminder)
 
     async def _sweep_for_ever(self, kind: type[Row]) -> None:

@@ -14,6 +14,7 @@ import msgspec
 from skerry.compute import addresses
 from skerry.compute.addresses import Network
 from skerry.compute.admin_calls import AdminGate, Signed, admin_procedure, signed
+from skerry.compute.region_witness import serve_site_revisions
 from skerry.compute.settings import settings_of
 from skerry.directory import Caller, Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record
@@ -58,6 +59,7 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     homes.serve_read(NETWORKS, _networks, any_node)
     AdminGate(homes, tokens).read(AGGREGATES, _aggregates)
     homes.while_leading(partial(_ask_again, homes))
+    serve_site_revisions(homes)
 
 
 async def _ask_again(homes: Homes) -> None:
