@@ -14,3 +14,6 @@ Other sites see the same whether or not a cut one has made an aggregate. So the 
 Each new name waits for the region at least twice. A site or region of 0.5.0 is not waited for.
 
 **Tests.** `tests/api/compute/test_aggregates_in_a_cut.py`.
+
+**A bug in that fix,** found by a model that tested it. With a token that a cut site had given, each new name got 504 after the heal, as the region refused that token. The site now asks with none.
+A list that needs the region gets 401 with such a token, where it left the other sites' aggregates out. Still open: if a node of 0.5.0 leads a site again after a newer one has, a new name gets 504 until it stops leading.

@@ -8,6 +8,7 @@ to erase the old copy. A confirmation on one host then gave ACTIVE for 5 s.
 **Cause.** The power of a guest in an unconfirmed move was believed only after a restore.
 
 **Fix.** It is always believed. The move notes that its guest died, so that a revert still starts it, as a flavor that is too small is a common reason for both.
+A model that tested this found that a guest which failed to start on its new host lacked the note, so every way into that state now makes it.
 
 **Cost.** None. A leader of 0.5.0 drops that note, and its revert then leaves the guest stopped.
 

@@ -207,6 +207,11 @@ def test_a_drained_guest_that_has_arrived_and_stopped_keeps_both_copies(site, se
     assert (shown["status"], shown["OS-EXT-STS:power_state"]) == ("VERIFY_RESIZE", 4)
     assert list(site.powers_of(server_id).values()) == ["stopped", "stopped"]
 
+    site.hypervisor.apply = apply
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.world.run_for(5)
+    assert site.powers_of(server_id) == {HOST_1: "running"}
+
 
 def test_a_revert_whose_guest_does_not_start_keeps_both_copies(site, server_id):
     migrate(site, server_id)

@@ -154,6 +154,7 @@ RIGHTS = {
     "quota.post": NODES,
     "compute.tell_revision": SITES,
     "compute.known_revision": SITES,
+    "outlines.has_aggregate": SITES,
     "outlines.tell": SITES,
     "outlines.tell_again": REGIONS,
     "listing.push": NODES,

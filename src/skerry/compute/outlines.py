@@ -24,7 +24,13 @@ from skerry.net.rpc import any_node
 from skerry.net.topology import group_of
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.batches import until_full
-from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError, Unavailable
+from skerry.runtime.errors import (
+    OTHER_VERSION,
+    OutcomeUnknown,
+    SkerryError,
+    Unauthenticated,
+    Unavailable,
+)
 
 TIMEOUT_S = 2.0
 HEARD_WITHIN_S = 4.0
@@ -48,6 +54,10 @@ TELL_AGAIN: Procedure[int, None] = Procedure("outlines.tell_again", int, None)
 NETWORKS: Procedure[None, dict[str, Network]] = Procedure(
     "outlines.networks", None, dict[str, Network]
 )
+# Takes a site and a name. It needs no token, as one that a cut site gave is good only there.
+HAS_AGGREGATE: Procedure[tuple[str, str], bool] = Procedure(
+    "outlines.has_aggregate", tuple[str, str], bool
+)
 AGGREGATES: Procedure[Signed[list[str]], list[Aggregate]] = admin_procedure(
     "outlines.aggregates", list[str], list[Aggregate]
 )
@@ -57,6 +67,7 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     """For region nodes."""
     homes.serve_write(TELL, _store, lambda peer: peer.role == "site")
     homes.serve_read(NETWORKS, _networks, any_node)
+    homes.serve_read(HAS_AGGREGATE, _has_aggregate, lambda peer: peer.role == "site")
     AdminGate(homes, tokens).read(AGGREGATES, _aggregates)
     homes.while_leading(partial(_ask_again, homes))
     serve_site_revisions(homes)
@@ -112,6 +123,11 @@ def _networks(reader: Reader, _: None) -> dict[str, Network]:
 def _aggregates(reader: Reader, sites: list[str]) -> list[Aggregate]:
     known = reader.query(KnownAggregate)
     return [row.aggregate for site in sites for row in known.where(site=site)]
+
+
+def _has_aggregate(reader: Reader, named: tuple[str, str]) -> bool:
+    site, name = named
+    return any(each.name == name for each in _aggregates(reader, [site]))
 
 
 class Outliner:
@@ -181,7 +197,7 @@ async def known_networks(homes: Homes) -> dict[str, Network]:
 
 
 @asynccontextmanager
-async def naming(homes: Homes, caller: Caller, site: str, name: str) -> AsyncIterator[None]:
+async def naming(homes: Homes, site: str, name: str) -> AsyncIterator[None]:
     """Around a change that names an aggregate. Once that is confirmed, other sites list it."""
     region = homes.topology.group(site).region
     try:
@@ -197,8 +213,9 @@ async def naming(homes: Homes, caller: Caller, site: str, name: str) -> AsyncIte
     try:
         async with asyncio.timeout(HEARD_WITHIN_S):
             while is_outlined:
-                if any(each.name == name for each in await known_aggregates(homes, caller, [site])):
-                    return
+                with suppress(SkerryError):
+                    if await homes.read(region, HAS_AGGREGATE, (site, name), TIMEOUT_S):
+                        return
                 await asyncio.sleep(FIRST_RETRY_S)
     except TimeoutError:
         raise OutcomeUnknown(
@@ -214,6 +231,8 @@ async def known_aggregates(
     async def ask(region: str, names: list[str]) -> list[Aggregate]:
         try:
             return await homes.read(region, AGGREGATES, signed(caller, names), TIMEOUT_S)
+        except Unauthenticated:
+            raise  # Its client can log in again, and would otherwise read them as absent.
         except SkerryError:
             return []
 

@@ -133,6 +133,14 @@ def with_its_direction(server: Server) -> Server:
     return server
 
 
+def found_with(server: Server, power: Power) -> Server:
+    """For one that awaits confirmation. If its guest was to run, a revert still runs it."""
+    move = server.move
+    assert move is not None
+    has_died = move.has_died or (power == "stopped" != server.power)
+    return replace(server, power=power, move=replace(move, has_died=has_died))
+
+
 def awaiting_confirmation(tx: Transaction, server: Server, move: Move) -> Server:
     tx.put(UnconfirmedResize(server_id=server.id))
     server = replace(server, host=move.target, flavor=move.new_flavor, task=None)

@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from simulation.fleet.fleet import PASSWORD
 from skerry.compute import aggregates, outlines
 
 URL, SITE = f"{COMPUTE}/os-aggregates", "site-004"
@@ -65,3 +66,13 @@ def test_a_site_that_tells_its_region_nothing_is_not_waited_for(make_fleet, monk
     """As one of 0.5.0."""
     monkeypatch.setattr(outlines.Outliner, "__init__", lambda *_: None)
     create(make_fleet(sites=4, replicas=1).admin, "gpu").expect(200)
+
+
+def test_a_token_from_a_cut_names_an_aggregate_after_the_heal_and_lists_no_false_absence(fleet):
+    fleet.cut(SITE)
+    fleet.world.run_for(10)
+    inside = fleet.anonymous.at(SITE).login("admin", PASSWORD, "admin")
+    fleet.heal()
+    fleet.world.run_for(20)
+    create(inside, "gpu").expect(200)
+    inside.get(URL).expect(401)

@@ -69,7 +69,7 @@ async def create(call: Call) -> Response:
     if zone and all(site.name != zone for site in call.services.homes.topology.sites()):
         raise Invalid(f"There is no site {zone}. A zone is a site; an aggregate cannot make one.")
     site = zone or call.services.homes.site
-    async with naming(call.services.homes, caller, site, sent.name):
+    async with naming(call.services.homes, site, sent.name):
         aggregate = await aggregates.create(caller, sent.name, site)
         if zone:
             with after("The aggregate was created"):
@@ -91,7 +91,7 @@ async def update(call: Call) -> Response:
     zone = sent.availability_zone
     change = AggregateChange(name=sent.name, metadata={ZONE: zone} if zone else {})
     if sent.name and sent.name != (before := await _fetch(call)).name:
-        async with naming(call.services.homes, call.request.caller, before.site, sent.name):
+        async with naming(call.services.homes, before.site, sent.name):
             return await _change(call, change)
     return await _change(call, change)
 
