@@ -76,3 +76,15 @@ def test_a_token_from_a_cut_names_an_aggregate_after_the_heal_and_lists_no_false
     fleet.world.run_for(20)
     create(inside, "gpu").expect(200)
     inside.get(URL).expect(401)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It waits for a word that never comes"
+)
+def test_a_site_that_an_older_node_leads_again_is_not_waited_for(fleet, monkeypatch):
+    create(fleet.admin.at(SITE), "ssd").expect(200)
+    monkeypatch.setattr(outlines.Outliner, "__init__", lambda *_: None)
+    (node,) = fleet.nodes(SITE)
+    node.kill(), node.start()
+    fleet.world.run_for(10)
+    create(fleet.admin.at(SITE), "gpu").expect(200)
