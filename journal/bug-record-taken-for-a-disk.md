@@ -16,10 +16,12 @@ counted as done in spite of the failure, so its guest is now stopped. And a disk
 
 **Not taken.** Listing such a guest as absent. Its QEMU may still run on the deleted file, or someone may have moved the file to mend it, and a hard reboot would then replace it.
 
-**What it does not see.** Other damage inside a disk that still opens, such as a file that is cut short. `qemu-img check` passed one of those too, and no fix was tried.
-`test_a_disk_that_has_lost_its_end_is_not_vouched_for` is expected to fail.
+`qemu-img check` is run too, which finds most files that are cut short.
 
-**Cost.** One `qemu-img info` for each confirmation and revert.
+**What it does not see.** Damage that leaves the disk's tables consistent: a cut inside its last cluster, or changed data. A tester's file that had lost its second half also passed that check.
+qcow2 has no checksums, and the guest has written since the copy's was taken. One case of `test_a_disk_that_has_lost_its_end_is_not_vouched_for` is expected to fail.
+
+**Cost.** A `qemu-img check`, which reads the disk's tables, for each confirmation and revert.
 
 **Test.** `test_no_copy_is_erased_for_one_that_has_lost_its_disk` and the one after it in `tests/compute/test_erasing_last.py`, and
 `test_a_record_is_no_proof_of_a_disk` in `tests/agent/test_interrupted_steps.py`.

@@ -99,6 +99,14 @@ def test_a_record_is_no_proof_of_a_disk(host, lost):
     host.run(host.driver.check_disk("h", guest))
 
 
+def test_the_disk_of_a_guest_that_runs_and_writes_is_vouched_for(host):
+    script = "#!/bin/sh\necho writing\ndd if=/dev/zero of=/dev/vda bs=64k seek=1024 count=4096"
+    guest = host.apply(host.new(), script)
+    host.console_with(guest, "writing")
+    for _ in range(30):
+        host.run(host.driver.check_disk("h", guest))
+
+
 def test_a_disk_that_qemu_has_marked_corrupt_is_not_vouched_for(host):
     guest = host.apply(host.new(power="stopped"))
     with files_of(host, guest).disk.open("r+b") as disk:
@@ -108,15 +116,24 @@ def test_a_disk_that_qemu_has_marked_corrupt_is_not_vouched_for(host):
         host.run(host.driver.check_disk("h", guest))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="A disk that is cut short still opens"
+@pytest.mark.parametrize(
+    "lost",
+    [
+        "clusters",
+        pytest.param(
+            "part of one",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="Its tables are still whole"
+            ),
+        ),
+    ],
 )
-def test_a_disk_that_has_lost_its_end_is_not_vouched_for(host):
+def test_a_disk_that_has_lost_its_end_is_not_vouched_for(host, lost):
     guest = host.apply(host.new(power="stopped"))
     disk = files_of(host, guest).disk
     empty_size = disk.stat().st_size
     assert on_disk(host, guest, "write -P 7")
-    os.truncate(disk, empty_size)
+    os.truncate(disk, empty_size if lost == "clusters" else disk.stat().st_size - 4096)
     with pytest.raises(GuestFailure):
         host.run(host.driver.check_disk("h", guest))
 

@@ -128,6 +128,9 @@ class GuestFiles:
         _qemu_img("info", "--backing-chain", "--force-share", "-f", "qcow2", self.disk)
         if _info(self.disk)["format-specific"]["data"].get("corrupt"):
             raise GuestFailure("QEMU has marked the disk as corrupt.")
+        # Twice, as a running QEMU may have been writing its tables.
+        if _is_damaged(self.disk) and _is_damaged(self.disk):
+            raise GuestFailure("The disk is damaged, or has been cut short.")
         self.config_drive.stat()
 
     def image_sha256(self) -> str:
@@ -236,13 +239,19 @@ def _info(path: Path, image_format: str = "qcow2") -> Any:
     return json.loads(_qemu_img("info", "--output=json", "--force-share", "-f", image_format, path))
 
 
-def _qemu_img(*arguments: str | Path) -> str:
+def _is_damaged(disk: Path) -> bool:
+    """A check exits with 2 if it finds that, and with 3 for leaks, which lose nothing."""
+    found = _qemu_img("check", "--output=json", "-U", "-f", "qcow2", disk, passes=(0, 2, 3))
+    return bool(json.loads(found).get("corruptions"))
+
+
+def _qemu_img(*arguments: str | Path, passes: tuple[int, ...] = (0,)) -> str:
     try:
         done = subprocess.run(
             ["qemu-img", *arguments], capture_output=True, text=True, timeout=QEMU_IMG_TIMEOUT_S
         )
     except subprocess.TimeoutExpired:
         raise GuestFailure(f"qemu-img {arguments[0]} did not end.") from None
-    if done.returncode:
+    if done.returncode not in passes:
         raise GuestFailure(done.stderr.strip())
     return done.stdout
