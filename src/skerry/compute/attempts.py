@@ -17,7 +17,7 @@ from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch, Recall, recal
 from skerry.compute.orders import Launched
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.servers import KeyClaim, LaunchRoute
-from skerry.runtime.errors import Overloaded, Refused, SkerryError, Unavailable
+from skerry.runtime.errors import OTHER_VERSION, Overloaded, Refused, SkerryError, Unavailable
 
 # Another site's attempt has this long to land before it is withdrawn.
 RIVAL_PATIENCE_S = 1.0
@@ -150,7 +150,7 @@ class Attempts:
                 return DECLINED_BEFORE
             if first := await self.recall(rival.sent_to):
                 # So that a repeat through this site finds it without the region.
-                if rival.sent_to != self.site and await self.withdraw():
+                if rival.sent_to != self.site and await self._may_move_on():
                     await self.advance(rival.sent_to)
                 return first
             if replace(rival, revision=0) != waited_for:
@@ -159,6 +159,15 @@ class Attempts:
             elif await self._claims.withdraw(rival):
                 ended = rival.revision
         return None
+
+    async def _may_move_on(self) -> bool:
+        """A leader of 0.5.0 cannot withdraw an attempt, but a route ends the first there too."""
+        try:
+            return await self.withdraw()
+        except Unavailable as error:
+            if self._route.attempt or OTHER_VERSION not in error.message:
+                raise
+            return True
 
     async def _is_overtaken(self) -> bool:
         route = self._route
