@@ -80,3 +80,13 @@ def test_a_follower_whose_links_come_back_one_by_one_moves_no_leader(world):
     world.internet.heal()
     group.settle()
     assert (group.leader(), group.status(leader).term) == (leader, term)
+
+
+@pytest.mark.xfail(strict=True, reason="no voter reaches more than the leader does")
+def test_a_follower_that_reaches_a_majority_serves_however_many_links_are_broken(world):
+    group = SimulatedGroup(world, 5)
+    leader, first, *others = group.roles()
+    world.internet.partition([leader.name], [first.name])
+    world.internet.partition([others[0].name], [node.name for node in others[1:]])
+    world.run_for(20)
+    assert group.do("add", via=first) == b"1"
