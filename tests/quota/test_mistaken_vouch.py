@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.quota.rights import Purse
 from skerry.store.operations import VOUCH, Vouch
 from tests.quota.probes import fill, remove
 from tests.quota.test_restored_projects import keep_launching
@@ -89,6 +90,23 @@ def test_a_site_pays_nothing_before_its_hosts_are_heard(make_fleet, is_mistaken,
     fleet.world.run_for(20)
     stop()
     assert (replies.count(202), replies[-1]) == (limit - 10, 403)
+
+
+def test_a_host_shows_that_its_site_has_lost_a_single_payment(make_fleet):
+    fleet, site = make_fleet(sites=5), "site-004"
+    tenant = fleet.new_tenant("web", cores=9)
+    remove(tenant, fill(tenant, site)[1:])
+
+    def pay(tx):
+        (purse := Purse(tx, tenant.project_id)).pay("site-005", 0, purse.rights.idle)
+        purse.save()
+
+    async def write():
+        await fleet.current_leader(site).program.homes.write_now(pay)
+
+    vouch_after(fleet, lambda: fleet.leader(site).run(write()), group=site)
+    fleet.world.run_for(20)
+    assert fleet.leader(site).program.homes.local.restored_at
 
 
 only_the_cut_site_knows = pytest.mark.xfail(

@@ -68,6 +68,8 @@ class News(msgspec.Struct, frozen=True, array_like=True):
     revision: int
     instructions: list[tuple[str, Guest]]
     ratios: Ratios
+    # The last transaction's revision. Elections take revisions too, and again after a loss.
+    written: int = 0
 
 
 class Setup(msgspec.Struct, frozen=True):
