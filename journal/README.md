@@ -186,6 +186,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A keyed launch on a host made a twin once that host had moved](bug-keyed-twin-after-a-host-moved.md)
 - [A keyed launch that named no site made a twin through another site](bug-keyed-twin-through-another-site.md)
 - [A keyed repeat got 409 once its affinity group had moved](bug-keyed-repeat-after-group-moved.md)
+- [A keyed repeat was refused under a leader of 0.5.0](bug-repeat-refused-under-old-leader.md)
 - [A large page hid every other site](bug-large-page-hides-sites.md)
 - [A launch that ran out of time named no cause](bug-late-launch-named-no-cause.md)
 - [A launch that was shed on its way to a site got 503](bug-shed-launch-got-503.md)
@@ -203,6 +204,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A move erased the only disk, as the other copy still had its record](bug-record-taken-for-a-disk.md)
 - [A named site's servers were missing from a listing](bug-named-sites-rows-missing.md)
 - [A new leader's refusal blamed a healthy site](bug-new-leader-blamed-a-healthy-site.md)
+- [A node that could hear but not send swallowed quota notes](bug-mute-node-swallowed-notes.md)
 - [A node trusted its copy of the directory however stale it was](bug-stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](bug-leaderless-node-drops-quota-notes.md)
 - [A pending limit blamed healthy sites](bug-pending-limit-blames-healthy-sites.md)
@@ -253,6 +255,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A server named with 255 dots could not be sought by name](bug-name-of-dots-cannot-be-sought.md)
 - [A server that moved since the backup ran twice, or gave its address away](bug-moved-server-runs-twice.md)
 - [A site caught up with a region that was itself behind, or never caught up](bug-woken-region-levels-its-sites.md)
+- [A site missed a short loss that its host had seen](bug-short-loss-at-a-site.md)
 - [A site that was restored while cut took tokens that had been revoked](bug-restored-site-takes-revoked-token.md)
 - [A site whose addresses were corrected before it was built never started](bug-corrected-site-never-starts.md)
 - [A site whose disks had gone back paid out rights that it had spent](bug-site-pays-before-its-hosts-are-heard.md)
