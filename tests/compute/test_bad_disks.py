@@ -1,5 +1,7 @@
 """What tenants see of a site whose disks fill up or forget."""
 
+import pytest
+
 from skerry.store import leadership
 from skerry.store.operations import VOUCH, Vouch
 
@@ -50,3 +52,52 @@ def test_after_an_accepted_loss_every_node_agrees_and_the_lost_guest_keeps_its_q
         assert shown == [200, 404, 200]
     assert {server["id"] for server in tenant.list().json["servers"]} == {kept, later}
     assert tenant.launch(site=SITE).status == 403
+
+
+@pytest.mark.parametrize(
+    "is_lost",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="The loss takes the first outcome too"
+            ),
+        ),
+    ],
+    ids=["commit kept", "commit lost"],
+)
+def test_a_launch_that_ran_unanswered_is_not_refused_when_it_is_sent_again(fleet, is_lost):
+    world, entry = fleet.world, fleet.leader("site-001")
+    tenant, nodes = fleet.tenant.at(entry), fleet.nodes(SITE)
+    tenant.boot(site=SITE)
+    behind = fleet.followers(SITE)[0]
+    absent, emptied = fleet.leader(SITE), fleet.followers(SITE)[1]
+    world.run_for(1)
+    if is_lost:
+        behind.kill()
+    names = [node.name for node in nodes]
+    others = [node.name for group in ("site-001", "site-003") for node in fleet.nodes(group)]
+    region = [node.name for node in fleet.nodes("region-01")]
+    world.internet.block(names, others + region)
+    launch = tenant.begin_launch(site=SITE, name="unanswered")
+    local = fleet.tenant.at(absent)
+    world.run_for(1)
+    listed = local.list(f"availability_zone={SITE}").json["servers"]
+    # The steps use no assertions, which the mark would excuse.
+    (made,) = (server for server in listed if server["name"] == "unanswered")
+    local.wait_for(made["id"], "ACTIVE", within_s=1)
+
+    absent.kill()
+    emptied.kill()
+    if not is_lost:
+        behind.kill()
+    # The site stays away from its region, so after a loss it doubts the token.
+    world.internet.heal()
+    world.internet.partition(names, region)
+    accept_loss(fleet, behind, emptied)
+    reply = launch.result()
+    world.run_for(20)
+    hosts, hypervisor = fleet.layout.host_specs(SITE), fleet.hypervisors[SITE]
+    (guest,) = filter(None, (hypervisor.guest(host.name, made["id"]) for host in hosts))
+    assert reply.status in ((202, 504) if is_lost else (202,)), f"{reply}, but there is {guest}"
