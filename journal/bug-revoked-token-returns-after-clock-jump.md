@@ -11,14 +11,20 @@ That user's earlier revoked token then worked at every site.
 
 A token that was signed while a clock was ahead also lasted longer by that much, and a second jump 13 hours later could delete its revocation.
 Every node now knows the time on which most witnesses agree, and counts on from it by its monotonic clock, also in a cut. A signer that is ahead of that
-time dates the token by it, and says how far ahead it was. A node that is as far ahead allows for that, so a site with a wrong date still serves.
+time dates the token by it, and says how far ahead it was. A node that is about as far ahead allows for its own lead, up to the signer's, so a site with a wrong date still serves.
+
+The first form of that had two bugs, found by a model, testing it on real processes. With most witnesses slow, right clocks seemed ahead, and the allowance
+came on top of the end of a token's credential or parent, so the token outlived them. Now the signer cuts the allowance, so that end and allowance together never pass theirs.
+And only a node within 300 s of the signer's lead allowed anything, so a site whose clocks were fast by different amounts refused its own fresh tokens. The margin is now a token's life: of two clocks that are further apart, the faster refuses the slower's fresh tokens anyway.
 
 **Still open.** The signer must know better. It does not if most witnesses have had the wrong date for a minute or two, or if it has not
 learned their time, as when all of a cut site's nodes restart. Such a token still lasts longer, and a second jump can still take its revocation.
 `rotate token-keys` ends it for good. To the signer, the first case is the same as clocks that were slow and have been set right.
+By the code, a token from a signer that was truly ahead also lasts longer if most witnesses later turn slow by a like amount (within 12 hours) or more, by the smaller of the two errors. That has no test.
 
 **Not taken.** Refusing a token whose date of issue lies ahead. It would come alive on that date, and nobody could log out of it before.
 Checking every token by the fleet's time. Slow witnesses would then prolong all tokens everywhere.
+No margin at all. A token that was signed two days ahead then worked at a node that was one day ahead, where all others of its age had ended.
 
 **Cost.** A region whose leaders never last 13 hours deletes no lapsed revocations. They do not count against the limit.
 If most witnesses are slow, tokens that are signed meanwhile end that much sooner once those are set right, and at once at a node of 0.5.0 if it is over 12 hours.

@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet import COMPUTE, PASSWORD
+from skerry.api.identity.views import timestamp
 from skerry.directory import ageing
 from skerry.directory.sign_in import ELEVATED_TOKEN_LIFE_S, TOKEN_LIFE_S
 from skerry.models.directory import Revocation
@@ -103,3 +104,43 @@ def test_nor_does_one_last_longer_once_the_witnesses_agree_on_the_wrong_date(fle
     client = log_in(fleet)
     set_clocks(fleet, DAY_S)
     client.get(FLAVORS).expect(401)
+
+
+def test_a_site_whose_clocks_are_ahead_by_different_amounts_accepts_its_own_tokens(fleet):
+    fleet.world.run_for(10)
+    nodes = fleet.nodes("site-001")
+    for number, node in enumerate(nodes):
+        node.wall_skew_s = DAY_S + 600 * number
+    for signer in nodes:
+        client = fleet.anonymous.at(signer).login("leaver", PASSWORD, "leaver")
+        for node in nodes:
+            client.at(node).get(FLAVORS).expect(200)
+
+
+@pytest.mark.parametrize("slow_s", [3600, DAY_S])
+@pytest.mark.parametrize("name", ["leaver", "admin"])
+@pytest.mark.parametrize("method", ["token", "application_credential"])
+def test_slow_witnesses_let_no_token_outlive_what_it_came_from(fleet, method, name, slow_s):
+    left_s, life_s = 300, ELEVATED_TOKEN_LIFE_S if name == "admin" else TOKEN_LIFE_S
+    if method == "token":
+        set_clocks(fleet, left_s - life_s)
+        parent = fleet.anonymous.login(name, PASSWORD, name)
+        set_clocks(fleet, 0)
+        proof, scope = {"id": parent.token}, {"scope": {"project": {"id": parent.project_id}}}
+    else:
+        owner = fleet.anonymous.login(name, PASSWORD, name)
+        ends = timestamp(int(fleet.leader("region-01").runtime.clock.wall()) + left_s)
+        path = f"/identity/v3/users/{owner.user_id}/application_credentials"
+        made = owner.post(path, {method: {"name": "brief", "expires_at": ends}}).expect(201).json
+        proof, scope = {key: made[method][key] for key in ("id", "secret")}, {}
+    set_clocks(fleet, -slow_s, ["region-01"])
+    fleet.world.run_for(200)
+    if name == "admin":
+        fleet.cut("site-001")  # Or a slow clock would sign, at the region.
+    login = {"auth": {"identity": {"methods": [method], method: proof}, **scope}}
+    reply = fleet.anonymous.post("/identity/v3/auth/tokens", login).expect(201)
+    client = fleet.anonymous.logged_in(reply)
+    client.get(FLAVORS).expect(200)
+    fleet.world.run_for(110)
+    for site in ["site-001"] if name == "admin" else ["site-001", "site-002", "site-003"]:
+        client.at(site).get(FLAVORS).expect(401)

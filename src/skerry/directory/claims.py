@@ -51,7 +51,8 @@ class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     restored_at: Sequence = 0
     """The latest restore of its signer's group."""
     ahead_s: Moment = 0
-    """How far its signer's clock was ahead of the fleet's time, by which it is dated."""
+    """The most that a checker may allow for being ahead of the fleet's time: its signer's lead, or
+    less if the token would then outlive its parent or its credential."""
 
 
 _DECODER = msgspec.msgpack.Decoder(Claims)

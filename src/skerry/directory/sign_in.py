@@ -153,8 +153,10 @@ class SignIn:
             claims = await self._prove_credential(claims, login)
         claims = replace(await self._scope(claims), restored_at=self._homes.local.restored_at)
         if claims.elevated:
-            ends_s = min(claims.expires_at_s, now_s + ELEVATED_TOKEN_LIFE_S)
-            claims = replace(claims, expires_at_s=ends_s)
+            last_s = claims.expires_at_s + claims.ahead_s
+            claims = _capped(
+                replace(claims, ahead_s=ahead_s), now_s + ELEVATED_TOKEN_LIFE_S, last_s
+            )
         return claims
 
     # Each proof names the user, and sets `elevated` if the secret is good enough for an admin.
@@ -174,13 +176,12 @@ class SignIn:
             raise Unauthenticated("The token comes from too many exchanges in a row. Log in again.")
         await self._enabled_user(parent.user_id)
         return replace(
-            claims,
+            _capped(claims, parent.expires_at_s, parent.expires_at_s + parent.ahead_s),
             user_id=parent.user_id,
             user_sequence=parent.user_sequence,
             elevated=parent.elevated,
             audit_ids=(claims.audit_ids[0], parent.audit_ids[-1]),
             between=between,
-            expires_at_s=min(claims.expires_at_s, parent.expires_at_s),
         )
 
     async def _prove_credential(self, claims: Claims, login: Login) -> Claims:
@@ -188,12 +189,11 @@ class SignIn:
         if not credential or not await self._passwords.matches(login.secret, credential.secret):
             raise wrong_credentials()
         user = await self._enabled_user(credential.user_id)
-        ends_s = claims.expires_at_s
         if credential.expires_at_us is not None:
             lapses_s = credential.expires_at_us // 1_000_000
             if lapses_s <= claims.issued_at_s + claims.ahead_s:
                 raise Unauthenticated("The application credential has expired.")
-            ends_s = min(ends_s, lapses_s)
+            claims = _capped(claims, lapses_s, lapses_s)
         return replace(
             claims,
             user_id=user.id,
@@ -203,7 +203,6 @@ class SignIn:
             role=credential.role,
             elevated=credential.role == "admin",
             credential_id=credential.id,
-            expires_at_s=ends_s,
         )
 
     async def _scope(self, claims: Claims) -> Claims:
@@ -277,3 +276,9 @@ class SignIn:
             return replace(current, password=request.new)
 
         await self._editor.update(None, User, (user.id,), change)
+
+
+def _capped(claims: Claims, ends_s: int, last_s: int) -> Claims:
+    """Ends by `ends_s`, and by `last_s` even at a node that allows for all of its `ahead_s`."""
+    ends_s = min(claims.expires_at_s, ends_s)
+    return replace(claims, expires_at_s=ends_s, ahead_s=min(claims.ahead_s, last_s - ends_s))

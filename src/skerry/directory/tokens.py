@@ -12,8 +12,8 @@ A restored site has forgotten the evidence that came after its backup. Until a r
 back, only the tokens that the site has signed since are good there.
 
 A token is dated by the fleet's time if its signer's clock is ahead of that, and ends by the clock
-of the node that checks it. Only a node that is as far ahead allows for that, or it could accept
-none of its own tokens.
+of the node that checks it. A node that is about as far ahead allows for its own lead, up to the
+token's `ahead_s`, or it could accept none of its own tokens.
 """
 
 import asyncio
@@ -52,8 +52,8 @@ REGIONS_TO_TRY = 2
 OUTLIVED_WITHIN_S = 1.0
 ASK_EVERY_S = 1.0
 """Anybody can send a token that fits no key, so a node asks each home about them this seldom."""
-AS_FAR_AHEAD_S = 300.0
-"""More than the fleet's time can drift at a cut site in a token's life."""
+AS_FAR_AHEAD_S = 12 * 3600.0
+"""A token's life. Of two clocks that are further apart, one refuses the other's tokens anyway."""
 
 _Basis = User | Project | Grant | ApplicationCredential
 _CHECK = Method[str, None]("directory.check_token", str, None)
