@@ -72,3 +72,19 @@ Only the poll's cost stands out from the noise. These rows do not show [the roun
 | Cores | 5.06, 5.06, 4.89 | 4.46, 4.21, 4.50 |
 
 Beside the poll's cost, the fleet takes about 13% more CPU, a listing about 1 ms more, and a status 0.6 ms more at p99.
+
+## With regions and sites as each other's witnesses, and the fixes to markers
+
+| | `ecc1c81` | 0.5.0 |
+|---|---|---|
+| Launch at its own site, p50 | 4.2, 5.0, 4.5 | 4.1, 3.9, 4.3 |
+| Its p99 | 44.7, 51.9, 48.4 | 47.5, 45.2, 46.1 |
+| Status, p50 | 1.4, 1.7, 1.5 | 1.4, 1.3, 1.5 |
+| Its p99 | 5.9, 7.5, 5.6 | 5.1, 4.4, 4.9 |
+| A listing of 100, p50 | 32.5, 33.4, 32.8 | 31.8, 31.2, 31.8 |
+| Its p99 | 80.6, 87.4, 79.8 | 81.5, 79.8, 79.8 |
+| **A poll's first page, p50** | 164.0, 152.9, 139.8 | 34.8, 33.4, 34.8 |
+| Its p99 | 284, 284, 282 | 79, 82, 76 |
+| Cores | 4.90, 5.68, 5.16 | 4.28, 4.12, 4.56 |
+
+By the medians, the fleet takes about 20% more CPU than 0.5.0, and a launch 0.4 ms more.
