@@ -284,6 +284,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [An endpoint did not show its own writes](bug-endpoint-forgets-writes.md)
 - [An endpoint listed only part of a batch that it had forwarded](bug-old-endpoint-lists-one-of-a-batch.md)
 - [An evacuation trusted a fence that came with a backup](bug-evacuation-trusted-the-backups-fence.md)
+- [An index dropped a replica's first push, and waited a round for the next](bug-first-push-overtook-its-answer.md)
 - [An index node's troubles named healthy sites](bug-index-troubles-named-healthy-sites.md)
 - [An interrupted restore could not be finished](bug-interrupted-restore.md)
 - [An inventory hid a step that was still under way](bug-inventory-hid-an-unfinished-step.md)

@@ -76,6 +76,8 @@ class Upstream:
         self.asked_at = self.introduced_at = self.heard_at = -math.inf
         self._shortest_trip_s, self.is_busy = math.inf, False
         self._clock: PeerClock | None = None
+        # One that overtook the first answer, without which its times mean nothing.
+        self._early_push: Push | None = None
         self._renew_at = -math.inf
         self._told: tuple[int, float] | None = None
         self._requests, self._is_subscribing = 0, False
@@ -109,6 +111,9 @@ class Upstream:
 
     def receive(self, push: Push) -> None:
         self.heard_at = now = self._now()
+        if self._clock is None and self._is_subscribing:
+            self._early_push = push
+            return
         try:
             updates = self._admit(push.run, self._intake.codec.unpack_updates(push.updates))
         except SkerryError:
@@ -140,6 +145,9 @@ class Upstream:
             self.is_busy = reply.is_busy
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
+            if early := self._early_push:
+                self._early_push = None
+                self.receive(early)
             if reply.omissions and self._only_site is None:
                 intake.polls.take_omissions(reply.omissions)
                 if not reply.omissions.has_witnesses:
