@@ -188,6 +188,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A keyed repeat got 409 once its affinity group had moved](bug-keyed-repeat-after-group-moved.md)
 - [A keyed repeat was refused under a leader of 0.5.0](bug-repeat-refused-under-old-leader.md)
 - [A large page hid every other site](bug-large-page-hides-sites.md)
+- [A launch that had run was refused after its site lost the commit](bug-refusal-after-a-lost-commit.md)
 - [A launch that ran out of time named no cause](bug-late-launch-named-no-cause.md)
 - [A launch that was shed on its way to a site got 503](bug-shed-launch-got-503.md)
 - [A leader that alone lost one group stalled quota with it](bug-leader-loses-some-groups.md)
