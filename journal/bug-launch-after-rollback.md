@@ -17,6 +17,10 @@ That still missed a loss that only silent hosts saw, as when the other agents' d
 2 s (`compute/region_witness.py`). After a blackout it asks before it tells any more, and a revision at or past its mark proves a loss in the same way. Launches wait up to 5 s for
 the answer, and then go on, as the site may be cut.
 
+At first the site took that mark only along with a host's. So it did not ask if every host was still marked from an earlier blackout, and 19 guests ran under a
+limit of 10 (found by a model, testing that fix). Now every blackout marks the site
+(`test_the_region_shows_a_loss_though_every_host_is_marked_from_an_earlier_power_cut`).
+
 **Not taken.** Waiting for every host after every power cut. One dead host would then stop a site until an operator fenced it, also in a cut.
 
 **Not fixed.** A loss that no host or region in reach has seen. That takes a loss of under 4 s, or a site that is cut while it writes or when it returns, and whose other agents'

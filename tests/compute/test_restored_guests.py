@@ -559,6 +559,23 @@ def test_disks_that_all_went_back_unannounced_are_noticed_with_no_host_that_saw_
     site.admin.launch(networks="auto").expect(409, 503)
 
 
+def test_the_region_shows_a_loss_though_every_host_is_marked_from_an_earlier_power_cut(site):
+    site.agent.power_off()
+    power_cycle(site)
+    site.world.run_for(30)
+    images = power_cycle(site, lambda node: node.drive.image())
+    site.agent.start()
+    site.world.run_for(15)
+    for _ in range(5):
+        site.admin.boot(networks="auto")
+    site.world.run_for(5)
+    site.agent.power_off()
+    assert not site.store.restored_at
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.world.run_for(15)
+    assert site.store.restored_at
+
+
 def test_a_cut_site_launches_after_a_power_cut_and_starts_no_restore_when_it_heals(make_site):
     fleet = make_site(sites=2, hosts=3, region_replicas=1).fleet
     site = Site(fleet, "site-002")
