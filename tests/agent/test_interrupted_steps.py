@@ -309,3 +309,10 @@ def test_a_boot_that_was_written_off_while_it_waited_for_its_daemon_never_runs(h
     monkeypatch.setattr(libvirt.virDomain, "resume", note_and_resume)
     host.run(within(60, write_off()))
     assert started == []
+
+
+def test_a_hard_reboot_does_not_grow_a_disk_to_a_record_that_a_revert_left_behind(host):
+    resize = host.do(host.apply(host.new()), "resize", shape=LARGE)
+    revert = interrupted(host, resize, "revert", shape=SMALL)
+    last = host.do(revert, "hard_reboot", shape=SMALL)
+    assert (shapes(host), files_of(host, last).footprint().disk_gb) == ([SMALL], 1)

@@ -385,7 +385,7 @@ class LibvirtHypervisor:
                 await self._power.shut_down(key, lambda: key not in self._abandoned)
             await self._power.cut(key)
             # A fence may have written off a revert, so that the site still shows the larger disk.
-            shown_gb = old_gb if grows or has_new_disks else max(old_gb, new_gb)
+            shown_gb = old_gb if grows or has_new_disks else max(true_gb, new_gb)
             # A disk of its image's size is measured in whole gigabytes, and may be smaller.
             if (true_gb < shown_gb or wanted.task == _RESIZE) and wanted.task != _REVERT:
                 await in_thread(files.extend_disk, shown_gb)
