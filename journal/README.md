@@ -167,6 +167,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A cut site dated its restore by its own clocks](bug-restore-dated-by-unchecked-clocks.md)
 - [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
+- [A deleted server's spare copy shares its address with a new server](bug-address-of-a-spare-copy.md)
 - [A directory change was confirmed after a restore had lost it](bug-restore-during-a-directory-change.md)
 - [A drain ended well while unknown guests ran on its host](bug-drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](bug-drain-counts-unmoved-servers.md)
@@ -179,6 +180,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A guest that died before its move was confirmed read as running](bug-dead-guest-awaits-confirmation.md)
 - [A guest that panics without saying so stays ACTIVE](bug-unreported-panic.md)
 - [A hand-over under load often lost its election](bug-hand-over-loses-its-election.md)
+- [A hard reboot grew a disk past its flavor](bug-disk-grown-to-an-outdated-record.md)
 - [A hard reboot left a disk smaller than its flavor's](bug-hard-reboot-leaves-disk-small.md)
 - [A healthy site's poll was refused as another site's cut ended](bug-polls-refused-at-a-heal.md)
 - [A host named SITE/x could act for every host of its site](bug-slashed-host-name.md)
