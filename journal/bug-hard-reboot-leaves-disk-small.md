@@ -9,7 +9,7 @@ its fault advised gave ACTIVE with the smaller disk, and the agent's next restar
 
 **Fix.** A step that stops the guest extends its disk to the instruction's size too.
 
-The same tester resized a guest of 0.5.0, whose disk had its image's 32 MB, to 1 GB, and it kept 32 MB. Disks are measured in whole gigabytes, so the driver saw no growth. A resize
+The same model resized a guest of 0.5.0, whose disk had its image's 32 MB, to 1 GB, and it kept 32 MB. Disks are measured in whole gigabytes, so the driver saw no growth. A resize
 now always extends the disk to its size.
 
 **Cost.** None.

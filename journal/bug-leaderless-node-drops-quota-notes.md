@@ -10,7 +10,7 @@ the member says so, and the sender stops preferring it. A group whose majority r
 
 **Cost.** One new message, which 0.5.0 ignores. During an election a post is tried again for up to 1.8 s, where it was lost.
 
-The same tester saw launches fail while a site's leader could send but heard nothing from the WAN. That shows on 0.5.0 in the
+The same model saw launches fail while a site's leader could send but heard nothing from the WAN. That shows on 0.5.0 in the
 simulator, and the [hand-over of such a leader](bug-leader-without-uplink.md) has ended it.
 
 **Test.** `tests/quota/test_misled_mail.py`.

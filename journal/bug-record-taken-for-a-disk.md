@@ -18,7 +18,7 @@ counted as done in spite of the failure, so its guest is now stopped. And a disk
 
 `qemu-img check` is run too, which finds most files that are cut short.
 
-**What it does not see.** Damage that leaves the disk's tables consistent: a cut inside its last cluster, or changed data. A tester's file that had lost its second half also passed that check.
+**What it does not see.** Damage that leaves the disk's tables consistent: a cut inside its last cluster, or changed data. A file that had lost its second half also passed that check.
 qcow2 has no checksums, and the guest has written since the copy's was taken. One case of `test_a_disk_that_has_lost_its_end_is_not_vouched_for` is expected to fail.
 
 **Cost.** A `qemu-img check`, which reads the disk's tables, for each confirmation and revert.

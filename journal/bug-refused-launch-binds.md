@@ -2,7 +2,7 @@
 
 Found by a model, testing quotas and placement. A keyed launch that a far site refused with 403 later got 503 while that
 site was cut, though nothing had landed there. A group whose first launch named an unbuilt site could launch nowhere else.
-Another tester found that a cut site gave 503 for a repeat whose image, key pair or group had been deleted.
+Another model found that a cut site gave 503 for a repeat whose image, key pair or group had been deleted.
 
 **Cause.** Only "no room" moved a key's route on. A pin was written before its site had been reached, and only that site can
 let it go. A key was looked up after a refusal of its order, but not after a 503.
