@@ -18,8 +18,10 @@ That still missed a loss that only silent hosts saw, as when the other agents' d
 the answer, and then go on, as the site may be cut.
 
 At first the site took that mark only along with a host's. So it did not ask if every host was still marked from an earlier blackout, and 19 guests ran under a
-limit of 10 (found by a model, testing that fix). Now every blackout marks the site
+limit of 10 (found by a model, testing that fix). Now every blackout marks a site that has a host
 (`test_the_region_shows_a_loss_though_every_host_is_marked_from_an_earlier_power_cut`).
+Marking a site with no host also marked every new one at its first start. That shifted the simulator's schedules, and was undone when two tests of timing failed:
+`test_ask_of_the_hub_does_not_wait_for_the_sites_disks` and `test_an_admins_listing_states_no_age_past_the_bound`. Why they depend on the schedule is not traced.
 
 **Not taken.** Waiting for every host after every power cut. One dead host would then stop a site until an operator fenced it, also in a cut.
 
