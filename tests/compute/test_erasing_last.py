@@ -145,6 +145,38 @@ def test_no_copy_is_erased_for_one_that_has_lost_its_disk(
     site.assert_books_balance()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A return that runs counts as done")
+@pytest.mark.parametrize(
+    ("then", "left"),
+    [("confirmResize", {HOST_2: "stopped"}), ("revertResize", {HOST_1: "running"})],
+)
+def test_a_failed_revert_whose_guest_cannot_be_stopped_keeps_both_copies(
+    site, server_id, then, left
+):
+    async def check_disk(host, _wanted):
+        """An earlier try has started the guest, and its power cannot be cut."""
+        site.hypervisor._place(host, replace(site.guests_of(server_id)[host], power="running"))
+        raise GuestFailure("The disk is gone.")
+
+    migrate(site, server_id)
+    site.hypervisor.check_disk = check_disk
+    site.misbehave(change_fails_on=(HOST_1,))
+    site.admin.act(server_id, "revertResize").expect(202)
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}
+    shown = site.admin.show(server_id).server
+    assert (shown["status"], shown["OS-EXT-STS:power_state"]) == ("VERIFY_RESIZE", 4)
+
+    del site.hypervisor.check_disk
+    site.misbehave()
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "stopped"}
+    site.admin.act(server_id, then).expect(202, 204)
+    site.world.run_for(5)
+    assert site.powers_of(server_id) == left
+    site.assert_books_balance()
+
+
 def test_a_drain_keeps_both_copies_if_an_unreported_arrival_has_lost_its_disk(site, server_id):
     async def arrive_unreported(host, wanted, *rest):
         await apply(host, wanted, *rest)
