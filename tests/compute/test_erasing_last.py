@@ -145,7 +145,6 @@ def test_no_copy_is_erased_for_one_that_has_lost_its_disk(
     site.assert_books_balance()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A return that runs counts as done")
 @pytest.mark.parametrize(
     ("then", "left"),
     [("confirmResize", {HOST_2: "stopped"}), ("revertResize", {HOST_1: "running"})],

@@ -195,7 +195,7 @@ class LibvirtHypervisor:
             await self._daemon.wait()
             await self.settle(*key)
             if wanted.task == RETURNING:
-                # Its site takes a return that runs for done, and would erase the other copy.
+                # So that its site can start the other copy again.
                 self._guests[key] = replace(self._guests[key], power="stopped")
             await self._run(key, Shape(), self._restore(key, wanted))
             raise self._for_tenant(key, failure) from None
