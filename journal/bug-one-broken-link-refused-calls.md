@@ -15,11 +15,10 @@ it goes on as before once a quorum has echoed.
 The first version also handed over at the end of some faults that broke no single link: three times in two chaos runs. Links come back some seconds apart, so a voter that nobody reached
 for a while now gets as long again, up to 5 s, to reach the leader.
 
-**Not taken.** Passing the follower's calls to its neighbours would leave its copy behind, so tokens and listings would still fail there. Carrying the protocol through a third node
-would need a second way for forwarded writes, snapshots and quota notes too.
+**Not taken.** Passing the follower's calls to its neighbours would leave its copy behind, so tokens and listings would still fail there.
 
 **Cost.** A broken link costs one hand-over, and the follower's calls wait for it. While a voter is down, each follower gets and sends a few more small messages with each heartbeat.
-A node of 0.5.0 echoes, but ignores the question, so it is not chosen. Where no voter reaches more than the leader, the follower still refuses.
+A node of 0.5.0 echoes, but ignores the question, so it is not chosen. Where no hand-over helps, it takes [a detour](bug-several-broken-links-refused-calls.md).
 A deaf leader still takes about a second longer to replace than a frozen one.
 
 **Test.** `tests/store/test_broken_links.py`.

@@ -59,6 +59,8 @@ RIGHTS = {
     "post.not_here": NODES,
     "relay": SITES,
     "pass_on": PEER,
+    "go_around": PEER,
+    "come_around": PEER,
     "deliver": OWN_REGION,
     # For an admin.
     "hosts.list": NODES | OPERATOR | ADMIN,

@@ -61,6 +61,7 @@ class Method(Generic[Request, Reply]):
     `may_shed` marks a site's call on behalf of a client, which a strained node may refuse.
     Somebody is waiting for such a call, so `call_group` also treats it as urgent.
     A call that `is_bulk` keeps off the link that carries everything else, if there is another.
+    One that `may_detour` goes to a member of the same group through a third, if the store says so.
     """
 
     def __init__(
@@ -70,8 +71,10 @@ class Method(Generic[Request, Reply]):
         reply: type[Reply] | Any,
         may_shed: bool = False,
         is_bulk: bool = False,
+        may_detour: bool = False,
     ) -> None:
         self.name, self.may_shed, self.is_bulk = name, may_shed, is_bulk
+        self.may_detour = may_detour
         self.decode_request: Callable[[Any], Request] = msgspec.msgpack.Decoder(request).decode
         self.decode_reply: Callable[[Any], Reply] = msgspec.msgpack.Decoder(reply).decode
 

@@ -8,7 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Container
 from functools import lru_cache
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
@@ -44,6 +44,9 @@ class Delivered(msgspec.Struct, array_like=True, gc=False):
 PASS_ON: Method[Relayed, msgspec.Raw] = Method("pass_on", Relayed, msgspec.Raw)
 RELAY: Method[Relayed, msgspec.Raw] = Method("relay", Relayed, msgspec.Raw, may_shed=True)
 DELIVER: Method[Delivered, msgspec.Raw] = Method("deliver", Delivered, msgspec.Raw)
+# Around a broken link inside a group: to the third member, and from it. Also as messages.
+GO_AROUND: Method[Relayed, Any] = Method("go_around", Relayed, msgspec.Raw)
+COME_AROUND: Method[Delivered, Any] = Method("come_around", Delivered, msgspec.Raw)
 
 
 @lru_cache(maxsize=64)

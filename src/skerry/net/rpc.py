@@ -24,7 +24,17 @@ from skerry.net.group_call import GroupCall
 from skerry.net.link import Network
 from skerry.net.posts import DELIVER_WITHIN_S, NOT_HERE, POST, POST_FOR, Letter, Posts, Undelivered
 from skerry.net.retries import retry_budget
-from skerry.net.routes import DELIVER, PASS_ON, RELAY, Delivered, Relayed, Routes, unread
+from skerry.net.routes import (
+    COME_AROUND,
+    DELIVER,
+    GO_AROUND,
+    PASS_ON,
+    RELAY,
+    Delivered,
+    Relayed,
+    Routes,
+    unread,
+)
 from skerry.net.server import Allow, Server
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.runtime import Runtime
@@ -47,6 +57,7 @@ Reply = TypeVar("Reply")
 HEDGE_AFTER_S = 0.25
 # An urgent post is sent twice, and its receipt waits for no commit.
 HEDGE_URGENT_POST_AFTER_S = 0.1
+_ONLY_AROUND = "A node may only carry its own group's replication between two of its members."
 
 
 def any_node(peer: Identity) -> bool:
@@ -86,7 +97,13 @@ class Rpc(Server):
         self._posts = Posts(runtime, self._dialer, self._routes, self._deliver_post, self._hand_on)
         # Whether a post that this member takes gets to whoever acts on it.
         self.can_take_posts: Callable[[], bool] = lambda: True
+        # The member through which another of this group is reached just now, if not directly.
+        self.carrier_for: Callable[[str], str | None] = lambda _: None
         if any_node(self.identity):
+            self.serve(GO_AROUND, self._carry_call_around, self.own_group)
+            self.serve(COME_AROUND, self._serve_carried, self.own_group)
+            self.receive(GO_AROUND, self._carry_message_around, self.own_group)
+            self.receive(COME_AROUND, self._take_carried, self.own_group)
             self.serve(POST, self._sign_for_post, any_node)
             self.serve(POST_FOR, self._post_for, self.own_group)
             self.receive(POST, self._take_unsigned_post, any_node)
@@ -130,7 +147,17 @@ class Rpc(Server):
 
     def send(self, member: str, method: Method[Request, None], message: Request) -> None:
         """Send a message that may be lost."""
-        self._dialer.message(member, method.name, message)
+        if method.may_detour and (carrier := self.carrier_for(member)):
+            self.send_through(carrier, member, method, message)
+        else:
+            self._dialer.message(member, method.name, message)
+
+    def send_through(
+        self, carrier: str, member: str, method: Method[Request, None], message: Request
+    ) -> None:
+        """Both are of this group, and the method `may_detour`."""
+        relayed = Relayed(member, method.name, Raw(encode(message)), DELIVER_WITHIN_S)
+        self._dialer.message(carrier, GO_AROUND.name, relayed)
 
     def post(
         self, group: str, method: Method[Request, None], message: Request, *, is_urgent: bool
@@ -289,8 +316,10 @@ class Rpc(Server):
         if member == self.name:
             self._workers.run(self._serve_self(call))
             return call
-        if (hop := self._routes.next_hop(member, shunned)) != member:
-            carrier = PASS_ON if hop.startswith(self._group_prefix) else RELAY
+        around = self.carrier_for(member) if method.may_detour else None
+        if (hop := around or self._routes.next_hop(member, shunned)) != member:
+            is_neighbour = hop.startswith(self._group_prefix)
+            carrier = GO_AROUND if around else PASS_ON if is_neighbour else RELAY
             call.name, call.next_hop = carrier.name, hop
             call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s, is_urgent)
         self._dialer.call(call)
@@ -340,3 +369,24 @@ class Rpc(Server):
         if origin.role != "site" or origin.site == self.site:
             raise Forbidden("A region may only pass on a call from a node of another site.")
         return await self._answer(self._admitted(origin), call.method, call.body)
+
+    async def _carry_call_around(self, peer: Identity, call: Relayed) -> Raw:
+        if not call.target.startswith(self._group_prefix):
+            raise Forbidden(_ONLY_AROUND)
+        return await self._carry(call, COME_AROUND, Delivered(peer, call.method, call.body))
+
+    def _carry_message_around(self, peer: Identity, message: Relayed) -> None:
+        if message.target.startswith(self._group_prefix):
+            self.send(message.target, COME_AROUND, Delivered(peer, message.method, message.body))
+
+    async def _serve_carried(self, _carrier: Identity, call: Delivered) -> Any:
+        origin = self._admitted(call.origin)
+        if not (self.own_group(origin) and self._handler(origin, call.method).method.may_detour):
+            raise Forbidden(_ONLY_AROUND)
+        return await self._answer(origin, call.method, call.body)
+
+    def _take_carried(self, _carrier: Identity, message: Delivered) -> None:
+        origin, handler = message.origin, self._messages.get(message.method)
+        is_member = self.own_group(origin) and self.topology.admits(origin)
+        if is_member and handler and handler.method.may_detour:
+            self._take_message(origin, message.method, message.body)

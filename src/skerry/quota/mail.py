@@ -20,7 +20,9 @@ from skerry.runtime.strain import LATE_S
 # An id, by which a second copy is dropped; whether it is urgent; and the envelopes.
 Post = tuple[int, bool, list[Envelope]]
 POST: Method[Post, None] = Method("quota.post", Post, None)
-TO_LEADER: Method[tuple[str, Post], None] = Method("quota.to_leader", tuple[str, Post], None)
+TO_LEADER: Method[tuple[str, Post], None] = Method(
+    "quota.to_leader", tuple[str, Post], None, may_detour=True
+)
 
 POSTS_REMEMBERED = 4096
 MAX_UNREAD = 8192

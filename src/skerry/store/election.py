@@ -55,6 +55,9 @@ class ElectionTimer:
     def heard_leader_lately(self, now: float) -> bool:
         return not self._has_lost_leader and now - self._heard_at < 0.8 * self._timing.election_s[0]
 
+    def is_election_overdue(self, now: float) -> bool:
+        return now - self._heard_at > 2 * self._timing.election_s[1]
+
     def has_expired(self, now: float) -> bool:
         late_s, heartbeat_s = now - self.deadline, self._timing.heartbeat_s
         if late_s > (heartbeat_s if self._excuses else LATE_TICK_S) and self._excuses < MAX_EXCUSES:

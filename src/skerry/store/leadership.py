@@ -126,10 +126,11 @@ class Leadership:
             follower.match = follower.echoed = 0
             follower.is_healthy = False
 
-    def hear_ack(self, follower: Follower, ack: Ack, now: float) -> None:
+    def hear_ack(self, follower: Follower, ack: Ack, now: float, is_carried: bool) -> None:
+        """A leader must hear its quorum directly, or some voters would be two detours away."""
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
         follower.is_late = ack.is_late
-        if not ack.recovering:
+        if not (ack.recovering or is_carried):
             self._hear(follower)
         if not ack.accepted:
             return self._rewind(follower, ack)

@@ -166,6 +166,18 @@ class Present(_Message, frozen=True, tag=15):
     reached: list[str]
 
 
+class Detour(_Message, frozen=True, tag=16):
+    """From a leader that does not hear this voter: use the one that has brought this."""
+
+    carrier: str
+
+
+class Offer(_Message, frozen=True, tag=17):
+    """To carry votes and the requests for them, which then go both ways."""
+
+
+# Probes and echoes go only directly, so they show which links work.
+MAY_DETOUR = frozenset((Append, Ack, ReadRequest, ReadIndex, Detour))
 _Steady = Append | Ack | Probe | Echo | ReadRequest | ReadIndex
-_Electoral = VoteRequest | Vote | TakeOver | RollCall | Present
+_Electoral = VoteRequest | Vote | TakeOver | RollCall | Present | Detour | Offer
 Message = _Steady | _Electoral | Survey | SurveyReply | Fetch | Copy

@@ -15,6 +15,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from random import Random
 
+from skerry.store.detours import Detours
 from skerry.store.election import Campaign, ElectionTimer
 from skerry.store.leadership import Leadership
 from skerry.store.log import BrokenInvariant
@@ -26,9 +27,11 @@ from skerry.store.messages import (
     Append,
     Base,
     Copy,
+    Detour,
     Echo,
     Fetch,
     Message,
+    Offer,
     Position,
     Present,
     Probe,
@@ -82,6 +85,7 @@ class Raft:
         self.is_late = self.is_starved = False
         self._starved_hand_over_at = self._lost_link_hand_over_at = now
         self._reached: list[str] = []
+        self.detours = Detours(timing)
         # Set by anything but steady replication and reads; the caller then looks, and clears it.
         self.has_news = True
         # Set when this log cannot be extended without a snapshot; the caller fetches and clears it.
@@ -203,9 +207,11 @@ class Raft:
             if follower and type(message) is ReadRequest:
                 leadership.confirm(follower, message.ticket, now)
             elif follower and type(message) is Echo:
+                self.detours.close(sender)
                 leadership.hear_echo(follower, message.number, now)
             elif follower and type(message) is Ack:
-                leadership.hear_ack(follower, message, now)
+                is_carried = self.detours.carrier_for(sender, now) is not None
+                leadership.hear_ack(follower, message, now, is_carried)
             else:
                 self._receive_unusual(sender, message, now)
         elif type(message) is Append:
@@ -251,6 +257,11 @@ class Raft:
                 self._reached.append(sender)
             case Present() if is_current and self.leadership:
                 self._escape_lost_link(self.leadership, sender, message.reached, now)
+                self._renew_detours(self.leadership, sender, message.reached, now)
+            case Detour() if is_current and not self.leadership:
+                self.detours.open(sender, message.carrier, now)
+            case Offer():
+                self.detours.take_offer(sender, now)
             case Survey():
                 self.may_have_forgotten |= self.recovery is not None
                 answer_survey(self.stable, sender, message, self.recovery is not None)
@@ -278,6 +289,7 @@ class Raft:
         if self.leadership or self.campaign:
             self._timer.restart(now)
         self.leadership = self.campaign = None
+        self.detours.close_all()
         self.is_behind = self.has_diverged = False
         self._agreed = self.stable.sync_through = 0
         self._set_leader(None)
@@ -417,6 +429,20 @@ class Raft:
             self._lost_link_hand_over_at = now + LOST_LINK_HAND_OVER_EVERY_S
             leadership.hand_over(fit[0], "lost_link", now)
 
+    def _renew_detours(
+        self, leadership: Leadership, voter: str, reached: list[str], now: float
+    ) -> None:
+        state, detours = self.state, self.detours
+        for name in reached:
+            follower = leadership.followers.get(name)
+            if not follower or follower.is_heard or not leadership.roll.could_carry(voter, name):
+                continue
+            if detours.carrier_for(name, now) in (None, voter):
+                detours.open(name, voter, now)
+                self.stable.send(name, Detour(state.term, state.incarnations, voter))
+                # An echo of this ends the detour.
+                self.stable.send(name, Probe(state.term, state.incarnations, 0))
+
     def _may_stand(self, is_pre_vote: bool) -> bool:
         """A change of members that some hold and some lack can leave the best log with no voter."""
         has_refused, self._has_refused_a_worse_log = self._has_refused_a_worse_log, False
@@ -456,11 +482,21 @@ class Raft:
             if not (self.leader and self._timer.heard_leader_lately(now)):
                 self.stable.send(candidate, Vote(state.term, state.incarnations, True))
                 self._make_way(candidate, request.last, now)
+                if request.last > self.log.position and self._timer.is_election_overdue(now):
+                    self._offer_to_carry_votes()
         elif state.voted_for in (None, candidate):
             state.voted_for, self.campaign = candidate, None
             self.stable.is_dirty = True
             self._timer.restart(now)
             self.stable.promise(candidate, Vote(state.term, state.incarnations, False))
+
+    def _offer_to_carry_votes(self) -> None:
+        config = self.log.config
+        # Otherwise the candidate and this voter are a majority by themselves.
+        if config.quorum > 2:
+            for voter in config.voters:
+                if voter != self.name:
+                    self.stable.send(voter, Offer(self.state.term, self.state.incarnations))
 
     def _make_way(self, rival: str, last: Position, now: float) -> None:
         """Two that stand at once each hear the other's request before its vote, and one gives way.

@@ -25,7 +25,15 @@ from skerry.store.founding import leap
 from skerry.store.interface import AppliedView, Change, Status, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import NO_EFFECT, Effect, Machine, decode_effect, encode_effect
-from skerry.store.messages import LOSS_ACCEPTED, LOSS_SHOWN, VOUCHED, Message
+from skerry.store.messages import (
+    LOSS_ACCEPTED,
+    LOSS_SHOWN,
+    MAY_DETOUR,
+    VOUCHED,
+    Message,
+    Vote,
+    VoteRequest,
+)
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
@@ -37,7 +45,8 @@ T = TypeVar("T")
 # A read's ticket, its deadline, and whom to tell how it ended.
 Reader = tuple[int, float, Callable[[Refused | None], None]]
 
-RAFT: Method[Message, None] = Method("raft", Message, None)
+RAFT: Method[Message, None] = Method("raft", Message, None, may_detour=True)
+RAFT_DIRECTLY: Method[Message, None] = Method(RAFT.name, Message, None)
 MAX_WAITING_READS = 16_384
 LOCAL_PATIENCE_S = 8.0
 REVIEW_EVERY_S = 0.2
@@ -70,7 +79,7 @@ class Replica:
         self._readers: deque[Reader] = deque()
         self._latest_read, self.synced_from = (0, -math.inf), -math.inf
         self._readers_alarm = Alarm(self._expire_readers)
-        self._known: tuple[str | None, bool, bool] = (None, False, False)
+        self._known: tuple[str | None, bool, bool, str | None] = (None, False, False, None)
         self._leaderless_since = now
         self._break_s = BREAK_IN_ELECTIONS * timing.election_s[1]
         self._worked_at, self._resumed_at, self._awaited_index = -math.inf, math.inf, 0
@@ -88,6 +97,7 @@ class Replica:
         self._withdrawn: str | None = None
         self._apply(now)
         rpc.receive(RAFT, self._receive, rpc.own_group)
+        rpc.carrier_for = lambda member: self.raft.detours.carrier_for(member, self._now())
         rpc.on_disconnect(self._lose_connection)
         runtime.spawn(asyncio.Event().wait(), "run the replica").add_done_callback(self._stop)
         runtime.gauges["store_keys"] = lambda: len(self.machine.tables.values)
@@ -349,7 +359,7 @@ class Replica:
                     if member == stable.name:
                         self._loop.call_soon(self._receive, self._rpc.identity, message)
                     elif not self._withdrawn:
-                        self._rpc.send(member, RAFT, message)
+                        self._send(member, message, now)
             if stable.needs_write():
                 self._writer.start(stable.take_write(now))
             has_applied = raft.log.commit > self.machine.applied
@@ -367,6 +377,14 @@ class Replica:
                 self._release_readers()
         except Exception as error:
             self._runtime.crash(error)
+
+    def _send(self, member: str, message: Message, now: float) -> None:
+        if type(message) in MAY_DETOUR:
+            return self._rpc.send(member, RAFT, message)
+        self._rpc.send(member, RAFT_DIRECTLY, message)
+        if isinstance(message, Vote | VoteRequest):
+            for carrier in self.raft.detours.vote_carriers(member, now):
+                self._rpc.send_through(carrier, member, RAFT, message)
 
     def _apply(self, now: float) -> None:
         log, machine, transactions = self.raft.log, self.machine, self._transactions
@@ -432,7 +450,9 @@ class Replica:
             self._duty_tasks = [self._runtime.spawn(d(), "a leader's duty") for d in self._duties]
         if self._transactions or (raft.leader is not None and not leadership):
             raft.may_have_forgotten = False
-        known = (raft.leader, raft.recovery is None, self.is_leader)
+        # Writes that were sent the former way may be stuck there, as at a former leader.
+        carrier = raft.leader and raft.detours.carrier_for(raft.leader, now)
+        known = (raft.leader, raft.recovery is None, self.is_leader, carrier)
         if known != self._known:
             if known[:2] != self._known[:2]:
                 state = "recovered" if known[1] else "recovering"

@@ -1,7 +1,8 @@
 """Finding a better place for a leader that has lost its link to a voter which others still reach.
 
 That voter serves nothing without a leader, and cannot elect one. So while any voter is silent, the
-leader asks the rest with each heartbeat whom they reach.
+leader asks the rest with each heartbeat whom they reach. If none is better placed, one of those
+that reach it carries a detour.
 """
 
 from collections import Counter
@@ -20,6 +21,8 @@ class Roll:
         self._misses: Counter[str] = Counter()
         self._live: set[str] = set()
         self._answers: Counter[str] = Counter()
+        # By a voter that the leader does not hear: how often each of the others has reached it.
+        self._sightings: dict[str, Counter[str]] = {}
 
     def call(self, live: Iterable[str]) -> None:
         """`live` are the voters that the leader hears."""
@@ -27,6 +30,13 @@ class Roll:
             self._live = names
             self._answers.clear()
             self._misses.clear()
+            self._sightings = {k: v for k, v in self._sightings.items() if k not in names}
+
+    def could_carry(self, voter: str, silent: str) -> bool:
+        """Takes its word that it reaches `silent`. A link that is only late gets a few beats."""
+        sightings = self._sightings.setdefault(silent, Counter())
+        sightings[voter] += 1
+        return sightings[voter] >= self._answers_needed
 
     def is_better_placed(self, voter: str, reached: Iterable[str]) -> bool:
         """Takes its answer. It must reach all that the leader does and more, so none hands back.

@@ -63,7 +63,7 @@ WRITE: Method[WriteRequest, Outcome] = Method(
     "store.write", WriteRequest, TimedOutcome, may_shed=True
 )
 FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
-    "store.forward", tuple[Identity, WriteRequest], TimedOutcome, may_shed=True
+    "store.forward", tuple[Identity, WriteRequest], TimedOutcome, may_shed=True, may_detour=True
 )
 
 

@@ -25,7 +25,9 @@ class PieceRequest(msgspec.Struct, frozen=True):
     whole_log: bool = False
 
 
-PIECE: Method[PieceRequest, bytes] = Method("store.snapshot_piece", PieceRequest, bytes)
+PIECE: Method[PieceRequest, bytes] = Method(
+    "store.snapshot_piece", PieceRequest, bytes, may_detour=True
+)
 
 
 @dataclass
