@@ -8,7 +8,7 @@ from itertools import chain, repeat
 from typing import NamedTuple
 
 from skerry.mapper import Reader, Transaction
-from skerry.models.hosts import Address, SiteSettings
+from skerry.models.hosts import Address, Claim, SiteSettings, SpareAddress
 from skerry.runtime.errors import Conflict, Invalid
 
 # Drawn at random, so that there is no cursor to write and a freed address is rarely reused soon.
@@ -122,7 +122,20 @@ def check_free(tx: Transaction, network: str, address: str) -> str:
     return address
 
 
+def is_held_for(reader: Reader, address: str, server_id: str) -> bool:
+    held = reader.get(Address, address)
+    return held is not None and held.server_id == server_id
+
+
+def is_on_a_spare(reader: Reader, address: str, server_id: str) -> bool:
+    """A leader of 0.5.0 removes such a copy, and leaves its row."""
+    spares = reader.query(SpareAddress).where(server_id=server_id)
+    held = (reader.get(Claim, each.host, server_id) for each in spares if each.address == address)
+    return any(claim and claim.unknown for claim in held)
+
+
 def release(tx: Transaction, address: str | None, server_id: str) -> None:
+    """Unless a spare copy of the server still has it."""
     held = tx.get(Address, address) if address else None
-    if held is not None and held.server_id == server_id:
+    if held and held.server_id == server_id and not is_on_a_spare(tx, held.address, server_id):
         tx.delete(held)

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from skerry.compute import addresses
 from skerry.compute.claims import claims_of, is_unheard
 from skerry.compute.groups import is_deleted
 from skerry.compute.orders import Finding
@@ -154,7 +155,7 @@ def _binds_its_group(reader: Reader, server: Server) -> bool:
 
 
 def _unclaimed(reader: Reader, address: str | None, server_id: str) -> Iterator[Finding]:
-    if address and ((held := reader.get(Address, address)) is None or held.server_id != server_id):
+    if address and not addresses.is_held_for(reader, address, server_id):
         yield Finding("unclaimed_address", address, f"{server_id} has it without a claim.")
 
 
@@ -168,6 +169,7 @@ def _leaked_addresses(reader: Reader) -> Steps:
         address, server_id = held.address, held.server_id
         server = reader.get(Server, server_id)
         is_used = server and server.address == address
+        is_used = is_used or addresses.is_on_a_spare(reader, address, server_id)
         if server_id and not (is_used or (address, server_id) in of_unknown_guests):
             yield Finding("leaked_address", address, f"It is held for {server_id}, which lacks it.")
         yield None
