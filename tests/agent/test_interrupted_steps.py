@@ -12,7 +12,7 @@ from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.compute.lifecycle import ARRIVING, RETURNING
 from skerry.models.servers import Shape
-from tests.agent.machines import daemon_dead
+from tests.agent.machines import daemon_dead, need_real_guests
 from tests.agent.test_libvirt_faults import configure, files_of, within
 
 pytestmark = pytest.mark.slow
@@ -105,6 +105,23 @@ def test_the_disk_of_a_guest_that_runs_and_writes_is_vouched_for(host):
     host.console_with(guest, "writing")
     for _ in range(30):
         host.run(host.driver.check_disk("h", guest))
+
+
+def test_a_large_disk_that_grows_during_every_check_is_vouched_for(tmp_path):
+    def write(count, step):
+        synced = "--flush-interval=1", "-d1", "-s4k", "-f", "qcow2"
+        sizes = f"-c{count}", f"-S{step}"
+        return subprocess.Popen(["qemu-img", "bench", "-w", *synced, *sizes, files.disk])
+
+    need_real_guests()
+    files = GuestFiles(tmp_path)
+    files.config_drive.touch()
+    subprocess.run(["qemu-img", "create", "-f", "qcow2", files.disk, "160G"], check=True)
+    assert write(320, "512M").wait() == 0  # As mkfs does, which makes every table.
+    with write(3000, "50M") as writer:
+        while writer.poll() is None:
+            files.check_disks()
+    assert writer.returncode == 0
 
 
 def test_a_disk_that_qemu_has_marked_corrupt_is_not_vouched_for(host):

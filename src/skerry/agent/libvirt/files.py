@@ -128,8 +128,8 @@ class GuestFiles:
         _qemu_img("info", "--backing-chain", "--force-share", "-f", "qcow2", self.disk)
         if _info(self.disk)["format-specific"]["data"].get("corrupt"):
             raise GuestFailure("QEMU has marked the disk as corrupt.")
-        # Twice, as a running QEMU may have been writing its tables.
-        if _is_damaged(self.disk) and _is_damaged(self.disk):
+        # A cluster that a running QEMU adds during a check looks damaged, but to that check only.
+        if (damage := _damage(self.disk)) and damage & _damage(self.disk):
             raise GuestFailure("The disk is damaged, or has been cut short.")
         self.config_drive.stat()
 
@@ -239,13 +239,21 @@ def _info(path: Path, image_format: str = "qcow2") -> Any:
     return json.loads(_qemu_img("info", "--output=json", "--force-share", "-f", image_format, path))
 
 
-def _is_damaged(disk: Path) -> bool:
-    """A check exits with 2 if it finds that, and with 3 for leaks, which lose nothing."""
-    found = _qemu_img("check", "--output=json", "-U", "-f", "qcow2", disk, passes=(0, 2, 3))
-    return bool(json.loads(found).get("corruptions"))
+def _damage(disk: Path) -> set[str]:
+    """Each error names its cluster. A check exits with 2 for those, and with 3 for mere leaks."""
+    done = _run_qemu_img("check", "-U", "-f", "qcow2", disk, passes=(0, 2, 3))
+    if done.returncode != 2:
+        return set()
+    return {line for line in done.stderr.splitlines() if line.startswith("ERROR")} or {"unnamed"}
 
 
-def _qemu_img(*arguments: str | Path, passes: tuple[int, ...] = (0,)) -> str:
+def _qemu_img(*arguments: str | Path) -> str:
+    return _run_qemu_img(*arguments, passes=(0,)).stdout
+
+
+def _run_qemu_img(
+    *arguments: str | Path, passes: tuple[int, ...]
+) -> subprocess.CompletedProcess[str]:
     try:
         done = subprocess.run(
             ["qemu-img", *arguments], capture_output=True, text=True, timeout=QEMU_IMG_TIMEOUT_S
@@ -254,4 +262,4 @@ def _qemu_img(*arguments: str | Path, passes: tuple[int, ...] = (0,)) -> str:
         raise GuestFailure(f"qemu-img {arguments[0]} did not end.") from None
     if done.returncode not in passes:
         raise GuestFailure(done.stderr.strip())
-    return done.stdout
+    return done
