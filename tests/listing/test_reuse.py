@@ -1,10 +1,14 @@
 """A busy endpoint reuses an index's answers, and keeps every promise of a quiet one."""
 
+import asyncio
+
 import pytest
 
 from skerry.listing import reuse
 from skerry.listing.asking import Indexes
+from skerry.listing.protocol import PAGE
 from skerry.models.servers import Server
+from skerry.net.rpc import Rpc
 
 NODE = "site-001/node-2"
 
@@ -155,3 +159,27 @@ def test_kept_answers_stay_bounded(fleet, tenant, monkeypatch):
     for number in range(50):
         assert names(tenant, f"tags={number}," + ",".join(["t" * 50] * 40)) == []
     assert 1 <= len(fleet[NODE].program.listing._sources.reuse._answers) <= 10
+
+
+@pytest.mark.parametrize("spent_s", [0, 2.5, 7])
+@pytest.mark.parametrize("is_busy", [False, True], ids=["quiet", "busy"])
+def test_page_with_little_time_left_lists_its_own_site_though_no_index_answers(
+    fleet, tenant, monkeypatch, is_busy, spent_s
+):
+    listing = fleet[NODE].program.listing
+    start, call_group = listing._markers.start, Rpc.call_group
+
+    async def late(*arguments):
+        await asyncio.sleep(spent_s)
+        return await start(*arguments)
+
+    async def slow(rpc, group, method, *arguments, **options):
+        await asyncio.sleep(60 if method is PAGE else 0)
+        return await call_group(rpc, group, method, *arguments, **options)
+
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0 if is_busy else reuse.BUSY_PAGES_PER_S)
+    fleet.world.run_for(3)
+    assert listing._sources.reuse.is_busy == is_busy
+    monkeypatch.setattr(listing._markers, "start", late)
+    monkeypatch.setattr(Rpc, "call_group", slow)
+    assert "near" in names(tenant)

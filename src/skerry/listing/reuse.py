@@ -12,13 +12,14 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from skerry.listing.asking import Answered, Indexes, Patience
+from skerry.listing.asking import LAST_S, Answered, Indexes, Patience
 from skerry.listing.protocol import PAGE, PageRequest
 from skerry.listing.query import BOUND_MS, ListQuery, Rendered, Showing
 from skerry.listing.renderings import Renderings
 from skerry.listing.rows import Row
 from skerry.net.channel import encode
 from skerry.runtime import Runtime
+from skerry.runtime.errands import time_left
 
 BUSY_PAGES_PER_S = 50
 # An answer serves until its oldest available site is this old,
@@ -85,16 +86,20 @@ class Reuse:
         else:
             held = shared.held if shared else None
             digest = (held and held.answer.digest) or b""
-            request = replace(request, count=request.count + SPARE_ROWS, held_digest=digest)
+            wider = replace(request, count=request.count + SPARE_ROWS, held_digest=digest)
             outcome = asyncio.get_running_loop().create_future()
             # Other pages wait for this one, so that a slow WAN is not sent more.
-            shared = _Shared(request, outcome, now + patience.timeout_s, held)
+            shared = _Shared(wider, outcome, now + patience.timeout_s, held)
             self._keep(key, shared)
             # In a task of its own, so that one client's leaving does not fail the others.
             self._runtime.spawn(self._fetch(key, shared, patience), "ask a listing index")
-        waited = shared.outcome
-        answered = waited.result() if waited.done() else await asyncio.shield(waited)
-        if isinstance(answered, Exception):
+        if not shared.outcome.done():
+            # The shared request has a deadline of its own, which may be later than this page's.
+            left_s = time_left(self._clock)
+            await asyncio.wait([shared.outcome], timeout=left_s - min(left_s, LAST_S) / 2)
+        if not shared.outcome.done():
+            return await self._indexes.ask(PAGE, request, patience)
+        if isinstance(answered := shared.outcome.result(), Exception):
             raise answered
         return answered
 
