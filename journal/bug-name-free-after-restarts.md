@@ -19,12 +19,18 @@
 
 The first fix let the two nodes of a minority of five hand the old time back to each other, as a model found on real processes. A node that hears too few now takes no neighbour's.
 
-**Still open.** Contact that only a minority of a site had, while parted from the rest, is lost if those nodes end. The last test is expected to fail. The rest see just what they
-see when a node dies in a plain cut, so refusing would stop a cut site's empty searches at the loss of any one node. Not tried: a node with no majority could save each contact before it lists.
+Contact that only a minority of a site had, while parted from the rest, was still lost if those nodes ended. Now a node with no leader in sight saves a mark before it gives a page
+that another site has answered (`listing/alone.py`). A process that finds the mark counts its own start as contact, and its neighbours learn that as they learn any other.
+The mark holds no time, as no clock spans a reboot, and goes after 12 s with a leader.
+
+**What cannot be fixed.** While that node stays dead or parted, or if it returns without its disk's last writes, the rest see just what they see when a node dies in a plain cut.
+To refuse then would stop a cut site's empty searches at the loss of any one node. Their answer is true of the time when they lost contact, as at any cut site.
+The only other way is that a node without its majority lists nothing, and a site that has lost two nodes would then not even show the rest of the fleet.
 
 **Limit.** Beside an index node of 0.5.0, which tells the witnesses nothing, any majority of them counts.
 
 **Cost.** For the rest of a cut, a site's node refuses empty searches if it was apart from most of its site and one of those has restarted or died, unless another watched throughout.
 An index node that was away refuses them during some site's cut if most witnesses have restarted, no peer is sure, and one is out of reach.
+A node with no leader waits for one write to its disk before its first such page, and refuses if that fails. If it restarts in a cut with the mark still there, its site refuses empty searches until the heal.
 
 **Tests.** `tests/listing/test_forgotten_contact.py`.

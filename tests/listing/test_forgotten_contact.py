@@ -124,15 +124,60 @@ def test_two_nodes_of_five_do_not_vouch_for_each_other(make_fleet):
     assert () not in searches(fleet, pair)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a process that ended knew")
-def test_a_site_denies_nothing_that_one_node_listed_alone_before_it_restarted(fleet):
-    for name in NODES[1:]:
-        lose_uplink(fleet, name, CUT)
-    fleet.world.internet.partition(NODES[:1], NODES[1:])
-    launch_web(fleet, NODES[0])
-    fleet[NODES[0]].kill()
+def part_first_node(fleet, site=CUT):
+    """It alone keeps its uplink, with any region's node on its machine."""
+    first, *others = (node.name for node in fleet.nodes(site))
+    for name in others:
+        lose_uplink(fleet, name, site)
+    topology = fleet[first].program.homes.topology
+    beside = [m.name for m in topology.group("region-01").members if m.site == site]
+    fleet.world.internet.partition([first, *beside], others)
+    return fleet[first]
+
+
+def restart_in_a_cut(fleet, node, site=CUT):
+    node.kill()
     fleet.heal()
-    fleet.cut(CUT)
-    fleet[NODES[0]].start()
+    fleet.cut(site)
+    node.start()
     fleet.world.run_for(10)
+
+
+def test_a_site_denies_nothing_that_one_node_listed_alone_before_it_restarted(fleet):
+    node = part_first_node(fleet)
+    launch_web(fleet, NODES[0])
+    restart_in_a_cut(fleet, node)
     assert () not in searches(fleet, NODES[1:])
+
+
+@pytest.mark.parametrize("site", ["site-001", CUT])
+@pytest.mark.parametrize("query", ["name=web", f"availability_zone={FAR}"])
+def test_nor_if_that_node_lost_power_as_it_answered(fleet, site, query):
+    node = part_first_node(fleet, site)
+    fleet.world.run_for(25)
+    fleet.tenant.at(FAR).boot(site=FAR, name="web")
+    fleet.world.run_for(2)
+    assert "web" in found(fleet.tenant.at(node).list(query))
+    node.power_off()
+    restart_in_a_cut(fleet, node, site)
+    assert () not in searches(fleet, fleet.nodes(site))
+
+
+def test_a_node_that_cannot_note_it_lists_nothing_alone(fleet):
+    node = part_first_node(fleet)
+    fleet.world.run_for(15)
+    node.drive.full = True
+    assert b"disk" in fleet.tenant.at(node).list("name=old").expect(503).body
+    node.drive.full = False
+    fleet.tenant.at(node).list("name=old").expect(200)
+
+
+def test_a_node_that_has_rejoined_its_site_leaves_no_doubt_when_it_restarts(fleet):
+    node = part_first_node(fleet)
+    launch_web(fleet, NODES[0])
+    fleet.heal()
+    fleet.world.run_for(60)
+    fleet.cut(CUT)
+    fleet.world.run_for(15)
+    restart(node)
+    assert searches(fleet, NODES[1:], "free") == {()}

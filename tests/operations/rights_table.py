@@ -165,6 +165,7 @@ RIGHTS = {
     # A node answers only itself and its workers.
     "listing.kept": set(),
     "listing.is_crowded": set(),
+    "listing.note_contact": set(),
     "listing.floor": PEER,
     "listing.wall": PEER,
     "listing.leftovers": PEER,

@@ -5,7 +5,8 @@ One node can be frozen or lose its uplink while the others go on listing, so eac
 contact asks the others when they last heard from an index elsewhere, and remembers the latest.
 
 A process that ends takes what it knew with it. So any time counts as one of contact, unless some
-node watched most of the site throughout, or no process of the site has ended since.
+node watched most of the site throughout, or no process of the site has ended since. What a node
+listed while its neighbours could not ask it is marked on its disk (`alone.py`).
 """
 
 import asyncio
@@ -14,6 +15,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from skerry.listing.alone import AloneMark
 from skerry.listing.asking import Indexes
 from skerry.listing.neighbours import ask_neighbours
 from skerry.listing.rounds import BOUND_S, SILENT_S
@@ -21,11 +23,14 @@ from skerry.mapper import Homes
 from skerry.net.channel import LONG_WAIT_S, PATIENCE_S
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
+from skerry.runtime.disk import Disk
 from skerry.runtime.errors import SkerryError
 
 # A link on which a request waits is probed, so a sound one speaks this often.
 QUIET_S = LONG_WAIT_S / 2 + PATIENCE_S
 STALL_S = 2 * SILENT_S
+# By then a neighbour has noticed that it lacks contact, and has asked, also through a third.
+PASSED_ON_S = QUIET_S + 5 * SILENT_S
 
 
 class _Ages(NamedTuple):
@@ -41,7 +46,9 @@ LAST_CONTACT: Method[None, _Ages] = Method("listing.last_contact", None, _Ages)
 
 
 class Contact:
-    def __init__(self, homes: Homes, indexes: Indexes, on_lapse: Callable[[], None]) -> None:
+    def __init__(
+        self, homes: Homes, indexes: Indexes, disk: Disk | None, on_lapse: Callable[[], None]
+    ) -> None:
         self._rpc, self._now = homes.rpc, homes.runtime.clock.monotonic
         self._indexes, self._on_lapse = indexes, on_lapse
         # No earlier than when this node's standing request stopped being heard, if it has.
@@ -50,6 +57,8 @@ class Contact:
         self._woke_at = self._site_heard_at = self._compared_at = -math.inf
         if not homes.is_worker:
             homes.rpc.serve(LAST_CONTACT, self._serve, homes.rpc.own_group)
+            self._mark = AloneMark(homes, disk)
+            homes.runtime.spawn(self._recall(), "recall this node's contact with the index")
             homes.runtime.spawn(self._run(), "watch this site's contact with the index")
 
     def lapse(self, at: float) -> None:
@@ -97,6 +106,10 @@ class Contact:
             watched_from.append(max([self._started_at, *(now - a.started_s for a in others)]))
         self._watched_from = min(watched_from)
 
+    async def _recall(self) -> None:
+        if await self._mark.load():
+            self._site_heard_at = max(self._site_heard_at, self._started_at)
+
     async def _run(self) -> None:
         while True:
             since = self._now()
@@ -104,6 +117,7 @@ class Contact:
             if self.lapsed_at < math.inf:
                 await self._compare()
             self.notice_stall()
+            self._mark.look_for_leader(PASSED_ON_S)
             now = self._now()
             heard = self._indexes.sites_heard_within(now - since)
             if heard:

@@ -55,7 +55,7 @@ class KeptRows:
         # By the project's key, least recently sent first.
         self._projects: dict[int, Kept] = {}
         self._local, self._must_ask_anew = homes.local, asyncio.Event()
-        self.contact = Contact(homes, indexes, self._must_ask_anew.set)
+        self.contact = Contact(homes, indexes, disk, self._must_ask_anew.set)
         if not homes.is_worker:
             self._leftovers = Leftovers(rpc, disk, self._projects)
             homes.watch(ReserveHolder, lambda _: self._must_ask_anew.set())

@@ -15,6 +15,7 @@ from msgspec import structs
 
 from skerry.directory import Caller
 from skerry.listing import deletions, rows
+from skerry.listing.alone import note_contact
 from skerry.listing.arrivals import Floors
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Answered, Indexes, Patience
 from skerry.listing.dates import Dates
@@ -182,6 +183,7 @@ class Sources:
         except NO_ANSWER:
             return None
         clock = reply.wall, self._now()
+        await note_contact(self._homes.rpc, self._now())
         await self._indexes.turns.take(expanded_bytes(reply.servers))
         servers = [
             server
@@ -238,6 +240,7 @@ class Sources:
             # that cannot be promised, so a listing names the site. This replica adds what it can.
             copies[0] = replace(copies[0], doubted=self._own * (wanted.since is None))
             notes += await self._applied_after(copies[0], wanted)
+        await note_contact(self._homes.rpc, self._indexes.in_touch_at)
         await self._take_turn(wanted, indexed)
         return self.merge(wanted, copies, notes)
 
