@@ -1,5 +1,6 @@
 """What an installed fleet must cope with: the passing of years, new certificates, and IPv6."""
 
+import codecs
 import json
 import shutil
 import signal
@@ -14,6 +15,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import rsa
 
+from skerry.lab.status import workers_of
 from skerry.net.certificates import key_to_pem
 from skerry.node.config import parse_address
 from skerry.node.install.register import Register
@@ -191,6 +193,7 @@ def test_sighup_loads_the_new_api_certificate_unless_it_is_unusable(fleet):
 
 @needs_two_cores
 def test_workers_serve_https_with_the_certificate_that_their_node_has_loaded(fleet):
+    """Also from files that would read differently if they were joined."""
     fleet.install()
     node, address = fleet.processes[NODES[0]], parse_address(fleet.apis[0].removeprefix("https://"))
     folder = fleet.path / NODES[0]
@@ -205,7 +208,15 @@ def test_workers_serve_https_with_the_certificate_that_their_node_has_loaded(fle
     node.send_signal(signal.SIGHUP)
     eventually(lambda: "read the certificates again" in fleet.log(NODES[0]).read_text())
     assert {ssl.get_server_certificate(address).encode() for _ in range(10)} == {bought}
-    assert all(worker.is_running() for worker in workers)
+
+    renewed, renewed_key = bought_certificate(days=90)
+    write_private(folder / "api.crt", renewed + key)
+    write_private(folder / "api.key", codecs.BOM_UTF8 + renewed_key)
+    node.send_signal(signal.SIGHUP)
+    eventually(lambda: fleet.log(NODES[0]).read_text().count("read the certificates again") == 2)
+    assert {ssl.get_server_certificate(address).encode() for _ in range(10)} == {renewed}
+    # One of two is dismissed after 5 s of quiet, but none may have been replaced.
+    assert set() < set(workers_of(node.pid)) <= set(workers)
 
 
 def said_by(fleet, *words):

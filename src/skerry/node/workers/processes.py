@@ -24,6 +24,7 @@ MOST_WORKERS = 6
 # A busy node writes to a worker once a turn, and this must take all the entries of that turn.
 LINE_BUFFER_BYTES = 2 << 20
 NO_NEWS = b"="
+MAX_NEWS_BYTES = 128 << 10
 _CGROUPS = Path("/sys/fs/cgroup")
 
 
@@ -73,7 +74,9 @@ class WorkerProcess(SocketPipe):
 
     def hand_over(self, client: socket.socket, https: HttpsKeys | None) -> bool:
         """False if the worker cannot take it just now."""
-        news = https.pem if https and https is not self._https else NO_NEWS
+        news = https.packed if https and https is not self._https else NO_NEWS
+        if len(news) > MAX_NEWS_BYTES:
+            return False
         try:
             socket.send_fds(self._clients, [news], [client.fileno()])
         except OSError:

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import logging
 import os
 import signal
 import socket
@@ -14,10 +15,11 @@ from pathlib import Path
 import uvloop
 
 from skerry.api.server import HttpServer
+from skerry.node.care.https import context_from
 from skerry.node.logs import log_as
 from skerry.node.tuning import tune_memory
 from skerry.node.version import VERSION
-from skerry.node.workers.processes import NO_NEWS, SocketPipe
+from skerry.node.workers.processes import MAX_NEWS_BYTES, NO_NEWS, SocketPipe
 from skerry.node.workers.worker import Worker
 from skerry.runtime import real_runtime
 from skerry.runtime.charges import start_sampling
@@ -25,7 +27,7 @@ from skerry.runtime.charges import start_sampling
 # When the machine is short of cores or memory, its replica comes first.
 NICENESS = 2
 OOM_SCORE = "1000"
-MAX_CERTIFICATE_BYTES = 128 << 10
+logger = logging.getLogger(__name__)
 
 
 def run(version: str, base_url: str, log_level: str, *descriptors: str) -> None:
@@ -56,11 +58,11 @@ async def _serve(
     def take_clients() -> None:
         with suppress(BlockingIOError):
             while True:
-                news, descriptors, _, _ = socket.recv_fds(clients, MAX_CERTIFICATE_BYTES, 1)
+                news, descriptors, _, _ = socket.recv_fds(clients, MAX_NEWS_BYTES, 1)
                 if not news:
                     os._exit(0)
                 if news != NO_NEWS:
-                    server.tls = _context_with(news)
+                    server.tls = _context_or_exit(news)
                 for descriptor in descriptors:
                     server.adopt(socket.socket(fileno=descriptor))
 
@@ -75,10 +77,10 @@ async def _serve(
     await asyncio.Event().wait()
 
 
-def _context_with(certificate_and_key: bytes) -> ssl.SSLContext:
-    """OpenSSL reads them only from a file, and this one never reaches a disk."""
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    with open(os.memfd_create("https"), "wb", buffering=0) as file:
-        file.write(certificate_and_key)
-        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}", password="")
-    return context
+def _context_or_exit(packed: bytes) -> ssl.SSLContext:
+    """It is not sent again, so going on would serve an old certificate, or no TLS at all."""
+    try:
+        return context_from(packed)
+    except Exception:
+        logger.exception("cannot load the node's HTTPS certificate")
+        os._exit(1)
