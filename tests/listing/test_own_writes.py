@@ -6,6 +6,7 @@ from urllib.parse import quote
 import pytest
 from msgspec.structs import replace
 
+from simulation.fleet import COMPUTE
 from skerry.compute import launch, service
 from skerry.compute.orders import Launched
 from skerry.listing import deletions, forwarded, region
@@ -288,3 +289,32 @@ def test_an_index_that_ignores_such_a_name_adds_no_row_to_the_search(fleet, monk
     wanted, *_ = (fleet.tenant.at(THERE).boot(name=name) for name in ("*.a", "b", "c", "d", "e"))
     fleet.world.run_for(2)
     assert ids(fleet.tenant.at(HERE).list("name=*.a&limit=1")) == [wanted]
+
+
+@pytest.mark.parametrize("can_read", [True, False])
+@pytest.mark.parametrize(("method", "status"), [("PUT", 204), ("DELETE", 404)])
+def test_it_lists_a_tag_as_a_repeated_change_has_found_it(
+    fleet, monkeypatch, method, status, can_read
+):
+    first, second = fleet.tenant.at(THERE), fleet.tenant.at(HERE)
+    server_id = first.boot(site=THERE)
+    path = f"{COMPUTE}/servers/{server_id}/tags/blue"
+    if method == "DELETE":
+        first.request("PUT", path).expect(201)
+    fleet.world.run_for(3)
+    if not can_read:
+        monkeypatch.setattr(service, "SHOW_TIMEOUT_S", 0.001)
+    assert first.request(method, path).status < 300
+    second.request(method, path).expect(status)
+    assert ids(second.list("tags=blue")) == [server_id] * (method == "PUT")
+
+
+def test_it_lists_no_server_that_a_repeated_delete_has_found_gone(fleet):
+    first, second = fleet.tenant.at(THERE), fleet.tenant.at(HERE)
+    server_id = first.boot(site=THERE)
+    fleet.world.run_for(3)
+    first.delete(path := f"{COMPUTE}/servers/{server_id}").expect(204)
+    while first.show(server_id).status != 404:
+        fleet.world.run_for(0.01)
+    second.delete(path).expect(404)
+    assert ids(second.list()) == []

@@ -241,7 +241,7 @@ class Compute:
             act = replace(act, image_has_data=bool(image.location))
             if isinstance(action.key_name, str):
                 act = replace(act, public_key=await self._public_key(caller, action.key_name))
-        server = await self._act_at(home, act)
+        server = await self._act_at(caller, home, act)
         assert server is not None
         return server
 
@@ -249,14 +249,32 @@ class Compute:
         home = await self._home_of(server_id)
         is_here = home == self._homes.site
         await self._act_at(
-            home, Act(caller.token, request_id, server_id, Delete(), is_brief=is_here)
+            caller, home, Act(caller.token, request_id, server_id, Delete(), is_brief=is_here)
         )
 
-    async def _act_at(self, home: str, act: Act) -> Server | None:
-        server = await self._homes.write(home, actions.ACT, act, self._siting.time_for_attempt())
+    async def _act_at(self, caller: Caller, home: str, act: Act) -> Server | None:
+        try:
+            server = await self._homes.write(
+                home, actions.ACT, act, self._siting.time_for_attempt()
+            )
+        except (NotFound, Conflict) as refusal:
+            is_as_asked = isinstance(refusal, NotFound) or "has_tag" in refusal.details
+            if is_as_asked and home != self._homes.site:
+                await self._note_as_found(caller, act.server_id, refusal.details.get("revision"))
+            raise
         if server is not None and home != self._homes.site:
             self._listing.note_write(server)
         return server
+
+    async def _note_as_found(self, caller: Caller, server_id: str, gone_at: int | None) -> None:
+        """A change that had been made already brings no row, but is to be listed like any other."""
+        if gone_at is not None:
+            return self._listing.note_gone(server_id, caller.project_id, gone_at)
+        try:
+            with suppress(NotFound):
+                await self.show(caller, server_id)
+        except SkerryError:
+            self._listing.forwarded.add_lost(caller.project_id)
 
     async def _launch_keyed(
         self, caller: Caller, order: LaunchOrder, request_id: str, claimed: Claimed
