@@ -12,7 +12,14 @@ from tests.compute.sites import Site
 from tests.compute.test_key_repeats import affinity_group
 from tests.operations.simulated import by_restore
 from tests.operations.test_going_back import PLAIN, PROJECTS, REGION, SITE, USERS
-from tests.operations.test_stragglers import OTHER, bring_back, limits_of, lose_with, roles_path
+from tests.operations.test_stragglers import (
+    KEY_PAIRS,
+    OTHER,
+    bring_back,
+    limits_of,
+    lose_with,
+    roles_path,
+)
 
 
 def test_a_lost_limit_holds_though_more_has_been_reserved_since(make_office):
@@ -80,6 +87,23 @@ def test_a_lost_credential_whose_name_was_used_again_has_another(make_office):
     held = tenant.get(f"{USERS}/{tenant.user_id}/application_credentials").expect(200).json
     names = sorted(each["name"] for each in held["application_credentials"])
     assert names == ["ci", f"ci-{lost.json['application_credential']['id']}"]
+
+
+def test_a_lost_key_pair_whose_name_was_used_again_has_another(make_office):
+    office = make_office()
+    tenant, wanted = office.fleet.new_tenant("keyed"), {"keypair": {"name": "laptop"}}
+    lost = lose_with(office, SITE, lambda: tenant.post(KEY_PAIRS, wanted).expect(201))
+    later = tenant.at(OTHER).post(KEY_PAIRS, wanted).expect(201)
+    bring_back(office, SITE)
+    lost, later = lost.json["keypair"], later.json["keypair"]
+    renamed = f"laptop-{lost['fingerprint'].replace(':', '')}"
+    for site in office.fleet.sites:
+        held = [each["keypair"] for each in tenant.at(site).get(KEY_PAIRS).json["keypairs"]]
+        assert {each["name"]: each["public_key"] for each in held} == {
+            "laptop": later["public_key"],
+            renamed: lost["public_key"],
+        }
+    tenant.delete(f"{KEY_PAIRS}/{renamed}").expect(204)
 
 
 def test_a_lost_affinity_group_keeps_its_site_and_its_members(make_office):

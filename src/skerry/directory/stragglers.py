@@ -137,8 +137,20 @@ class Latecomers:
             kind, key = type(record), log.key_of(record)
             if not await self._make_again(kind, key, Version.of(record)):
                 logger.warning("the name of %s %s was given away", kind.schema.name, key[0])
+        for record in records:
+            if isinstance(record, KeyPair):
+                await self._keep_beside_namesake(record)
         logger.info("took back the changes that only %s held", site)
         return kept
+
+    async def _keep_beside_namesake(self, lost: KeyPair) -> None:
+        """A key pair's name is its key, so it gives way to a later one without a conflict."""
+        later = self._homes.local.get(KeyPair, *log.key_of(lost))
+        if later and later.fingerprint != lost.fingerprint:
+            name = f"{lost.name}-{lost.fingerprint.replace(':', '')}"[-MAX_NAME:]
+            # With its own stamps, it would pass for deleted at the next site that lacks it.
+            renamed = Version(replace(lost, name=name), Version.of(later).set_at)
+            await self._make_again(KeyPair, (lost.user_id, name), renamed)
 
     async def _fetch(self, site: str, inquiry: Inquiry) -> tuple[list[DirectoryRecord], SetAside]:
         records: list[DirectoryRecord] = []
