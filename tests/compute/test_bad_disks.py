@@ -54,19 +54,7 @@ def test_after_an_accepted_loss_every_node_agrees_and_the_lost_guest_keeps_its_q
     assert tenant.launch(site=SITE).status == 403
 
 
-@pytest.mark.parametrize(
-    "is_lost",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="The loss takes the first outcome too"
-            ),
-        ),
-    ],
-    ids=["commit kept", "commit lost"],
-)
+@pytest.mark.parametrize("is_lost", [False, True], ids=["commit kept", "commit lost"])
 def test_a_launch_that_ran_unanswered_is_not_refused_when_it_is_sent_again(fleet, is_lost):
     world, entry = fleet.world, fleet.leader("site-001")
     tenant, nodes = fleet.tenant.at(entry), fleet.nodes(SITE)
@@ -84,7 +72,6 @@ def test_a_launch_that_ran_unanswered_is_not_refused_when_it_is_sent_again(fleet
     local = fleet.tenant.at(absent)
     world.run_for(1)
     listed = local.list(f"availability_zone={SITE}").json["servers"]
-    # The steps use no assertions, which the mark would excuse.
     (made,) = (server for server in listed if server["name"] == "unanswered")
     local.wait_for(made["id"], "ACTIVE", within_s=1)
 

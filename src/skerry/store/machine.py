@@ -4,6 +4,8 @@ An entry holds a transaction's resulting puts and deletes, never the transaction
 different versions cannot diverge.
 """
 
+import math
+
 import msgspec
 
 from skerry.store.feeds import Feeds
@@ -30,14 +32,26 @@ class Machine:
         # The index of the last entry that is applied.
         self.applied = 0
         self.tables, self.outcomes = Tables({}, 0), Outcomes(0, now)
+        # When this replica learnt of its group's latest loss or restore.
+        self._went_back_at = -math.inf
         if snapshot:
             self.load(snapshot, now)
 
     def load(self, snapshot: Snapshot, now: float) -> None:
         self.applied = snapshot.head.base.index
-        self.tables.load(snapshot.values, self.applied)
+        self._load_tables(snapshot.values, now)
         self.outcomes = Outcomes(snapshot.head.stamp_floor_ms, now)
         self.feeds.restart(self.tables.revision)
+
+    def _load_tables(self, values: dict[bytes, bytes], now: float) -> None:
+        before = self.tables.restored_at
+        self.tables.load(values, self.applied)
+        if self.tables.restored_at != before:
+            self._went_back_at = now
+
+    def unbroken_s(self, now: float) -> float:
+        """For at least this long, the group is not known to have lost an outcome."""
+        return now - self._went_back_at
 
     def as_if_restored(self, index: int, revision: int) -> Effect:
         """For the entry at `index`: whoever saw a later state than this one must learn so."""
@@ -54,7 +68,7 @@ class Machine:
                 record(revision, writes, tables.values)
                 tables.apply(revision, writes)
                 if REVISION_LEAD in writes:
-                    tables.load(tables.values, self.applied)
+                    self._load_tables(tables.values, now)
                     self.feeds.restart(tables.revision)
             if effect.outcome is not None:
                 self.outcomes.record(effect.request_id, effect.stamp_ms, effect.outcome, now)

@@ -5,6 +5,8 @@ stamped that low never runs. A stamp is the caller's wall clock, but it serves o
 label: a wrong clock costs its owner one round trip, in which the home says what stamp to use.
 """
 
+import math
+
 import msgspec
 
 from skerry.runtime.errors import Overloaded, PackedError
@@ -28,10 +30,12 @@ class Outcome(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class TimedOutcome(Outcome, frozen=True, gc=False):
-    """As a writer hears it. The times are not stored, so a repeat of the request has none."""
+    """As a writer hears it. The times are not stored, so a repeat lacks the first two."""
 
     parked_s: float = 0.0
     commit_s: float = 0.0
+    unbroken_s: float = math.inf
+    """See `Machine.unbroken_s`. A refusal says nothing of an attempt from before that."""
 
 
 class Outcomes:

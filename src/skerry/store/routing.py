@@ -2,7 +2,8 @@
 
 Once any attempt at a write has gone unanswered it may still land, until its deadline. From then on
 only a committed outcome for its id is definite, and every other ending is OutcomeUnknown, which
-the first caller hears only once the deadline has passed.
+the first caller hears only once the deadline has passed. Even a committed refusal is not definite
+if the home went back while the write was under way, as it may have lost an earlier outcome.
 """
 
 import asyncio
@@ -103,7 +104,8 @@ class RoutingStore:
         runtime, rpc, replica = self._runtime, self._rpc, self.replica
         deadline = deadline_within(self._clock, min(timeout_s, MAX_TIMEOUT_S))
         for _ in range(MAX_STAMPS):
-            if (left_s := deadline - self._now()) <= 0:
+            sent_at = self._now()
+            if (left_s := deadline - sent_at) <= 0:
                 raise Unavailable(f"No time was left to ask {group}. Nothing was done.")
             stamp_ms = int(runtime.clock.wall() * 1000) + self._stamp_offsets_ms.get(group, 0)
             request_id = runtime.secret_bytes(REQUEST_ID_BYTES)
@@ -124,9 +126,14 @@ class RoutingStore:
                     raise
                 self._stamp_offsets_ms[group] = present_ms - int(runtime.clock.wall() * 1000)
             else:
-                if (times := spent.get()) and isinstance(outcome, TimedOutcome):
+                assert isinstance(outcome, TimedOutcome)
+                if times := spent.get():
                     times.parked_s += outcome.parked_s
                     times.commit_s += outcome.commit_s
+                if outcome.refusal and outcome.unbroken_s <= self._now() - sent_at:
+                    raise OutcomeUnknown(
+                        f"{group} lost writes while this one was under way, so it may have run."
+                    )
                 return outcome.unwrap()
         raise Unavailable(f"The clock at {group} keeps jumping. Nothing was done; try again.")
 

@@ -142,7 +142,7 @@ class Transactions:
         outcomes = self._machine.outcomes
         if outcome := outcomes.find(request_id):
             known: asyncio.Future[Outcome] = self.loop.create_future()
-            known.set_result(outcome)
+            known.set_result(self._as_heard(outcome, self._now()))
             return known
         if request := self._by_id.get(request_id):
             if len(request.waiters) >= MAX_WAITERS_PER_REQUEST:
@@ -256,12 +256,18 @@ class Transactions:
                 del self._by_id[request.id]
                 parked_s = request.parked_s
                 commit_s = now - request.began_at - parked_s
-                result = TimedOutcome(outcome.result, outcome.refusal, parked_s, commit_s)
+                result = self._as_heard(outcome, now, parked_s, commit_s)
                 error = None
             request.settle(result, error)
             effects.append(effect)
         self._runtime.counts["store_transactions"] += len(effects)
         return effects
+
+    def _as_heard(
+        self, outcome: Outcome, now: float, parked_s: float = 0.0, commit_s: float = 0.0
+    ) -> TimedOutcome:
+        unbroken_s = self._machine.unbroken_s(now)
+        return TimedOutcome(outcome.result, outcome.refusal, parked_s, commit_s, unbroken_s)
 
     def abandon(self) -> None:
         """Leadership has ended. What was proposed may yet be committed by the next leader."""
