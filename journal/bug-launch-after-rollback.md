@@ -18,10 +18,16 @@ That still missed a loss that only silent hosts saw, as when the other agents' d
 the answer, and then go on, as the site may be cut.
 
 At first the site took that mark only along with a host's. So it did not ask if every host was still marked from an earlier blackout, and 19 guests ran under a
-limit of 10 (found by a model, testing that fix). Now every blackout marks a site that has a host
+limit of 10 (found by a model, testing that fix). Now every blackout marks the site
 (`test_the_region_shows_a_loss_though_every_host_is_marked_from_an_earlier_power_cut`).
-Marking a site with no host also marked every new one at its first start. That shifted the simulator's schedules, and was undone when two tests of timing failed:
-`test_ask_of_the_hub_does_not_wait_for_the_sites_disks` and `test_an_admins_listing_states_no_age_past_the_bound`. Why they depend on the schedule is not traced.
+
+For a while a site with no host was exempt, because marking every new site shifted the simulator's schedules. Disks that went back to before their first host
+then ran 19 guests under a limit of 10 (found by a model, testing the operator's tools). A first start cannot be told from that, so it is marked too. A host that
+registers before the region has answered is marked with that revision, and so is a witness in a cut
+(`test_disks_that_went_back_to_when_their_site_had_no_host_are_noticed`).
+
+The region was also told of elections' revisions, and the mark lay past the latest election, which hid the loss of one transaction (found by a model,
+reading the code). Both now go by the last transaction, as for hosts (`test_the_region_shows_a_loss_of_one_transaction`).
 
 **Not taken.** Waiting for every host after every power cut. One dead host would then stop a site until an operator fenced it, also in a cut.
 
@@ -38,6 +44,6 @@ site chooses, but not fixed ones, nor the quota. Holding back what the silent ho
 a neighbour store each revision before a host obeys it would close the gap of 4 s, but not the case above, and a dead neighbour would hold up boots.
 
 **Cost.** After a whole site's power cut, launches and steps wait for the agents, and for up to 20 s if a host is dead. An agent syncs one
-small file at most every 2 s, and a site that writes costs its region one commit as often. A cut site's launches wait for the first 5 s after a power cut. A power cut while a site runs both 0.5.0 and this release can be taken for a loss, which costs a recount.
+small file at most every 2 s, and a site that writes costs its region one commit as often. A cut site's launches wait for the first 5 s after a power cut or its first start. A power cut while a site runs both 0.5.0 and this release can be taken for a loss, which costs a recount.
 
 **Test.** The tests of `tests/compute/test_restored_guests.py` from `power_cycle` on. The very last shows what is not fixed.

@@ -576,6 +576,48 @@ def test_the_region_shows_a_loss_though_every_host_is_marked_from_an_earlier_pow
     assert site.store.restored_at
 
 
+def test_the_region_shows_a_loss_of_one_transaction(site):
+    site.agent.power_off()
+    site.world.run_for(30)
+    images = {node: node.drive.image() for node in site.fleet.nodes(site.name)}
+    site.configure(cpu_ratio=2.0)
+    site.world.run_for(5)
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.world.run_for(15)
+    assert site.store.restored_at
+
+
+@pytest.mark.parametrize("witness", ["region", "host"])
+def test_disks_that_went_back_to_when_their_site_had_no_host_are_noticed(
+    site, monkeypatch, witness
+):
+    for host in (hosts := (HOST_1, HOST_2, HOST_3)):
+        site.switch_off(host)
+    site.agent.power_off()
+    site.world.run_for(30)
+    for host in hosts:
+        site.run(site.hosts.remove(None, site.host(host)))
+    site.world.run_for(5)
+    images = {node: node.drive.image() for node in site.fleet.nodes(site.name)}
+    site.switch_on(HOST_1)
+    site.world.run_for(5)
+    for _ in range(5):
+        site.admin.boot()
+    site.world.run_for(5)
+    assert not site.store.restored_at
+    if witness == "region":
+        site.agent.power_off()
+    else:
+        monkeypatch.setattr(region_witness, "_ask", as_if_cut)
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.world.run_for(15)
+    assert site.store.restored_at
+
+
+async def as_if_cut(*_):
+    raise Unavailable("The region is out of reach.")
+
+
 def test_a_cut_site_launches_after_a_power_cut_and_starts_no_restore_when_it_heals(make_site):
     fleet = make_site(sites=2, hosts=3, region_replicas=1).fleet
     site = Site(fleet, "site-002")
@@ -598,9 +640,6 @@ def test_a_cut_site_launches_after_a_power_cut_and_starts_no_restore_when_it_hea
     strict=True, raises=AssertionError, reason="No machine in reach has seen what was lost"
 )
 def test_disks_that_all_went_back_unannounced_are_noticed_with_no_region_either(site, monkeypatch):
-    async def as_if_cut(*_):
-        raise Unavailable("The region is out of reach.")
-
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
     roll_back_all_but_a_silent_host(site)
     site.admin.launch(networks="auto").expect(409, 503)

@@ -43,7 +43,7 @@ async def keep_region_told(homes: Homes) -> None:
     """For a site's leader."""
     told = 0
     while True:
-        region, revision = homes.topology.group(homes.site).region, homes.local.revision
+        region, revision = homes.topology.group(homes.site).region, homes.replica.last_written
         doubted_at = region_doubt(homes.local, homes.site)
         with suppress(SkerryError):
             if doubted_at:
