@@ -26,6 +26,10 @@ then ran 19 guests under a limit of 10 (found by a model, testing the operator's
 registers before the region has answered is marked with that revision, and so is a witness in a cut
 (`test_disks_that_went_back_to_when_their_site_had_no_host_are_noticed`).
 
+The two tests that this had failed are traced. In `test_ask_of_the_hub_does_not_wait_for_the_sites_disks`, the site's first ask also ended its wait, and so had to
+commit first. The region's answer now ends it. `test_an_admins_listing_states_no_age_past_the_bound` needs a page within 10 ms of the bound, and there is none while
+the node fetches anew. It now cuts again until it has one.
+
 The region was also told of elections' revisions, and the mark lay past the latest election, which hid the loss of one transaction (found by a model,
 reading the code). Both now go by the last transaction, as for hosts (`test_the_region_shows_a_loss_of_one_transaction`).
 

@@ -186,6 +186,16 @@ def test_an_admins_listing_states_no_age_past_the_bound(fleet, monkeypatch):
     # On a real clock, even the shortest wait takes some time.
     monkeypatch.setattr(host_statuses, "at_most_ms", lambda seconds: at_most_ms(seconds + 1e-6))
     admin = fleet.admin.at(f"{SITE}/node-1")
+    ages = []
+    # No page has an age close to the bound if the node is fetching a new one just then.
+    for _ in range(8):
+        ages += ages_around_the_bound(fleet, admin)
+        if max(ages) > BOUND_MS - 10:
+            break
+    assert BOUND_MS - 10 < max(ages) <= BOUND_MS
+
+
+def ages_around_the_bound(fleet, admin):
     fleet.cut("site-003")
     fleet.world.run_for(4)
     calls = []
@@ -193,5 +203,6 @@ def test_an_admins_listing_states_no_age_past_the_bound(fleet, monkeypatch):
         calls.append(admin.begin("GET", "/compute/v2.1/servers/detail?complete=true"))
         fleet.world.run_for(0.001)
     replies = [call.result().expect(200, 503) for call in calls]
-    ages = [int(reply.headers["skerry-age-ms"]) for reply in replies if reply.status == 200]
-    assert BOUND_MS - 10 < max(ages) <= BOUND_MS
+    fleet.heal()
+    fleet.world.run_for(30)
+    return [int(reply.headers["skerry-age-ms"]) for reply in replies if reply.status == 200]

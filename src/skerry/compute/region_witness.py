@@ -8,7 +8,7 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.compute.settings import region_doubt, settings_of
+from skerry.compute.settings import awaited_host, region_doubt, settings_of
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.hosts import KnownRevision
 from skerry.net.topology import Identity
@@ -67,3 +67,4 @@ async def _ask(homes: Homes, region: str) -> int:
 
 def _end_doubt(site: str, tx: Transaction) -> None:
     tx.put(replace(settings_of(tx, site), doubted_at=0))
+    awaited_host(tx, site)  # Ends the wait now if it can, so that no launch has to.
