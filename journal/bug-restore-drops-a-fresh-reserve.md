@@ -22,7 +22,8 @@ Limits [followed](bug-restore-drops-a-fresh-limit.md).
 At first, any group of 0.5.0 passed for a copy, as it did not know the question. Regions are now asked one that 0.5.0 answers too. A site of 0.5.0
 cannot say, so the site that took the request stands in for it, as it does for the directory's changes.
 
-**What remains.** The operator's command holds no copy. In a fleet of one region whose nodes all stand at sites of 0.5.0, it confirms a reserve without the wait.
+The operator's command holds no copy, and at first skipped the wait in a fleet of one region whose nodes all stand at sites of 0.5.0 (found by a model, reading
+the code). It now fails there, saying that the change is recorded and takes effect. Upgrade one of those sites first, or use the API.
 
 **Cost.** Setting or deleting a reserve makes at least two more calls, and may wait out the feed's pause. In `tests/waits`, setting one
 takes 7 round trips, up from 6. Any node or operator may now ask a group how far its copy of a log has got.

@@ -5,7 +5,9 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from skerry.directory.copy import Copy
 from skerry.directory.taking_back import POSITION
-from skerry.runtime.errors import Unavailable
+from skerry.models.size import Size
+from skerry.monitoring.reserves import Reserves, atlas_of
+from skerry.runtime.errors import OutcomeUnknown, Unavailable
 from tests.quota.probes import FAR, HUB, NEAR, SETTLE_S, fill, settle_at
 from tests.quota.test_restored_projects import REGION, by_restore, either_way, tenant_homed_in
 
@@ -188,3 +190,18 @@ def test_a_group_of_the_last_release_is_not_taken_for_a_copy(make_fleet, monkeyp
     admin.set_limits(tenant.project_id, cores=11).expect(200)
     stall_feeds(fleet, monkeypatch, for_s=60)
     admin.set_limits(tenant.project_id, cores=12).expect(504)
+
+
+def test_the_operator_confirms_no_reserve_whose_copy_only_older_sites_could_show(
+    make_fleet, monkeypatch
+):
+    fleet = make_fleet(sites=4, regions=1, replicas=1, hosts=1, index_nodes=1)
+    tenant, homes = fleet.new_tenant("edge", cores=10), fleet.operator.program
+    for site in {member.site for member in fleet.groups[REGION].members}:
+        for node in fleet.nodes(site):
+            del node.program.store._reads[POSITION.name]
+    fleet.world.run_for(SETTLE_S)
+    stall_feeds(fleet, monkeypatch, for_s=60)
+    reserves = Reserves(homes, atlas_of(homes), None, tenant.project_id)
+    with pytest.raises(OutcomeUnknown, match="no other group"):
+        fleet.operator.run(reserves.set("site-004", Size(instances=4, cores=4, ram_mb=4096)))

@@ -35,8 +35,6 @@ async def await_copy(homes: Homes, region: str) -> None:
             with suppress(SkerryError):
                 if (held := await how_far(group)) >= sequence:
                     return held
-            if not is_site and old_sites.issuperset(keepers):
-                return 0
             await asyncio.sleep(ASK_EVERY_S)
 
     async def how_far(group: str) -> int:
