@@ -213,3 +213,25 @@ def test_a_node_that_is_short_of_cpu_refuses_its_share_at_once_but_no_delete_or_
     fates = site.serve([(n / 100, kinds[kind], kind) for n in range(100) for kind in kinds])
     refused = [fate for fate in fates if not fate.is_served]
     assert [(fate.kind, fate.took_s) for fate in refused] == [("launch", 0)] * 75
+
+
+def elect(world, site, election_s):
+    site.charges.note_leader("old")
+    site.leaderless_until = world.now + election_s
+    world.after(election_s, lambda: site.charges.note_leader("new"))
+
+
+@pytest.mark.parametrize(("per_s", "election_s"), [(500, 0.8), (600, 0.4), (600, 0.9)])
+def test_a_sites_largest_tenant_is_not_paced_for_what_an_election_held_up(world, per_s, election_s):
+    site, load = Site(world), steady(per_s, 9, "launch", "aaabc")
+    assert all(fate.is_served for fate in site.serve(load))
+    elect(world, site, election_s)
+    assert all(fate.is_served for fate in site.serve(load))
+
+
+def test_a_flood_that_follows_an_election_is_paced_soon_after(world):
+    site = Site(world)
+    elect(world, site, 0.4)
+    fates = site.serve(steady(100, 7, "heavy", ["flood"]) + steady(20, 7, "launch"))
+    late = [fate for fate in fates if fate.kind == "launch" and fate.sent > 5]
+    assert max(fate.took_s for fate in late) < 3 * HEAVY * WORK_S

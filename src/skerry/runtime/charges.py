@@ -29,6 +29,8 @@ COMPANY_S, MAX_SEEN = 2.0, 256
 SLACK_S = 0.002
 # Its pacing ends once none of its requests has had to wait for this long.
 RELEASE_AFTER_S = 1.0
+# For this long after a change of leader, a full core is what the election held up, and no flood.
+CATCH_UP_S = 3.0
 # A timer that a request has set keeps its ticket, and may go on setting itself for ever.
 TICKET_LIFE_S = 10.0
 
@@ -62,6 +64,8 @@ class Charges:
         self._latest_seen: list[tuple[str, float]] = []
         self._now, self._counts, self._reviewed_at = now, counts, now()
         self._busy = 0.0
+        self._leader: str | None = None
+        self._catches_up_until = -math.inf
         self._shares: dict[str, float] = {}
         # Since the last review. Work that no project caused is under None.
         self._spent_s: dict[str | None, float] = {}
@@ -76,6 +80,12 @@ class Charges:
         if len(self.seen) >= MAX_SEEN:
             self.seen.clear()
         self.seen[project_id] = None
+
+    def note_leader(self, leader: str | None) -> None:
+        if leader and leader != self._leader:
+            if self._leader:
+                self._catches_up_until = self._now() + CATCH_UP_S
+            self._leader = leader
 
     def wait_s(self, project_id: str, now: float) -> float:
         """How long until a request of this project may begin. With 0, one is taken to begin."""
@@ -112,7 +122,7 @@ class Charges:
             # Its requests may have become cheaper, which the few that begin would be slow to show.
             used = min(1.0, shares.get(name, 0.0) / allowed)
             pace.gap_s = used * pace.spent_s / max(pace.begun, 0.5) / allowed
-        if self._busy > ROOM_SHARED:
+        if self._busy > ROOM_SHARED and now >= self._catches_up_until:
             for name, share in shares.items():
                 is_new = share > LEAST_SHARE and name not in self.paced
                 if is_new and share > self._allowed(name, everybodys):

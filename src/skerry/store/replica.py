@@ -458,6 +458,7 @@ class Replica:
                 state = "recovered" if known[1] else "recovering"
                 logger.info("term %d: %s, the leader is %s", raft.state.term, state, raft.leader)
             self._known = known
+            self._runtime.charges.note_leader(raft.leader)
             is_served = raft.leader is not None and raft.recovery is None
             self._leaderless_since = math.inf if is_served else min(self._leaderless_since, now)
             for listener in self.on_leader_change:

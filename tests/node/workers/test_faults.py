@@ -5,6 +5,7 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from simulation.world import ProcessDied
 from skerry.node.workers.worker import NODE_SILENT_S
+from skerry.runtime.charges import CATCH_UP_S, Ticket
 from skerry.runtime.errands import TIMEOUT_S
 from skerry.store import compaction, lending
 
@@ -120,3 +121,21 @@ def test_a_worker_follows_its_replica_through_a_snapshot(make_fleet, monkeypatch
     fleet.world.run_until(lambda: node.runtime.counts["store_snapshots_installed"])
     fleet.world.run_for(1)
     assert fleet.tenant.through(worker).show(server_id).server["status"] == "ACTIVE"
+
+
+def test_neither_a_node_nor_its_workers_begin_to_pace_just_after_an_election(fleet):
+    node = fleet.followers("site-001")[0]
+    processes = [node, *fleet.workers(node)]
+
+    def pacing_after_a_full_core():
+        for _ in range(20):
+            fleet.world.run_for(0.03)
+            for runtime in (process.runtime for process in processes):
+                runtime.charges.charge(Ticket("big", False, runtime.clock.monotonic()), 0.04)
+        return ["big" in process.runtime.charges.paced for process in processes]
+
+    fleet.leader("site-001").kill()
+    fleet.world.run_for(1.5)
+    assert not any(pacing_after_a_full_core())
+    fleet.world.run_for(CATCH_UP_S)
+    assert all(pacing_after_a_full_core())

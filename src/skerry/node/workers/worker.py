@@ -180,6 +180,7 @@ class Worker:
         try:
             for message in _decode(frame):
                 if isinstance(message, messages.Lent):
+                    self._runtime.charges.note_leader(message.leader)
                     self._replica.take(message)
                 elif isinstance(message, messages.Answer):
                     self._questions.take(message)
