@@ -25,4 +25,4 @@ ahead while the reader or its source runs 0.5.0.
 
 **What remains.** What is beyond those shares can still take longer than 5 s. No order can carry more than the link does.
 
-**Test.** `tests/directory/test_late_changes.py`.
+**Test.** `tests/directory/test_late_changes.py`. Its test of a tenant's own burst is expected to fail.

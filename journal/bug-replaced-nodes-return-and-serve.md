@@ -18,4 +18,4 @@ neither tell nor listen.
 
 **Cost.** One message. A refused connection stays open, unread, for a second.
 
-**Tests.** `tests/operations/test_revoked_nodes.py`.
+**Tests.** `tests/operations/test_revoked_nodes.py`. Its case with nobody to tell them is expected to fail.

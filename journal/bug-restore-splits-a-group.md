@@ -16,4 +16,4 @@ A member that was launched after the backup binds no group, by design. It is a g
 
 **Cost.** None.
 
-**Test.** The last in `tests/compute/test_restored_groups.py`.
+**Tests.** The last two in `tests/compute/test_restored_groups.py`. The very last, which asks for one host without an operator, is expected to fail.

@@ -65,3 +65,16 @@ def test_a_group_that_a_forgotten_fence_left_on_two_hosts_is_named_and_can_be_jo
     assert {site.host_of(server_id) for server_id in members} == {new_host}
     assert group not in kinds(site)
     assert site.host_of(site.admin.boot(1, site.name, group=group)) == new_host
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the operator joins the two")
+def test_a_group_runs_on_one_host_though_a_restore_has_forgotten_its_fence(make_site):
+    site = make_site(hosts=2)
+    group = affinity_group(site.admin)
+    members = [site.admin.boot(1, f"{site.name}:{HOST_1}", group=group) for _ in range(2)]
+    backup = back_up(site)
+    evacuate_from(site, members[0], HOST_1)
+    restore(site, backup)
+    site.switch_on(HOST_1)
+    site.world.run_for(30)
+    assert len({site.host_of(guest.server_id) for guest in running(site)}) == 1

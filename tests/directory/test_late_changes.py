@@ -79,6 +79,18 @@ def test_no_key_pair_waits_behind_a_tenants_images(wide, monkeypatch):
     assert owner.at("site-008").get(path).json["keypairs"] == []
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="More is taken than a link carries")
+def test_a_tenants_own_burst_of_images_shows_everywhere_in_time(wide, monkeypatch):
+    (bulky,) = tenants_of(wide, "region-01", 1)
+    wide.world.run_for(3)
+    monkeypatch.setattr(End, "_transmit", End._transmit)
+    Wan(wide.world, 0.01)
+    register_images(bulky, 150)
+    wide.world.run_for(BOUND_S)
+    assert local(wide, "site-008").query(Image).count() == 151
+
+
 def test_a_preview_has_a_little_of_each_tenants_writes(wide):
     busy, quiet = tenants_of(wide, "region-01", 2)
     wide.world.run_for(3)

@@ -10,7 +10,10 @@ SITE = "site-004"
 PAIR = (f"{SITE}/node-2", f"{SITE}/node-3")
 
 
-@pytest.mark.parametrize("teller", ["its group", "a region"])
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cut site")
+
+
+@pytest.mark.parametrize("teller", ["its group", "a region", pytest.param("nobody", marks=UNTOLD)])
 def test_a_revoked_majority_that_returns_acknowledges_nothing(make_office, teller):
     office = make_office(sites=4)
     fleet, tenant = office.fleet, office.fleet.new_tenant("returning")
@@ -26,9 +29,9 @@ def test_a_revoked_majority_that_returns_acknowledges_nothing(make_office, telle
 
     office.run(revoke)
     office.world.run_for(5)
-    if teller == "its group":
+    if teller != "a region":
         fleet.cut(SITE)
-    else:
+    if teller != "its group":
         fleet[f"{SITE}/node-1"].kill()
     for name in PAIR:
         fleet[name].start()
