@@ -20,6 +20,8 @@ A limit always has such a witness, as it is [confirmed only once it is copied](b
 
 That missed a payment to a site that was now cut, and a pin or a key's claim, which a model found on real processes. So each second in which it has
 changed one of those, a region now tells its own sites its revision, and they store it (`directory/milestones.py`). Any one of them shows any longer loss.
+A site's aggregates and network count too. Without that, a cut site's aggregate went unlisted (found by a model, testing that fix;
+`test_a_region_that_forgot_only_an_aggregate_hears_of_it_again`).
 
 **What remains.** A loss that no answering group or host saw shows only when the absent replica returns, and only if it had learnt that the lost
 entries were committed. For a region that is a loss of its last second or so alone, or one while all of its sites are silent. The last test in

@@ -2,6 +2,7 @@
 
 import pytest
 
+from simulation.fleet.client import COMPUTE
 from skerry.quota.rights import Purse
 from skerry.store.operations import VOUCH, Vouch
 from tests.quota.probes import fill, remove
@@ -52,6 +53,16 @@ def test_a_region_that_forgot_only_what_it_paid_does_not_pay_it_again(make_fleet
         assert tenant.launch(1, "site-005").status in (403, 503)
         fleet.world.run_for(5)
     assert went_back(fleet)
+
+
+def test_a_region_that_forgot_only_an_aggregate_hears_of_it_again(make_fleet):
+    fleet, path = make_fleet(sites=5), f"{COMPUTE}/os-aggregates"
+    admin, wanted = fleet.admin.at("site-004"), {"aggregate": {"name": "ssd"}}
+    vouch_after(fleet, lambda: admin.post(path, wanted).expect(200))
+    fleet.world.run_for(30)
+    fleet.cut("site-004")
+    listed = fleet.admin.get(path).expect(200).json["aggregates"]
+    assert [each["name"] for each in listed] == ["ssd"]
 
 
 @pytest.mark.parametrize("cut", [(), ("site-004",)])

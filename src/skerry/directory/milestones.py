@@ -1,8 +1,9 @@
 """A region tells its sites how far its store has come, so that they can show a mistaken vouch.
 
 Most of what it decides is otherwise known to one site alone, which may be cut: a payment of rights,
-an affinity group's pin, or the claim of a key or a name. Only these call for a milestone. Storing
-one is a write too, so a region and its sites would otherwise keep each other writing.
+an affinity group's pin, the claim of a key or a name, or a site's aggregates and network. Only
+these call for a milestone. Storing one is a write too, so a region and its sites would otherwise
+keep each other writing.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ from functools import partial
 from skerry.directory.vouched import is_in_doubt
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.models.directory import NameClaim
+from skerry.models.hosts import KnownAggregate, KnownNetwork
 from skerry.models.quota import Account
 from skerry.models.restores import Milestone
 from skerry.models.servers import AffinityPin, KeyClaim
@@ -31,7 +33,7 @@ def heard_from(reader: Reader, region: str) -> int:
 def keep_milestones(homes: Homes) -> None:
     if homes.rpc.identity.role == "region":
         is_due = asyncio.Event()
-        for kind in (Account, AffinityPin, KeyClaim, NameClaim):
+        for kind in (Account, AffinityPin, KeyClaim, NameClaim, KnownAggregate, KnownNetwork):
             homes.watch(kind, lambda _: is_due.set())
         homes.while_leading(partial(_tell, homes, is_due))
     else:
