@@ -309,6 +309,9 @@ class Raft:
         self.has_news = True
         for name in self.stable.learn_incarnations({LOSS_SHOWN: revision}):
             self._forget(name, now)
+        # A later restore or vouch begins past every term, and must be past this revision too.
+        if revision > self.state.term:
+            self._enter_term(revision, now)
 
     def _forget(self, name: str, now: float) -> None:
         self.may_have_forgotten |= name == VOUCHED

@@ -1,0 +1,17 @@
+# A restore began below an earlier loss, and so did not count as one
+
+**Found by** a model, testing the operator's tools on real processes.
+
+**How it showed.** A group noticed a loss while its clocks were fast. They were put right, and the group was later restored from an ordinary backup.
+A site then launched while a host with unknown guests was silent. A region forgot a confirmed limit and recounted nothing, and 17 guests ran under a limit of 11.
+
+**Cause.** Everything tells a restore by a rise of `restored_at`. A restore or a vouch picks a number past the clock, and past every term and index that it knows.
+A loss that the group noticed by itself made only the revision leap, by the leader's clock, and left no trace in those.
+
+**Fix.** The term leaps with the revision (`Raft.admit_loss`), as it does at a restore or a vouch. Every later backup and every replica's status has that term.
+
+**What remains.** A backup from before the loss, restored when no replica is left that knows the term, and before the true time has reached the fast clock's.
+
+**Cost.** None: the leader stepped down in any case.
+
+**Test.** `tests/compute/test_restore_after_a_loss.py`.
