@@ -33,6 +33,10 @@ the node fetches anew. It now cuts again until it has one.
 The region was also told of elections' revisions, and the mark lay past the latest election, which hid the loss of one transaction (found by a model,
 reading the code). Both now go by the last transaction, as for hosts (`test_the_region_shows_a_loss_of_one_transaction`).
 
+A replica kept its knowledge of a blackout only in memory, and only until it knew a leader. If that leader died before its marks committed, the next marked nothing,
+and 19 guests ran under a limit of 10 (found by a model, testing the operator's tools). It is now in the replica's hard state, until the replica serves or sees a
+transaction of its leader commit. That costs up to two more syncs after a power cut (`test_a_loss_is_noticed_though_the_site_is_interrupted_before_it_serves`).
+
 **Not taken.** Waiting for every host after every power cut. One dead host would then stop a site until an operator fenced it, also in a cut.
 
 **Not fixed.** A loss that no host or region in reach has seen. That takes a loss of under 4 s, or a site that is cut while it writes or when it returns, and whose other agents'

@@ -576,6 +576,33 @@ def test_the_region_shows_a_loss_though_every_host_is_marked_from_an_earlier_pow
     assert site.store.restored_at
 
 
+@pytest.mark.parametrize("killed", ["its first leader", "every node"])
+def test_a_loss_is_noticed_though_the_site_is_interrupted_before_it_serves(site, killed):
+    nodes = site.fleet.nodes(site.name)
+    images = power_cycle(site, lambda node: node.drive.image())
+    for _ in range(5):
+        site.admin.boot()
+    site.world.run_for(5)
+    for node in nodes:
+        node.power_off()
+        node.drive.restore(images[node])
+    for node in nodes:
+        node.start()
+
+    def leaders():
+        return {node.program and node.program.homes.replica.leader for node in nodes}
+
+    site.world.run_until(lambda: None not in leaders())
+    victims = [site.fleet[leaders().pop()]] if killed == "its first leader" else nodes
+    for node in victims:
+        node.kill()
+    site.world.run_for(3)
+    for node in victims:
+        node.start()
+    site.world.run_for(20)
+    assert site.store.restored_at
+
+
 def test_the_region_shows_a_loss_of_one_transaction(site):
     site.agent.power_off()
     site.world.run_for(30)

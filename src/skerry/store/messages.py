@@ -51,6 +51,8 @@ class HardState(msgspec.Struct, array_like=True):
     damaged: bool = False
     # Who was seen to lead `term`. It goes to disk with that leader's entries.
     leader: str | None = None
+    # It recovered while another did, or heard of a vouch, and no leader has acted on that yet.
+    follows_blackout: bool = False
 
 
 class Write(msgspec.Struct, array_like=True, frozen=True):

@@ -96,7 +96,7 @@ class Operations:
             highest = max(self._raft.state.term, self._replica.view.revision)
             term = vouch.term or leap(self._rpc.runtime.clock.wall(), highest)
             recovery.vouch(term, vouch.accept_loss)
-            self._raft.may_have_forgotten = True
+            self._raft.stable.set_blackout(True)
         return self._replica.status()
 
     async def _find_leader(self, _: Identity, __: None) -> Status:

@@ -77,8 +77,6 @@ class Raft:
         self.leadership: Leadership | None = None
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
-        # Until it sees a leader serve: it recovered while another did, or has heard of a vouch.
-        self.may_have_forgotten = False
         # Asked each time, as a disk fails and is mended between ticks.
         self.disk_is_failing: Callable[[], object] = lambda: False
         # Set by the caller: its timers ran late lately; and so late, so long, that it refuses work.
@@ -263,10 +261,12 @@ class Raft:
             case Offer():
                 self.detours.take_offer(sender, now)
             case Survey():
-                self.may_have_forgotten |= self.recovery is not None
+                if self.recovery:
+                    self.stable.set_blackout(True)
                 answer_survey(self.stable, sender, message, self.recovery is not None)
             case SurveyReply() if self.recovery:
-                self.may_have_forgotten |= message.recovering
+                if message.recovering:
+                    self.stable.set_blackout(True)
                 self.recovery.hear(sender, message, now)
             case Fetch():
                 answer_fetch(self.stable, sender, message)
@@ -305,6 +305,15 @@ class Raft:
             self.stable, self.timing, self._random, self._acquaintances, self._enter_term, now
         )
 
+    def has_seen_leader_write(self) -> bool:
+        """Whether a transaction of the present leader has committed, and not just its election."""
+        log, index = self.log, self.log.commit
+        while self.leader and index > log.base.index and log.term_at(index) == self.state.term:
+            if log.entry(index).data:
+                return True
+            index -= 1
+        return False
+
     def admit_loss(self, revision: int, now: float) -> None:
         self.has_news = True
         for name in self.stable.learn_incarnations({LOSS_SHOWN: revision}):
@@ -314,7 +323,8 @@ class Raft:
             self._enter_term(revision, now)
 
     def _forget(self, name: str, now: float) -> None:
-        self.may_have_forgotten |= name == VOUCHED
+        if name == VOUCHED:
+            self.stable.set_blackout(True)
         if self.recovery:
             self.recovery.forget(name, now)
         elif name == self.name:

@@ -124,7 +124,7 @@ class Replica:
 
     @property
     def follows_blackout(self) -> bool:
-        return self.raft.may_have_forgotten
+        return self.raft.state.follows_blackout
 
     @property
     def vouched_term(self) -> int:
@@ -448,8 +448,10 @@ class Replica:
                 self._runtime, raft, leadership, self.machine, self.wake
             )
             self._duty_tasks = [self._runtime.spawn(d(), "a leader's duty") for d in self._duties]
-        if self._transactions or (raft.leader is not None and not leadership):
-            raft.may_have_forgotten = False
+        if self.follows_blackout and (
+            self._transactions or (not leadership and raft.has_seen_leader_write())
+        ):
+            raft.stable.set_blackout(False)
         # Writes that were sent the former way may be stuck there, as at a former leader.
         carrier = raft.leader and raft.detours.carrier_for(raft.leader, now)
         known = (raft.leader, raft.recovery is None, self.is_leader, carrier)

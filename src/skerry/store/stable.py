@@ -47,6 +47,10 @@ class Stable:
             self.is_dirty = True
         return list(risen)
 
+    def set_blackout(self, follows_blackout: bool) -> None:
+        self.is_dirty |= follows_blackout != self.state.follows_blackout
+        self.state.follows_blackout = follows_blackout
+
     def rebase(self, base: Base) -> None:
         """Start a new log file with the next write: a snapshot ending at `base` is on disk."""
         self._new_base = base
