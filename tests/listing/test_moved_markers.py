@@ -50,6 +50,18 @@ def by_ids(tenant, query):
     return seen
 
 
+def as_the_sdk(tenant, query, meanwhile=lambda: None):
+    """Given a limit, it follows each link, or else sends the last id, until a page is empty."""
+    seen, reply = "", tenant.list(query)
+    meanwhile()
+    while rows := reply.expect(200).json["servers"]:
+        links = reply.json.get("servers_links")
+        asked = urlsplit(links[0]["href"]).query if links else f"{query}&marker={rows[-1]['id']}"
+        seen, reply = seen + names(reply), tenant.list(asked)
+        assert len(seen) < 10
+    return seen
+
+
 def ask_elsewhere(_fleet, tenant, _order):
     return tenant.at(THERE)
 
@@ -102,19 +114,19 @@ def test_a_row_within_a_page_is_a_marker_until_it_moves(tenant, servers, rename)
     tenant.list(after_b).expect(400)
 
 
-def test_a_walk_that_has_ended_does_not_stand_in_the_way_of_the_next(tenant, rename):
+def test_a_walk_that_has_ended_stands_in_the_way_only_for_a_while(
+    fleet, tenant, rename, monkeypatch
+):
+    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 5)
     for limit in (1, 2, 3, 3):
+        assert by_ids(tenant, f"{BY_CHANGE}&limit={limit}") == "abc"
         assert by_ids(tenant, f"{BY_CHANGE}&limit={limit}") == "abc"
         for name in "abc":
             rename(name, name)
 
 
-def test_a_walk_by_links_can_end_with_the_id_of_a_server_that_it_met_twice(tenant, servers, rename):
-    """As openstacksdk's does."""
-    first = tenant.list(f"{BY_CHANGE}&limit=1")
-    rename("a", "z")
-    assert rest_by_link(tenant, first) == "bcz"
-    assert names(tenant.list(f"{BY_CHANGE}&marker={servers['a']}")) == ""
+def test_openstacksdks_walk_ends_though_it_meets_a_server_twice(tenant, rename):
+    assert as_the_sdk(tenant, f"{BY_CHANGE}&limit=2", lambda: rename("a", "z")) == "abcz"
 
 
 def test_one_walk_does_not_take_away_the_place_of_another(tenant, servers, rename):
@@ -165,11 +177,12 @@ def test_a_page_with_room_for_only_its_marker_is_not_left_empty(
 
 
 @pytest.mark.parametrize("limit", [1, 2, 9])
-def test_a_listing_that_had_no_link_does_not_stand_in_the_way_of_the_next(tenant, rename, limit):
+@pytest.mark.parametrize("filters", ["", "&status=ACTIVE&status=SHUTOFF", "&name=."])
+def test_an_earlier_listing_does_not_stand_in_openstacksdks_way(tenant, rename, limit, filters):
     assert names(tenant.list(BY_CHANGE)) == "abc"
     for name in "ac":
         rename(name, name)
-    assert by_ids(tenant, f"{BY_CHANGE}&limit={limit}") == "bac"
+    assert as_the_sdk(tenant, f"{BY_CHANGE}&limit={limit}{filters}") == "bac"
 
 
 @pytest.mark.parametrize("first_walk", ["has ended", "was given up", "may go on"])
@@ -184,12 +197,16 @@ def test_an_old_end_does_not_outrank_a_row_within_a_later_page(
     fleet.world.run_for(10 * (first_walk == "was given up"))
     assert names(tenant.list(BY_NAME)) == "bbbc"
     reply = tenant.list(f"{BY_NAME}&marker={servers['a']}")
-    assert reply.status == 400 if first_walk == "may go on" else names(reply) == "c"
+    assert names(reply) == "c" if first_walk == "was given up" else reply.status == 400
 
 
-def test_a_place_from_before_its_page_is_not_held_against_a_marker(tenant, servers, rename):
+def test_a_place_from_long_before_its_page_is_not_held_against_a_marker(
+    fleet, tenant, servers, rename, monkeypatch
+):
+    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 10)
     rename("a", "bb")
     assert names(tenant.list(BY_NAME)) == "bbbc"
+    fleet.world.run_for(10)
     rename("a", "a")
     assert names(tenant.list(f"{BY_NAME}&limit=1")) == "a"
     rename("a", "bb")
@@ -205,6 +222,8 @@ def test_a_row_within_a_page_is_no_marker_for_a_while_once_it_is_listed_elsewher
     assert names(tenant.list(BY_NAME)) == "bbbc"
     tenant.list(f"{BY_NAME}&marker={servers['a']}").expect(400)
     fleet.world.run_for(10)
+    tenant.list(f"{BY_NAME}&marker={servers['a']}").expect(400)
+    assert names(tenant.list(BY_NAME)) == "bbbc"
     assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "c"
 
 
@@ -213,3 +232,49 @@ def test_a_pages_end_stays_a_marker_though_another_page_had_it_there(tenant, ser
     assert names(tenant.list(BY_NAME)) == "abc"
     rename("a", "z")
     assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "bc"
+
+
+@pytest.mark.parametrize("order", [BY_CHANGE, BY_NAME])
+@pytest.mark.parametrize("marker_was", ["within its page", "sent already", "sent twice by another"])
+def test_a_later_listing_takes_away_no_place(fleet, tenant, servers, rename, order, marker_was):
+    after_a = f"{order}&limit=1&marker={servers['a']}"
+    if marker_was == "within its page":
+        assert names(tenant.list(f"{order}&limit=2")) == "ab"
+    else:
+        walks = range(1 if marker_was == "sent already" else 2)
+        assert {names(tenant.list(f"{order}&limit=1")) for _ in walks} == {"a"}
+        assert {names(tenant.list(after_a)) for _ in walks} == {"b"}
+    rename("a", "z")
+    list_again(fleet, tenant, order)
+    tenant.list(after_a).expect(400)
+
+
+def test_a_walk_that_edits_what_it_lists_does_not_go_back_to_the_top(tenant, servers, rename):
+    first = tenant.list("sort_key=updated_at&limit=2")
+    assert names(first) == "cb"
+    rename("c", "c"), rename("b", "b")
+    for site in (HERE, THERE):
+        tenant.at(site).list(f"sort_key=updated_at&marker={servers['b']}").expect(400)
+    assert rest_by_link(tenant, first) == "a"
+
+
+def test_a_marker_that_has_moved_up_skips_nothing_where_it_was_listed_before(
+    tenant, servers, rename
+):
+    assert names(tenant.at(THERE).list("sort_key=updated_at")) == "cba"
+    rename("a", "a")
+    assert names(tenant.list("sort_key=updated_at&limit=1")) == "a"
+    tenant.at(THERE).list(f"sort_key=updated_at&marker={servers['a']}").expect(400)
+
+
+@pytest.mark.parametrize(("way", "listed"), [("asc", "abc"), ("desc", "cba")])
+@pytest.mark.parametrize("key", ["updated_at", "display_name"])
+def test_a_last_page_with_a_limit_links_to_one_that_stays_empty(tenant, rename, key, way, listed):
+    """Or openstacksdk would send its last row's id."""
+    order = f"sort_key={key}&sort_dir={way}"
+    assert "servers_links" not in tenant.list(order).json
+    last = tenant.list(f"{order}&limit=9")
+    assert names(last) == listed
+    rename("a", "z"), rename("c", "0")
+    query = urlsplit(last.json["servers_links"][0]["href"]).query
+    assert tenant.at(THERE).list(query).expect(200).json == {"servers": []}

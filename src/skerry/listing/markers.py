@@ -3,7 +3,7 @@
 Stock clients send the id of the last row, and outside the default order only that server's fields
 say where it stands. They are read where the row was, as another copy may hold another version.
 
-That server may have changed since, so a site remembers where its latest pages ended. If it knows of
+That server may have changed since, so a site remembers where its last pages had it. If it knows of
 none that had the server, that may have been wherever it can have stood. A page goes on from the
 earliest such place. It is refused if a row lies before the latest, as to list that row could repeat
 pages without end, and to leave it out could skip it.
@@ -43,10 +43,8 @@ class Start(NamedTuple):
     """Of a page."""
 
     after: bytes | None = None
-    # The latest place at which the page before it may have ended.
+    # The latest place at which the page before it may have ended, if its marker may have moved.
     latest: bytes | None = None
-    # Where the marker's server is now, if that is past `after`.
-    moved_to: bytes | None = None
 
 
 class Markers:
@@ -61,10 +59,11 @@ class Markers:
         self._ends = PageEnds(homes)
         homes.rpc.serve(FIND, self._serve_find, any_node)
 
-    def note(self, caller: Caller, query: ListQuery, start: Start, page: MixedPage) -> None:
-        if not query.is_by_id:
-            positions = list(map(query.position, page.rows))
-            self._ends.note(_order(caller, query), start.latest, positions, bool(page.cursor))
+    def note(self, caller: Caller, query: ListQuery, page: MixedPage) -> MixedPage:
+        if _NEVER_CHANGED.issuperset(_keys(query)):
+            return page
+        self._ends.note(_order(caller, query), list(map(query.position, page.rows)))
+        return replace(page, end=query.cursor_past_all())
 
     async def start(self, caller: Caller, query: ListQuery) -> Start:
         if (marker := query.marker) is None:
@@ -73,14 +72,14 @@ class Markers:
         if query.is_by_id and number is None:
             raise Invalid(f"The marker {marker[:100]!r} is not a server's id.")
         if query.is_by_id or number is None:
-            return Start(at := query.position_at(marker), at)
+            return Start(query.position_at(marker))
         server = await self._server(caller, query, marker, number)
         now = query.position(server)
         places = await self._ends.places(_order(caller, query), now)
-        places = sorted(places or (_earliest_place(server, query), now), reverse=query.descending)
-        if query.is_past(now, places[0]):
-            return Start(places[0], places[-1], now)
-        return Start(now, places[-1])
+        places = sorted(places or _outermost_places(server, query), reverse=query.descending)
+        # Another site may have listed it where it is now, so no page goes on from later than that.
+        earliest = places[0] if query.is_past(now, places[0]) else now
+        return Start(now) if set(places) == {now} else Start(earliest, places[-1])
 
     async def _server(self, caller: Caller, query: ListQuery, marker: str, number: int) -> Server:
         home = self._homes.topology.site_by_number(number)
@@ -89,9 +88,8 @@ class Markers:
                 home.name == query.site and not query.is_by_change
             )
             if server := await self._find(caller, home.name, marker, is_listed_by_home):
-                keys = query.sort.replace("-", "").split(",")
                 is_as_listed = server.status != "DELETED" or query.with_deleted
-                if is_as_listed or _CHANGED_BY_DELETION.isdisjoint(keys):
+                if is_as_listed or _CHANGED_BY_DELETION.isdisjoint(_keys(query)):
                     return server
                 raise Invalid(
                     f"The marker {marker} has been deleted, which lost its place in a listing "
@@ -132,17 +130,25 @@ def _order(caller: Caller, query: ListQuery) -> Order:
     return caller.user_id, query.sort, query.descending
 
 
-def _earliest_place(server: Server, query: ListQuery) -> bytes:
-    """No version of it has stood before this."""
+def _keys(query: ListQuery) -> list[str]:
+    return query.sort.replace("-", "").split(",")
+
+
+def _outermost_places(server: Server, query: ListQuery) -> list[bytes]:
+    """Every version of it has stood between these."""
+    return [_outermost(server, query, is_highest) for is_highest in (False, True)]
+
+
+def _outermost(server: Server, query: ListQuery, is_highest: bool) -> bytes:
     fields: dict[str, object] = {"id": server.id}
     for key in query.sort.split(","):
-        name, is_descending = key.removeprefix("-"), query.descending != key.startswith("-")
+        name, is_high = key.removeprefix("-"), is_highest != key.startswith("-")
         if name in _NEVER_CHANGED or (name == "name" and server.first_name is None):
             fields[name] = getattr(server, name)
         elif name == "updated_at":
-            fields[name] = (max if is_descending else min)(server.created_at, server.updated_at)
+            fields[name] = (max if is_high else min)(server.created_at, server.updated_at)
         else:
-            fields[name] = _LAST_TEXT if is_descending else ""
+            fields[name] = _LAST_TEXT if is_high else ""
     return query.position(SimpleNamespace(**fields))
 
 
@@ -150,7 +156,7 @@ def after_moved_marker(page: MixedPage, query: ListQuery, start: Start) -> Mixed
     """From a page with a row to spare. Clients take a repeated marker for an endless list."""
     others = [row for row in page.rows if row.id != query.marker]
     first = query.position(others[0]) if others else page.cursor and query.position_at(page.cursor)
-    if first and all(at and query.is_past(at, first) for at in (start.latest, start.moved_to)):
+    if first and start.latest and query.is_past(start.latest, first):
         raise Invalid(
             f"The marker {query.marker} may have moved in a listing sorted by {query.sort}, and "
             "this site does not know where it was listed. Use the link to the next page."

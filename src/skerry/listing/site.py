@@ -99,8 +99,7 @@ class SiteListing:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters):
                     raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
-        self._markers.note(caller, query, start, page)
-        return page
+        return self._markers.note(caller, query, page)
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
         """Those that a listing from here would name."""
@@ -218,7 +217,7 @@ class SiteListing:
         if query.project_id is None or query.is_search or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         # The row of a marker that has moved may come again, and must not be what fills the page.
-        has_moved = start.moved_to is not None
+        has_moved = start.latest is not None
         asked = replace(query, limit=min(query.limit + 1, MAX_PAGE_ROWS)) if has_moved else query
         sought = Sought(asked, filters, start.after, asked.limit)
         wanted, page = Wanted(caller, sought, showing, sites, since), None

@@ -35,6 +35,8 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
     cursor_after: Callable[[Any], str] = lambda row: row.id
     # The time of day to poll on from, if that may differ from this node's clock.
     wall: float | None = None
+    # In an order in which rows move: a cursor that no row ever comes after.
+    end: str | None = None
 
 
 def at_most_ms(seconds: float) -> int:

@@ -80,6 +80,10 @@ class Selection(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def cursor_after(self, record: Any) -> str:
         return self.cursor_at(self.position(record))
 
+    def cursor_past_all(self) -> str:
+        """Outside the default order. No key begins with 255, and no id is all zeros."""
+        return self.cursor_at(bytes([0 if self.descending else 255]) * (ID_BYTES + 1))
+
     def position_at(self, cursor: str) -> bytes:
         text = cursor.partition(".")[2]
         try:

@@ -129,6 +129,9 @@ async def _list(call: Call, is_detailed: bool) -> Response:
         raise Invalid(asked.flaw)
     members: dict[str, object] = {}
     rows, cursor = server_rows.rows_of(page, style, asked.wants_ages, statuses)
+    if rows and "limit" in request.args:
+        # With no link, openstacksdk goes on from the last id, which is refused if that has moved.
+        cursor = cursor or page.end
     if cursor:
         members["servers_links"] = next_link(request, cursor)
     if asked.wants_ages:
