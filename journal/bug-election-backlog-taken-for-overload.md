@@ -10,8 +10,21 @@ election's length to work off its backlog.
 **Fix.** After an election, the second begins again each time that the queue is shorter than it was a second before. A queue that
 grows is shed as ever, and nothing waits over 3 s.
 
-**Not shown.** The real runs were not repeated. A node that is short of CPU after taking over its peer's clients still refuses a share.
+**A second cause** showed on real nodes. The backlog filled a core, so the largest tenant was paced as if it were a flood, and its own queue then stood.
+No project now begins to be paced within 3 s of a change of leader.
 
-**Cost.** Requests behind such a backlog wait, where some were refused at once.
+The runs had the load of `benchmarks/hot_site.py` at 60 launches a second, from four tenants, on three cores that other work shared. The leader was frozen, and killed 1.2 s later.
 
-**Test.** `test_a_busy_site_works_off_what_an_election_held_up` in `tests/test_admission.py`.
+| | Deaths | 429s, in those that had any |
+|---|---|---|
+| Without the rule | 8 | 177, at a load that two nodes then served whole; 63, at one that they did not |
+| With it | 10 | 11, not traced; 2, from a core that was over 70% busy 4.7 s after the election |
+
+The machine's speed varied by more than half between runs, so these show the cause and give no rate. The first runs, at 700 a second on 18 cores, were not repeated.
+
+**What remains.** The other nodes take over the dead one's clients. If that leaves one without room it refuses a share, as it would with no failure. Waiting
+cannot serve more work than a core does, so only spare cores or less work for a call would help.
+
+**Cost.** Requests behind such a backlog wait, where some were refused at once. A flood that begins with an election is paced 3 s later, and is held only to its 24 turns until then.
+
+**Tests.** Those of elections in `tests/test_admission.py`, and the last in `tests/node/workers/test_faults.py`.
