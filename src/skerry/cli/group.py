@@ -117,6 +117,8 @@ def vouch(
         sends_map=accept_loss,
     )
     done = f"Vouched for {', '.join(vouched)}." if vouched else "Nothing needed vouching for."
+    if accept_loss and not vouched:
+        done += f" This run accepted no loss: if {name} has an unnoticed one, back up and restore."
     finish_going_back(as_json, f"{done} {name} is serving.", unheard, vouched=vouched)
 
 
