@@ -10,8 +10,9 @@ for the first. Each name could then be taken again, also after the first had ret
 **Fix.** A node that takes a name looks in its own copy first. If another region's record has the name there, it asks that record's home, as it would
 after meeting the claim, and answers 409, or 503 while that home is silent. This also holds however else a claim was lost.
 
-**What remains.** A name that was taken so shortly before its holder's region fell silent that the site which takes it again has not heard of that.
+That left the name free at a site that had not heard of its holder either. So the restored region also gives out no name until it has caught up with
+each region that was given up, and has rebuilt its claims again.
 
-**Cost.** One more read, when a name is taken within moments of its release.
+**Cost.** One more read, when a name is taken within moments of its release. While a given-up region stays silent, a new name gets 503 at the restored one too.
 
 **Test.** `tests/operations/test_names_after_restores.py`.

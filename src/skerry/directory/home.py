@@ -29,10 +29,11 @@ from skerry.directory.procedures import (
     Stored,
     may_read,
 )
+from skerry.directory.taking_back import unheard_name_holders
 from skerry.directory.tokens import Tokens
 from skerry.directory.vouched import require_checked
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
-from skerry.models.directory import DirectoryRecord, NameClaim
+from skerry.models.directory import DirectoryRecord, Membership, NameClaim
 from skerry.net.topology import group_of
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
@@ -98,6 +99,8 @@ class DirectoryHome:
             if old_name is not None and self._is_home(old_name):
                 tx.delete(NameClaim(kind=kind.schema.name, name=old_name, owner_id="", basis=0))
             if new_name is not None and self._is_home(new_name):
+                if not is_again:
+                    self._require_every_name(tx, kind.schema.name)
                 holder = Holder(key[0], context.sequence)
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
         body = log.append(
@@ -112,7 +115,17 @@ class DirectoryHome:
         self._context(tx, claim.token).require("admin")
         if not self._is_home(claim.name):
             raise Invalid("This region does not settle that name.")
+        self._require_every_name(tx, claim.kind)
         _take(tx, claim)
+
+    def _require_every_name(self, reader: Reader, kind: str) -> None:
+        """The operator allots groups' numbers, and may need a change of the map for the repair."""
+        unheard = unheard_name_holders(reader, self._topology)
+        if unheard and kind != Membership.schema.name:
+            raise Unavailable(
+                f"The region that settles this name was restored without {unheard[0].name}, where "
+                "it may be in use. Nothing was done. Start or restore that region."
+            )
 
     def _challenge(self, tx: Transaction, claim: Claim) -> None:
         """Refuse if the claim's owner has the name; otherwise see to it that it never will."""

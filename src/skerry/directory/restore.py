@@ -16,7 +16,7 @@ from skerry.directory import log, set_aside
 from skerry.directory.copy import Copy
 from skerry.directory.placement import home_of
 from skerry.directory.stragglers import Latecomers, open_gap
-from skerry.directory.taking_back import RETRY_S, Search, search_of
+from skerry.directory.taking_back import RETRY_S, Search, search_of, unheard_name_holders
 from skerry.directory.vouched import is_in_doubt
 from skerry.mapper import Homes, Transaction, replace
 from skerry.models.directory import (
@@ -38,6 +38,7 @@ class Restorer:
         self._homes, self._copy = homes, copy
         self._region = homes.topology.group(homes.group)
         homes.while_leading(self._run)
+        homes.while_leading(self._recover_names)
 
     async def _run(self) -> None:
         homes = self._homes
@@ -57,6 +58,24 @@ class Restorer:
                     continue
             await asyncio.sleep(RETRY_S)
         await Latecomers(homes).run()
+
+    async def _recover_names(self) -> None:
+        homes = self._homes
+        while homes.local.restored_at:
+            unheard = unheard_name_holders(homes.local, homes.topology)
+            if unheard and not log.is_restoring(homes.local):
+                with suppress(SkerryError):
+                    for region in unheard:
+                        await self._copy.catch_up(region)
+                    await homes.write_now(self._claim_some_names)
+            await asyncio.sleep(RETRY_S)
+
+    def _claim_some_names(self, tx: Transaction) -> None:
+        names = self._unclaimed_names(tx)
+        for claim in tx.while_room(names):
+            tx.put(claim)
+        if not self._unclaimed_names(tx):
+            tx.put(replace(search_of(tx), has_every_name=True))
 
     def _republish_some(self, tx: Transaction) -> None:
         origin = self._region.number

@@ -61,6 +61,13 @@ def search_of(reader: Reader) -> TakingBack:
     return reader.get(TakingBack, reader.restored_at) or TakingBack(restored_at=reader.restored_at)
 
 
+def unheard_name_holders(reader: Reader, topology: Topology) -> list[Group]:
+    """Given-up regions, whose records may have names that this one has forgotten settling."""
+    search = search_of(reader)
+    given_up = () if search.has_every_name else search.given_up
+    return [r for r in topology.regions() if r.name in given_up and r.founding and r.is_enrolled]
+
+
 def take_word(tx: Transaction, word: Word) -> TakingBack:
     search = search_of(tx)
     given_up, trusted = {*search.given_up, *word.given_up}, {*search.trusted, *word.trusted}

@@ -25,6 +25,8 @@ class TakingBack(Record, kw_only=True, frozen=True):
     """Groups that have not answered. Those left at the end were done without."""
     doubted: tuple[str, ...] = ()
     """Sites that claim later changes than any group whose word is taken, the furthest first."""
+    has_every_name: bool = False
+    """Whether it has since heard which names the records of given-up regions have."""
 
     @property
     def obstacle(self) -> str:
