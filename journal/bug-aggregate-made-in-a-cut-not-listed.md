@@ -16,4 +16,11 @@ Each new name waits for the region at least twice. A site or region of 0.5.0 is 
 **Tests.** `tests/api/compute/test_aggregates_in_a_cut.py`.
 
 **A bug in that fix,** found by a model that tested it. With a token that a cut site had given, each new name got 504 after the heal, as the region refused that token. The site now asks with none.
-A list that needs the region gets 401 with such a token, where it left the other sites' aggregates out. Still open: if a node of 0.5.0 leads a site again after a newer one has, a new name gets 504 until it stops leading.
+A list that needs the region gets 401 with such a token, where it left the other sites' aggregates out.
+
+**Two more,** which a model found by testing and by reading.
+
+- If a node of 0.5.0 led a site again after a newer one had, each new name got 504, as nobody told the region. After a second without word, the endpoint now asks the leader, and if that is of 0.5.0 it tells the region itself, with the admin's token.
+  To do so always would race a newer leader's outline. A token that is good only at one site still gets 504 then.
+- The repeat of a rename that got 504 got 200 in the cut, as it changed no name, while other sites listed the old one. An unchanged name is now confirmed at once only if the site's leader knows that the region has it.
+  So it gets 503 in a cut after a change of leader, or under one of 0.5.0.

@@ -5,8 +5,8 @@ A list of subnets then need not ask every site, and a cut site's aggregates do n
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -33,7 +33,7 @@ from skerry.runtime.errors import (
 )
 
 TIMEOUT_S = 2.0
-HEARD_WITHIN_S = 4.0
+HEARD_WITHIN_S, USUALLY_HEARD_S = 4.0, 1.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
 # In case the region lost it in some way that it does not know of.
 REPEAT_S = 600.0
@@ -58,6 +58,11 @@ NETWORKS: Procedure[None, dict[str, Network]] = Procedure(
 HAS_AGGREGATE: Procedure[tuple[str, str], bool] = Procedure(
     "outlines.has_aggregate", tuple[str, str], bool
 )
+# Whether the site's leader knows its region to list that id under that name. It writes nothing, but
+# only a write is sure to reach the leader.
+IS_HEARD: Procedure[tuple[int, str], bool] = Procedure("outlines.is_heard", tuple[int, str], bool)
+# In place of a leader of 0.5.0.
+KEEP: Procedure[Signed[Aggregate], None] = admin_procedure("outlines.keep", Aggregate, None)
 AGGREGATES: Procedure[Signed[list[str]], list[Aggregate]] = admin_procedure(
     "outlines.aggregates", list[str], list[Aggregate]
 )
@@ -68,7 +73,9 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     homes.serve_write(TELL, _store, lambda peer: peer.role == "site")
     homes.serve_read(NETWORKS, _networks, any_node)
     homes.serve_read(HAS_AGGREGATE, _has_aggregate, lambda peer: peer.role == "site")
-    AdminGate(homes, tokens).read(AGGREGATES, _aggregates)
+    gate = AdminGate(homes, tokens)
+    gate.read(AGGREGATES, _aggregates)
+    gate.write(KEEP, _keep)
     homes.while_leading(partial(_ask_again, homes))
     serve_site_revisions(homes)
 
@@ -116,6 +123,12 @@ def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
     return held
 
 
+def _keep(tx: Transaction, aggregate: Aggregate) -> None:
+    known = tx.get(KnownAggregate, aggregate.site, aggregate.id)
+    if known is None or known.aggregate.revision < aggregate.revision:
+        tx.put(KnownAggregate(site=aggregate.site, id=aggregate.id, aggregate=aggregate))
+
+
 def _networks(reader: Reader, _: None) -> dict[str, Network]:
     return {row.site: Network(row.cidr, row.gateway) for row in reader.query(KnownNetwork)}
 
@@ -136,7 +149,11 @@ class Outliner:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._changed = homes, asyncio.Event()
         self._is_in_doubt = False
+        self._heard: set[tuple[int, str]] = set()
         homes.while_leading(self._run)
+        homes.serve_write(
+            IS_HEARD, lambda _, named: named in self._heard, lambda peer: peer.role == "site"
+        )
         homes.serve_write(TELL_AGAIN, _note_restore, lambda peer: peer.role == "region")
         if not homes.is_worker:
             homes.watch(Aggregate, lambda _: self._changed.set())
@@ -151,6 +168,7 @@ class Outliner:
         homes = self._homes
         backoff = Backoff(homes.runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
         told, held = None, dict[int, int]()
+        self._heard = set()
         while True:
             self._changed.clear()
             if self._is_in_doubt:
@@ -158,6 +176,11 @@ class Outliner:
             site, aggregates = homes.topology.group(homes.site), homes.local.query(Aggregate).all()
             network = addresses.network_of(settings_of(homes.local, site.name), site.number)
             revisions = {aggregate.id: aggregate.revision for aggregate in aggregates}
+            self._heard = {
+                (each.id, each.name)
+                for each in aggregates
+                if held.get(each.id) == each.revision or (each.id, each.name) in self._heard
+            }
             if (told, held) == (network, revisions):
                 try:
                     async with asyncio.timeout(REPEAT_S):
@@ -196,9 +219,20 @@ async def known_networks(homes: Homes) -> dict[str, Network]:
     return found
 
 
-@asynccontextmanager
-async def naming(homes: Homes, site: str, name: str) -> AsyncIterator[None]:
-    """Around a change that names an aggregate. Once that is confirmed, other sites list it."""
+async def is_heard(homes: Homes, aggregate: Aggregate) -> bool | None:
+    """Whether its region is known to list its name. None if a node of 0.5.0 leads its site."""
+    try:
+        return await homes.write(
+            aggregate.site, IS_HEARD, (aggregate.id, aggregate.name), TIMEOUT_S
+        )
+    except SkerryError as error:
+        return None if OTHER_VERSION in error.message else False
+
+
+async def named(
+    homes: Homes, caller: Caller | None, site: str, change: Callable[[], Awaitable[Aggregate]]
+) -> Aggregate:
+    """Makes a change that names an aggregate. Once that is confirmed, other sites list it."""
     region = homes.topology.group(site).region
     try:
         # A site of 0.5.0 tells its region nothing, and a region of 0.5.0 keeps nothing.
@@ -209,18 +243,24 @@ async def naming(homes: Homes, site: str, name: str) -> AsyncIterator[None]:
                 f"An aggregate of {site} is named only if its region can be told, and {error}"
             ) from None
         is_outlined = False
-    yield
+    aggregate = await change()
+    due_at = homes.runtime.clock.monotonic() + USUALLY_HEARD_S
     try:
         async with asyncio.timeout(HEARD_WITHIN_S):
             while is_outlined:
                 with suppress(SkerryError):
-                    if await homes.read(region, HAS_AGGREGATE, (site, name), TIMEOUT_S):
-                        return
+                    if await homes.read(region, HAS_AGGREGATE, (site, aggregate.name), TIMEOUT_S):
+                        break
+                    is_late = homes.runtime.clock.monotonic() > due_at
+                    if is_late and await is_heard(homes, aggregate) is None:
+                        await homes.write(region, KEEP, signed(caller, aggregate), TIMEOUT_S)
+                        break
                 await asyncio.sleep(FIRST_RETRY_S)
     except TimeoutError:
         raise OutcomeUnknown(
             f"{site} has the aggregate, but other sites may not list it until {region} hears of it."
         ) from None
+    return aggregate
 
 
 async def known_aggregates(

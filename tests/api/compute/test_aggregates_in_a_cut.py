@@ -78,13 +78,33 @@ def test_a_token_from_a_cut_names_an_aggregate_after_the_heal_and_lists_no_false
     inside.get(URL).expect(401)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It waits for a word that never comes"
-)
-def test_a_site_that_an_older_node_leads_again_is_not_waited_for(fleet, monkeypatch):
-    create(fleet.admin.at(SITE), "ssd").expect(200)
+@pytest.mark.parametrize("entry", [SITE, "site-002"])
+def test_a_name_is_listed_though_an_older_node_leads_its_site_again(fleet, monkeypatch, entry):
+    made = create(fleet.admin.at(SITE), "ssd").expect(200)
     monkeypatch.setattr(outlines.Outliner, "__init__", lambda *_: None)
     (node,) = fleet.nodes(SITE)
     node.kill(), node.start()
     fleet.world.run_for(10)
-    create(fleet.admin.at(SITE), "gpu").expect(200)
+    create(fleet.admin.at(entry), "gpu").expect(200)
+    rename(fleet.admin.at(entry), made, "nvme").expect(200)
+    fleet.cut(SITE)
+    assert names(fleet.admin) == ["nvme", "gpu"]
+
+
+def test_a_rename_that_was_not_confirmed_is_not_by_its_repeat(fleet, monkeypatch):
+    inside, change = fleet.admin.at(SITE), aggregates._change
+    made = create(inside, "ssd").expect(200)
+
+    def cut_and_change(*arguments):
+        fleet.cut(SITE)
+        return change(*arguments)
+
+    with monkeypatch.context() as patched:
+        patched.setattr(aggregates, "_change", cut_and_change)
+        rename(inside, made, "gpu").expect(504)
+    rename(inside, made, "gpu").expect(503)
+    fleet.heal()
+    fleet.world.run_for(15)
+    rename(inside, made, "gpu").expect(200)
+    fleet.cut(SITE)
+    assert names(fleet.admin) == ["gpu"]

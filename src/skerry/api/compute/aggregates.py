@@ -1,5 +1,6 @@
 """Host aggregates. Each lives at one site, so its availability zone can only be that site."""
 
+from functools import partial
 from typing import Any
 
 from skerry.api.compute.calls import Call, ComputeRoutes, after
@@ -7,7 +8,7 @@ from skerry.api.compute.fields import MAX_INTEGER, Fields, Key, Name, Text, show
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.orders import AggregateChange
-from skerry.compute.outlines import naming
+from skerry.compute.outlines import is_heard, named
 from skerry.models.hosts import Aggregate
 from skerry.runtime.errors import Invalid, NotFound
 
@@ -69,13 +70,16 @@ async def create(call: Call) -> Response:
     if zone and all(site.name != zone for site in call.services.homes.topology.sites()):
         raise Invalid(f"There is no site {zone}. A zone is a site; an aggregate cannot make one.")
     site = zone or call.services.homes.site
-    async with naming(call.services.homes, site, sent.name):
+
+    async def make() -> Aggregate:
         aggregate = await aggregates.create(caller, sent.name, site)
-        if zone:
-            with after("The aggregate was created"):
-                change = AggregateChange(metadata={ZONE: zone})
-                aggregate = await aggregates.change(caller, aggregate.id, change)
-    row = _render(call, aggregate)
+        if not zone:
+            return aggregate
+        with after("The aggregate was created"):
+            change = AggregateChange(metadata={ZONE: zone})
+            return await aggregates.change(caller, aggregate.id, change)
+
+    row = _render(call, await named(call.services.homes, caller, site, make))
     del row["hosts"], row["metadata"]
     return json_response({"aggregate": row})
 
@@ -88,12 +92,17 @@ async def update(call: Call) -> Response:
     sent = call.request.json(_Update).aggregate
     if not (sent.name or sent.availability_zone):
         raise Invalid("Give a name or an availability_zone.")
-    zone = sent.availability_zone
-    change = AggregateChange(name=sent.name, metadata={ZONE: zone} if zone else {})
-    if sent.name and sent.name != (before := await _fetch(call)).name:
-        async with naming(call.services.homes, before.site, sent.name):
-            return await _change(call, change)
-    return await _change(call, change)
+    homes, metadata = call.services.homes, {ZONE: sent.availability_zone}
+    change = AggregateChange(metadata=metadata if sent.availability_zone else {})
+    if not sent.name:
+        return await _change(call, change)
+    before = await _fetch(call)
+    # The same name may be the repeat of a rename that was not confirmed.
+    if sent.name == before.name and await is_heard(homes, before):
+        return await _change(call, change)
+    rename = partial(_changed, call, AggregateChange(name=sent.name, metadata=change.metadata))
+    renamed = await named(homes, call.request.caller, before.site, rename)
+    return json_response({"aggregate": _render(call, renamed)})
 
 
 async def delete(call: Call) -> Response:
@@ -115,10 +124,13 @@ async def run_action(call: Call) -> Response:
 
 
 async def _change(call: Call, change: AggregateChange) -> Response:
+    return json_response({"aggregate": _render(call, await _changed(call, change))})
+
+
+async def _changed(call: Call, change: AggregateChange) -> Aggregate:
     if (zone := change.metadata.get(ZONE)) and zone != (site := (await _fetch(call)).site):
         raise Invalid(f"This aggregate lives at {site}, so that is the only zone it can have.")
-    changed = await call.services.compute.aggregates.change(call.request.caller, _id(call), change)
-    return json_response({"aggregate": _render(call, changed)})
+    return await call.services.compute.aggregates.change(call.request.caller, _id(call), change)
 
 
 async def _fetch(call: Call) -> Aggregate:
