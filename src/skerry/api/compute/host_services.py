@@ -52,14 +52,20 @@ async def list_services(call: Call) -> Response:
         # Nova's reference promises this, and Tempest holds it to that on this one route.
         sent = {name: value for name, value in sent.items() if name in _Filters.__struct_fields__}
     filters = convert(sent, _Filters, "query parameter")
-    is_named = None if filters.host is None else lambda host: host.name == filters.host
+    # Nova has none, but openstacksdk sends one after a list that had a limit.
+    marker = call.request.args.get("marker")
+
+    def is_sought(host: Host) -> bool:
+        if filters.host is not None:
+            return host.name == filters.host
+        return str(public_id(call, host)) == marker
+
     hosts = [
         host
-        for host in await all_hosts(call, is_named)
+        for host in await all_hosts(call, is_sought if marker or filters.host is not None else None)
         if filters.host in (None, host.name) and filters.binary in (None, BINARY)
     ]
-    # Nova has none, but openstacksdk sends one after a list that had a limit.
-    if marker := call.request.args.get("marker"):
+    if marker:
         ids = await in_slices(call, (str(public_id(call, host)) for host in hosts))
         if marker not in ids:
             raise Invalid(f"The marker {marker[:100]!r} is not in this list.")
