@@ -144,3 +144,54 @@ def test_slow_witnesses_let_no_token_outlive_what_it_came_from(fleet, method, na
     fleet.world.run_for(110)
     for site in ["site-001"] if name == "admin" else ["site-001", "site-002", "site-003"]:
         client.at(site).get(FLAVORS).expect(401)
+
+
+@pytest.mark.parametrize("wrong", ["region-01", "site-001"])
+def test_an_admins_login_blames_the_clocks_that_end_its_token_at_once(fleet, wrong):
+    fleet.world.run_for(10)
+    set_clocks(fleet, DAY_S if wrong == "site-001" else -DAY_S, [wrong])
+    user = {"name": "admin", "domain": {"id": "default"}, "password": PASSWORD}
+    login = {"auth": {"identity": {"methods": ["password"], "password": {"user": user}}}}
+    reply = fleet.anonymous.at("site-001").post("/identity/v3/auth/tokens", login)
+    assert b"clock" in reply.expect(503).body
+
+
+def test_an_admin_logs_in_by_the_next_region_if_the_nearest_is_slow(make_fleet):
+    fleet = make_fleet(sites=6, regions=2, hosts=1)
+    set_clocks(fleet, -DAY_S, ["region-01"])
+    client = fleet.anonymous.at("site-001").login("admin", PASSWORD, "admin")
+    client.at("site-002").get(FLAVORS).expect(200)
+
+
+def sign_ahead(fleet):
+    fleet.world.run_for(10)
+    set_clocks(fleet, 3 * DAY_S, ["site-001"])
+    client = log_in(fleet)
+    set_clocks(fleet, 0)
+    return client
+
+
+def slow_the_witnesses(fleet, later_s):
+    set_clocks(fleet, later_s)
+    fleet.world.run_for(200)
+    set_clocks(fleet, later_s - 3 * DAY_S, ["region-01"])
+    fleet.world.run_for(200)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-revoked-token-returns-after-clock-jump.md")
+def test_slow_witnesses_do_not_prolong_a_token_that_was_signed_ahead(fleet):
+    client = sign_ahead(fleet)
+    slow_the_witnesses(fleet, TOKEN_LIFE_S + 60)
+    client.at("site-002").get(FLAVORS).expect(401)
+
+
+def test_nor_do_they_bring_it_back_once_it_is_revoked(fleet, monkeypatch):
+    monkeypatch.setattr(ageing, "AGE_S", 10)
+    client = sign_ahead(fleet)
+    client.delete("/identity/v3/auth/tokens", {"X-Subject-Token": client.token}).expect(204)
+    for later_s in (0, 2 * DAY_S):
+        fleet.world.run_for(11)
+        set_clocks(fleet, later_s)
+        log_in_and_out(fleet)
+    slow_the_witnesses(fleet, 2 * DAY_S)
+    client.at("site-002").get(FLAVORS).expect(401)

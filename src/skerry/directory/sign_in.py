@@ -11,7 +11,7 @@ import msgspec
 
 from skerry.directory import log
 from skerry.directory.caller import Caller, implied_roles, strongest
-from skerry.directory.claims import MAX_BETWEEN, Claims, Method
+from skerry.directory.claims import MAX_BETWEEN, Claims, Method, parse
 from skerry.directory.editor import Editor
 from skerry.directory.passwords import Passwords
 from skerry.directory.placement import home_of
@@ -104,7 +104,7 @@ class SignIn:
         revocation = Revocation(
             user_id=subject.user_id,
             audit_id=subject.claims.audit_ids[0],
-            expires_at=subject.claims.expires_at_s * 1000,
+            expires_at=(subject.claims.expires_at_s + subject.claims.ahead_s) * 1000,
         )
         make_visible = self._editor.before_change(Revocation, log.key_of(revocation))
         try:
@@ -238,13 +238,23 @@ class SignIn:
         homes = self._homes
         regions = homes.topology.nearest(homes.group, homes.topology.regions())[:REGIONS_TO_TRY]
         total_s = min(REGIONS_TIMEOUT_S, time_left(homes.runtime.clock) - SIGNING_S)
+        behind = None
         for region in regions:
             try:
-                return await homes.rpc.call_group(
+                token = await homes.rpc.call_group(
                     region.name, _COUNTERSIGN, request, total_s / len(regions), rpc.HEDGE_AFTER_S
                 )
             except (Unavailable, OutcomeUnknown):
                 continue
+            claims = parse(token).claims
+            if not self._tokens.has_expired(claims) or self._tokens.has_expired(request.seen):
+                return token
+            behind = claims.signer
+        if behind:
+            raise Unavailable(
+                f"The clock of {behind} is hours behind that of {homes.rpc.name}, so an admin's "
+                "token would have expired already. Set the clocks right, or log in at another site."
+            )
         homes.runtime.counts["local_admin_tokens_issued"] += 1
         return None
 

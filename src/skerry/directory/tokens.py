@@ -113,7 +113,7 @@ class Tokens:
                 f"This admin token is good only at {entry.good_only_at}, which issued it while it "
                 "could reach no region. Log in again."
             )
-        if self._has_expired(entry.caller.claims):
+        if self.has_expired(entry.caller.claims):
             raise _expired()
         if entry.generation != self._generation:
             claims = entry.caller.claims
@@ -199,7 +199,7 @@ class Tokens:
         await self.copy.prepare_to_witness(peer, *filter(None, (claims.user_id, claims.project_id)))
         self.check(token, group_of(peer.name))
 
-    def _has_expired(self, claims: Claims) -> bool:
+    def has_expired(self, claims: Claims) -> bool:
         now = self._wall()
         if claims.ahead_s and (ahead_s := self.clock_ahead_s()) >= claims.ahead_s - AS_FAR_AHEAD_S:
             now -= min(ahead_s, claims.ahead_s)
@@ -220,7 +220,7 @@ class Tokens:
         claims = unverified.claims
         group_name = group_of(claims.signer)
         group = self._homes.topology.find(group_name)
-        if self._has_expired(claims):
+        if self.has_expired(claims):
             raise _expired()
         if group and group.retired:
             raise _badly_signed()
