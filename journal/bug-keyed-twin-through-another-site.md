@@ -23,6 +23,9 @@ site; beside a region of 0.5.0; and for a region that one site's cut can silence
 No message crosses the cut, so A sees in 3 exactly what it sees in 1, and B's side what it sees in 2. Both launch. Giving each key to one side beforehand, as by a hash, breaks 1 or 2 for the keys of
 the other. Nor can the twins be made one afterwards: each client has been given another id, and each guest may have written to its disk.
 
+Tried: a site that reaches neither its region nor a neighbour refuses such a launch. The copy at the cut site then gets 503, but so does every first attempt there, even within a reserve,
+which failed `test_a_launch_at_a_cut_site_is_known_elsewhere_once_it_heals`. That gives up history 1, which 0.5.0 promised, for a repeat through another site, which it did not.
+
 Keys that were used before the upgrade have no claim either.
 
 | option | why not |
