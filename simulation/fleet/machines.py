@@ -78,6 +78,8 @@ class Files:
     # The generation of a resize, and the disk as it was before.
     snapshot: tuple[int, Disk] | None = None
     rebuilt: Guest | None = None
+    # The model's revert is whole or not at all.
+    is_going_back = False
     disk = SimpleNamespace(stat=lambda: SimpleNamespace(st_size=1))
 
     def read_record(self) -> Guest | None:

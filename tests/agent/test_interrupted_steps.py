@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt import files as guest_files
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.compute.lifecycle import ARRIVING, RETURNING
 from skerry.models.servers import Shape
@@ -251,6 +252,39 @@ def test_a_revert_that_cannot_start_has_taken_effect_if_its_disk_has_gone_back(
         host.apply(revert)
     host.restart()
     assert host.driver.guests("h") == [replace(revert, power="stopped") if has_grown else resize]
+
+
+@pytest.mark.parametrize("then", ["comes again", "hard_reboot", "start", "rebuild"])
+def test_a_revert_that_fails_halfway_through_its_disk_only_goes_forward(host, monkeypatch, then):
+    def run_out_of_room(*arguments):
+        if arguments[:2] != ("snapshot", "-a"):
+            return qemu_img(*arguments)
+        subprocess.run(["qemu-io", "-c", "discard 1G 1G", arguments[-1]], check=True)
+        raise GuestFailure("Failed to discard cropped clusters: No space left on device")
+
+    qemu_img, guest = guest_files._qemu_img, host.apply(host.new(power="stopped"))
+    assert on_disk(host, guest, "write -P 1")
+    resize = host.do(guest, "resize", shape=LARGE, power="stopped")
+    assert on_disk(host, guest, "write -P 2")
+    resize = host.do(resize, "start")
+    revert = host.after(resize, "revert", shape=SMALL)
+    with monkeypatch.context() as full:
+        full.setattr(guest_files, "_qemu_img", run_out_of_room)
+        with pytest.raises(GuestFailure, match="No space"):
+            host.apply(revert)
+        assert host.running() == []
+        host.restart()
+        failed = host.driver.guest("h", guest.server_id)
+        assert failed == replace(revert, power="stopped", shape=Shape(1, 128, 3))
+        with pytest.raises(GuestFailure, match="No space"):
+            host.do(failed, "hard_reboot")
+        assert host.running() == []
+
+    last = host.apply(revert) if then == "comes again" else host.do(failed, then, power="running")
+    assert (host.driver.guests("h"), host.running()) == ([last], [guest.server_id])
+    assert files_of(host, guest).footprint() == (last.shape.disk_gb, 0)
+    host.do(last, "stop")
+    assert on_disk(host, guest, f"read -P {int(then != 'rebuild')}")
 
 
 def test_a_revert_that_is_called_off_during_its_shutdown_keeps_the_disk(host, monkeypatch):

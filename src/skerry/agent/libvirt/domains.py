@@ -142,6 +142,8 @@ class Domains:
         if guest.power == "stopped":
             self.cut_power(host, guest.server_id)
         elif self.power(host, guest.server_id) != guest.power:
+            if files.is_going_back:
+                raise GuestFailure("The disk's revert is half done. A hard reboot finishes it.")
             if not domain.isActive():
                 domain.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
             _drop_saved_memory(domain)

@@ -52,6 +52,7 @@ class GuestFiles:
         self.console_log = directory / "console.log"
         self._record = directory / "guest.json"
         self._rebuilt = directory / "rebuilt.json"
+        self._going_back = directory / "going-back"
 
     def read_record(self) -> Guest | None:
         if not self._record.exists():
@@ -146,6 +147,7 @@ class GuestFiles:
         """Replace the old disks with the drafts. The guest must be off."""
         self._install(_draft_of(self.config_drive))
         self._install(_draft_of(self.disk))
+        self._going_back.unlink(missing_ok=True)
 
     def tidy(self) -> None:
         """Drop any drafts, and let go of every image that the disk is not made from."""
@@ -173,9 +175,19 @@ class GuestFiles:
     def has_grown(self, generation: int) -> bool:
         return f"{BEFORE_RESIZE}{generation}" in self._snapshots()
 
+    @property
+    def is_going_back(self) -> bool:
+        """Whether the disk may be neither what it was nor what its snapshot holds."""
+        return self._going_back.exists()
+
     def undo_growth(self) -> None:
+        """It can fail halfway, and must then be repeated before the disk is used."""
         for name in self._snapshots():
+            self._going_back.touch()
+            sync_directory(self.directory)
             _qemu_img("snapshot", "-a", name, self.disk)
+        self._going_back.unlink(missing_ok=True)
+        sync_directory(self.directory)
         self.keep_growth()
 
     def keep_growth(self) -> None:

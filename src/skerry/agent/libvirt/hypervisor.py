@@ -371,6 +371,8 @@ class LibvirtHypervisor:
         self, key: Key, found: Guest | None, wanted: Guest, has_new_disks: bool
     ) -> None:
         files = self._files(key)
+        if files.is_going_back and not has_new_disks:
+            await self._finish_going_back(files, keeps_size=wanted.task != _REVERT)
         if found and found.generation != wanted.generation and wanted.task in _RESTARTS:
             old_gb, new_gb = found.shape.disk_gb, wanted.shape.disk_gb
             true_gb = self._records.true_shapes.get(key, found.shape).disk_gb
@@ -414,6 +416,13 @@ class LibvirtHypervisor:
         await self._power.set(key, wanted, files, partial(self._before_step_runs, key))
         await self._records.store_step(key, wanted)
 
+    async def _finish_going_back(self, files: GuestFiles, keeps_size: bool) -> None:
+        """After a revert has failed, its site shows the size that the disk was left with."""
+        size_gb = (await in_thread(files.footprint)).disk_gb
+        await in_thread(files.undo_growth)
+        if keeps_size:
+            await in_thread(files.extend_disk, size_gb)
+
     async def _restore(self, key: Key, failed: Guest) -> None:
         """Return to the record after a failure, or else record how the guest was left."""
         files = self._files(key)
@@ -439,8 +448,10 @@ class LibvirtHypervisor:
         if await in_thread(files.has_grown, failed.generation):
             await self._power.cut(key)
             await in_thread(files.keep_growth if key in self._may_have_run else files.undo_growth)
-        elif failed.task == _REVERT and (await in_thread(files.footprint)).disk_gb < shape.disk_gb:
-            # Its disk has gone back, which cannot be undone, so the site must hear that it has.
+        elif failed.task == _REVERT and (
+            files.is_going_back or (await in_thread(files.footprint)).disk_gb < shape.disk_gb
+        ):
+            # Its disk has begun to go back, which cannot be undone, so the site must hear that.
             await self._power.cut(key)
             self._guests[key] = replace(failed, power="stopped")
             await self._records.store_step(key, self._guests[key])
