@@ -80,6 +80,7 @@ class Files:
     rebuilt: Guest | None = None
     # The model's revert is whole or not at all.
     is_going_back = False
+    has_lost_its_record = False
     disk = SimpleNamespace(stat=lambda: SimpleNamespace(st_size=1))
 
     def read_record(self) -> Guest | None:

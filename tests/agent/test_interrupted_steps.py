@@ -100,6 +100,54 @@ def test_a_record_is_no_proof_of_a_disk(host, lost):
     host.run(host.driver.check_disk("h", guest))
 
 
+@pytest.mark.parametrize("verb", ["hard_reboot", "stop"])
+def test_a_guest_whose_record_is_lost_stays_as_it_was(host, verb):
+    guest = host.do(host.apply(host.new()), verb)
+    running = host.running()
+    (files_of(host, guest).directory / "guest.json").unlink()
+    for _ in range(2):
+        host.restart()
+        assert (host.driver.guests("h"), host.running()) == ([guest], running)
+
+
+def test_a_disk_that_has_lost_both_of_its_records_is_kept(host):
+    guest = host.apply(host.new())
+    inode = files_of(host, guest).disk.stat().st_ino
+    for record in files_of(host, guest).directory.glob("guest.json*"):
+        record.unlink()
+    host.restart()
+    host.assert_empty()
+    (kept,) = host.directory.glob(f"unrecorded/{guest.server_id}-*/disk.qcow2")
+    assert kept.stat().st_ino == inode
+
+
+@pytest.mark.parametrize("step", ["launch", "removal"])
+def test_a_guest_that_a_kill_left_half_made_or_half_removed_is_erased(host, monkeypatch, step):
+    guest = host.apply(host.new(power="stopped"))
+    files, image = files_of(host, guest), host.directory / "image"
+    if step == "launch":
+        image.write_bytes(bytes(1 << 20))
+        files.remove()
+        files.draft_disks(image, "raw", 1, b"")
+        files.install_disks()
+    else:
+        with monkeypatch.context() as killed, pytest.raises(ZeroDivisionError):
+            killed.setattr(guest_files, "sync_directory", lambda _: 1 / 0)
+            files.remove()
+    assert files.disk.exists()
+    host.restart()
+    host.assert_empty()
+    assert not (host.directory / "unrecorded").exists()
+
+
+def test_a_guest_whose_directory_is_lost_does_not_run_on_unlisted(host):
+    lost, other = host.apply(host.new()), host.apply(host.new())
+    shutil.rmtree(files_of(host, lost).directory)
+    host.restart()
+    assert (host.driver.guests("h"), host.running()) == ([other], [other.server_id])
+    host.do(lost, "delete")
+
+
 def test_the_disk_of_a_guest_that_runs_and_writes_is_vouched_for(host):
     script = "#!/bin/sh\necho writing\ndd if=/dev/zero of=/dev/vda bs=64k seek=1024 count=4096"
     guest = host.apply(host.new(), script)

@@ -115,6 +115,16 @@ class Domains:
         domain = self._own(host, server_id)
         return domain is not None and bool(domain.isActive())
 
+    def with_qemu(self, host: str) -> list[str]:
+        active = self.connection.listAllDomains(libvirt.VIR_CONNECT_LIST_DOMAINS_ACTIVE)
+        server_ids = []
+        for domain in active:
+            # Someone else's may end at any time.
+            with contextlib.suppress(libvirt.libvirtError):
+                if self._own(host, domain.UUIDString()):
+                    server_ids.append(domain.UUIDString())
+        return server_ids
+
     def is_running(self, host: str, server_id: str) -> bool:
         domain = self._own(host, server_id)
         return domain is not None and domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING

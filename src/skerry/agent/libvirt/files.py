@@ -1,7 +1,7 @@
 """One guest's directory: its disks, its console's log, and the record of what it is.
 
-The record is written last and removed first, so a directory without one is rubbish. Every other
-change is safe to repeat after a crash. All calls block.
+The record is written last and removed first, and until then and from then on the directory is
+marked as rubbish. Every other change is safe to repeat after a crash. All calls block.
 """
 
 import contextlib
@@ -11,6 +11,7 @@ import os
 import shutil
 import subprocess
 from pathlib import Path
+from tempfile import mkdtemp
 from typing import Any, NamedTuple
 
 import msgspec
@@ -53,6 +54,7 @@ class GuestFiles:
         self._record = directory / "guest.json"
         self._rebuilt = directory / "rebuilt.json"
         self._going_back = directory / "going-back"
+        self._rubbish = directory / "rubbish"
 
     def read_record(self) -> Guest | None:
         if not self._record.exists():
@@ -63,9 +65,7 @@ class GuestFiles:
         """The last record's file is the next one's draft, so that a full disk has room for it."""
         data, draft = msgspec.json.encode(guest), _draft_of(self._record)
         spare = self.directory / "guest.json.old"
-        with open(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-            file.write(data)
-            file.truncate()
+        _overwrite(draft, data)
         spare.unlink(missing_ok=True)
         if self._record.exists():
             os.link(self._record, spare)
@@ -73,7 +73,23 @@ class GuestFiles:
             spare.write_bytes(data)
         self._install(draft)
         spare.replace(draft)
+        self._rubbish.unlink(missing_ok=True)
         sync_directory(self.directory.parent)
+        with contextlib.suppress(OSError):
+            _overwrite(draft, data)  # For `read_spare_record`.
+
+    @property
+    def has_lost_its_record(self) -> bool:
+        return self.disk.exists() and not (self._record.exists() or self._rubbish.exists())
+
+    def read_spare_record(self) -> Guest | None:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode(_draft_of(self._record).read_bytes(), type=Guest)
+        return None
+
+    def move_into(self, parent: Path) -> Path:
+        parent.mkdir(exist_ok=True)
+        return self.directory.replace(mkdtemp(prefix=f"{self.directory.name}-", dir=parent))
 
     def note_rebuild(self, guest: Guest) -> None:
         """What the guest will be as soon as the drafted disk has replaced its own."""
@@ -93,8 +109,10 @@ class GuestFiles:
 
     def remove(self) -> None:
         if self.directory.exists():
-            self._record.unlink(missing_ok=True)
+            with contextlib.suppress(FileNotFoundError):
+                self._record.replace(self._rubbish)
             sync_directory(self.directory)
+            self.disk.unlink(missing_ok=True)  # Before its mark.
             shutil.rmtree(self.directory)
 
     def draft_disks(self, image: Path, image_format: str, size_gb: int, drive: bytes) -> None:
@@ -206,6 +224,8 @@ class GuestFiles:
 
     def _hold(self, image: Path) -> Path:
         self.directory.mkdir(parents=True, exist_ok=True)
+        if not (self.disk.exists() or self._record.exists()):
+            self._rubbish.touch()
         base = self.directory / f"{BASE}{image.name}"
         if not (base.exists() and base.samefile(image)):
             # It replaces any copy that the cache has found to be damaged.
@@ -227,6 +247,12 @@ class GuestFiles:
 
 def _draft_of(path: Path) -> Path:
     return path.with_name(f"{path.name}.new")
+
+
+def _overwrite(path: Path, data: bytes) -> None:
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        file.write(data)
+        file.truncate()
 
 
 def _check_is_raw(image: Path) -> None:

@@ -1,9 +1,10 @@
 """Makes libvirt's domains match an agent's instructions, and notices when they stop matching.
 
 A guest exists exactly when its record does, and the record is written after all else. So an
-instruction that a kill interrupted comes again, and each of its steps is safe to repeat. Whatever
-has no record is removed at the next start. A guest has one job at a time, which is never cancelled,
-but fails where it would start a guest for an instruction that has been called off.
+instruction that a kill interrupted comes again, and each of its steps is safe to repeat. At the
+next start, whatever has no record loses its power, and is erased if it was half made or half
+removed. A guest has one job at a time, which is never cancelled, but fails where it would start a
+guest for an instruction that has been called off.
 
 A failed step is undone only if its guest cannot have run since the step first began.
 """
@@ -104,10 +105,16 @@ class LibvirtHypervisor:
             for host in self._names:
                 for path in sorted((self._directory / "guests" / host).glob("*")):
                     await self._take_over((host, path.name))
+                for server_id in await self._daemon.call(Domains.with_qemu, host):
+                    if (host, server_id) not in self._guests:
+                        log.warning("%s has lost its directory, so its power is cut", server_id)
+                        await self._power.cut((host, server_id))
         except GuestFailure as failure:
             raise Unavailable(f"Cannot use libvirt at {self._settings.socket}: {failure}") from None
 
     async def _take_over(self, key: Key) -> None:
+        if self._files(key).has_lost_its_record:
+            await self._rescue(key)
         try:
             await in_thread(self._files(key).recover_rebuild)
         except GuestFailure as failure:
@@ -116,6 +123,17 @@ class LibvirtHypervisor:
         if guest is None:
             return await self._remove(key)
         await self._records.take_over(key, guest)
+
+    async def _rescue(self, key: Key) -> None:
+        files = self._files(key)
+        if spare := files.read_spare_record():
+            log.warning("%s has lost its record, which is made again from the spare", key[1])
+            power = await self._daemon.call(Domains.power, *key) or spare.power
+            await in_thread(files.write_record, replace(spare, power=power))
+        else:
+            await self._power.cut(key)
+            kept = await in_thread(files.move_into, self._directory / "unrecorded")
+            log.warning("%s has no record. Its power is cut, and its disk is in %s", key[1], kept)
 
     async def join(self, rpc: Rpc) -> None:
         """Begin to exchange images and disks with the site's other hosts."""
