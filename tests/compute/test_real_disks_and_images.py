@@ -52,25 +52,33 @@ def test_an_older_leader_is_not_told_the_size_of_such_a_disk(make_site, monkeypa
     assert site.host(host).used.disk_gb == 3
 
 
+@pytest.mark.parametrize("agent_restarts", [False, True])
 def test_an_older_leader_that_returns_is_told_only_the_sizes_that_its_site_has(
-    make_site, monkeypatch
+    make_site, monkeypatch, agent_restarts
 ):
     def boot():
         server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", flavorRef=flavor)
         guest = site.hypervisor.guest(HOST_1, server_id)
         site.hypervisor._place(HOST_1, replace(guest, shape=replace(guest.shape, disk_gb=3)))
-        by_image.append(server_id)
+        by_image.add(server_id)
+        booted.append(server_id)
         site.world.run_for(sessions.ROUND_S)
         site.findings()  # Every agent says hello again.
 
-    site, by_image = real_site(make_site), []
+    site, by_image, booted = real_site(make_site), set(), []
     flavor = new_flavor(site.fleet, "none", disk=0)
-    site.hypervisor.sized_by_image = lambda _: by_image
+    site.hypervisor.sized_by_image = lambda _: sorted(by_image)
+    site.hypervisor.keep_sizes = lambda host, told: (
+        host == HOST_1 and by_image.difference_update(told)
+    )
     boot()
     monkeypatch.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
+    if agent_restarts:
+        site.agent.kill()
+        site.agent.start()
     boot()
-    assert [site.store.get(Server, each).flavor.disk_gb for each in by_image] == [3, 0]
-    assert [site.admin.show(each).server["status"] for each in by_image] == ["ACTIVE"] * 2
+    assert [site.store.get(Server, each).flavor.disk_gb for each in booted] == [3, 0]
+    assert [site.admin.show(each).server["status"] for each in booted] == ["ACTIVE"] * 2
 
 
 @pytest.mark.parametrize(("ram_mb", "status"), [(512, "ACTIVE"), (1024, "ERROR")])

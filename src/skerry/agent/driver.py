@@ -41,6 +41,9 @@ class Driver(Protocol):
     def sized_by_image(self, host: str) -> list[str]:
         """The servers whose last instruction gave no size for their disks."""
 
+    def keep_sizes(self, host: str, server_ids: list[str]) -> None:
+        """Their site has put their disks' sizes into their flavors, so they no longer lack one."""
+
     def allow_overcommit(self, ratios: Ratios) -> None: ...
 
     async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:

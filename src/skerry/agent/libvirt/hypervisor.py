@@ -166,6 +166,10 @@ class LibvirtHypervisor:
     def sized_by_image(self, host: str) -> list[str]:
         return sorted(key[1] for key in self._records.sized_by_image if key[0] == host)
 
+    def keep_sizes(self, host: str, server_ids: list[str]) -> None:
+        for server_id in server_ids:
+            self._records.keep_size((host, server_id))
+
     def allow_overcommit(self, ratios: Ratios) -> None:
         self._room.ratios = ratios
 
@@ -515,6 +519,9 @@ class LibvirtHypervisor:
             # First in memory, since a full disk is one reason why a guest pauses.
             self._guests[key], self._has_news = seen, True
             await self._records.write(key, seen)
+        if key in self._records.unwritten:
+            await self._records.write(key, seen)
+            self._records.unwritten.discard(key)
 
     async def _hold_room_for_snapshot(self, key: Key) -> None:
         self._room.hold_for_snapshot(key, (await in_thread(self._files(key).disk.stat)).st_size)

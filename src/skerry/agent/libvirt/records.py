@@ -32,6 +32,8 @@ class Records:
         self.true_shapes: dict[Key, Shape] = {}
         # Those whose records give no size for their disks, as their last instructions gave none.
         self.sized_by_image: set[Key] = set()
+        # Those that have left that set since their records were written.
+        self.unwritten: set[Key] = set()
         self.snapshot_bytes: dict[Key, int] = {}
 
     async def take_over(self, key: Key, guest: Guest) -> None:
@@ -46,7 +48,13 @@ class Records:
         self.guests.pop(key, None)
         self.true_shapes.pop(key, None)
         self.sized_by_image.discard(key)
+        self.unwritten.discard(key)
         self.snapshot_bytes.pop(key, None)
+
+    def keep_size(self, key: Key) -> None:
+        if key in self.sized_by_image:
+            self.sized_by_image.remove(key)
+            self.unwritten.add(key)
 
     async def write(self, key: Key, guest: Guest) -> None:
         stored = unsized(guest) if key in self.sized_by_image else guest
