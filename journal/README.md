@@ -159,6 +159,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A 409 named a stage of a revert that no read shows](bug-refusal-named-a-reverts-stage.md)
 - [A batch made 4 servers where 72 fitted](bug-batch-in-a-cut.md)
 - [A burst of large listings froze its node](bug-listing-burst-froze-its-node.md)
+- [A busy node's listing waited past its deadline for a shared answer](bug-shared-answer-outlasted-a-page.md)
 - [A busy site refused the launches that an election had held up](bug-election-backlog-taken-for-overload.md)
 - [A census overlooked a site that had spent all it was paid](bug-census-overlooks-a-holder.md)
 - [A change of leader failed two kinds of launch](bug-election-outlasted-a-launch.md)
@@ -167,7 +168,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A cut site dated its restore by its own clocks](bug-restore-dated-by-unchecked-clocks.md)
 - [A deleted flavor still read 200](bug-deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](bug-deleted-marker.md)
-- [A deleted server's spare copy shares its address with a new server](bug-address-of-a-spare-copy.md)
+- [A deleted server's spare copy shared its address with a new server](bug-address-of-a-spare-copy.md)
 - [A directory change was confirmed after a restore had lost it](bug-restore-during-a-directory-change.md)
 - [A drain ended well while unknown guests ran on its host](bug-drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](bug-drain-counts-unmoved-servers.md)
@@ -179,9 +180,12 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A frozen worker gave a page that was older than it said](bug-frozen-worker-aged-a-page.md)
 - [A guest that died before its move was confirmed read as running](bug-dead-guest-awaits-confirmation.md)
 - [A guest that panics without saying so stays ACTIVE](bug-unreported-panic.md)
+- [A guest was started on a disk that had gone half of the way back](bug-half-reverted-disk.md)
+- [A guest whose record was lost was erased, and one whose directory was lost ran on](bug-lost-record-erased-its-disk.md)
 - [A hand-over under load often lost its election](bug-hand-over-loses-its-election.md)
 - [A hard reboot grew a disk past its flavor](bug-disk-grown-to-an-outdated-record.md)
 - [A hard reboot left a disk smaller than its flavor's](bug-hard-reboot-leaves-disk-small.md)
+- [A healthy disk was called damaged while its guest wrote to it](bug-busy-disk-called-damaged.md)
 - [A healthy site's poll was refused as another site's cut ended](bug-polls-refused-at-a-heal.md)
 - [A host named SITE/x could act for every host of its site](bug-slashed-host-name.md)
 - [A host's name was taken as another host's number](bug-host-name-taken-as-a-number.md)
@@ -199,6 +203,8 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A login that raced a change got a lasting token for a disabled project](bug-token-for-disabled-project.md)
 - [A lost connection to libvirt failed a step](bug-lost-daemon-failed-a-step.md)
 - [A lost disk was replaced by a blank one, and the server read ACTIVE](bug-blank-disk.md)
+- [A lost key pair was dropped if its name had been used again](bug-lost-key-pair-gives-way.md)
+- [A marker of a silent site's service was called unknown](bug-services-marker-in-a-cut.md)
 - [A member removed an admin's lock](bug-member-removed-admins-lock.md)
 - [A member that a restore brought back could start against its group's policy](bug-revived-member-breaks-its-group.md)
 - [A mistaken vouch started no recount](bug-mistaken-vouch.md)
@@ -231,6 +237,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A resize that a kill and a fence interrupted left a guest larger than its server](bug-interrupted-resize-unlisted.md)
 - [A restart left waiting requests unanswered](bug-restart-left-requests-unanswered.md)
 - [A restarted node of a cut site refused a poll of its own zone](bug-cut-site-refuses-own-poll.md)
+- [A restore began below an earlier loss, and so did not count as one](bug-restore-below-a-shown-loss.md)
 - [A restore did not wait for a revoked host](bug-restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](bug-restore-discards-a-group-that-came-back.md)
 - [A restore reused the numbers of instructions](bug-restore-reuses-numbers.md)
@@ -245,6 +252,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A restored site trusted the fences in its backup](bug-restore-trusts-old-fences.md)
 - [A revert returned the disk, and then said that it had failed](bug-revert-took-effect-and-denied-it.md)
 - [A revert that crossed a leader of 0.5.0 went on as a migration](bug-revert-lost-its-direction.md)
+- [A revert that had failed erased the good copy, as its guest could not be stopped](bug-failed-revert-taken-for-done.md)
 - [A revert that had failed still cost the server its newer disk](bug-newer-disk-erased-after-a-failed-revert.md)
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](bug-only-copy-erased.md)
 - [A revoked token could be exchanged for one that was good everywhere](bug-exchange-outlives-revocation.md)
@@ -284,6 +292,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [An application credential worked again once its user was enabled or given the role again](bug-credential-comes-back.md)
 - [An election in the only region gave an admin a token for one site](bug-local-admin-token-after-election.md)
 - [An empty page ended a stock client's listing](bug-empty-page-with-a-link.md)
+- [An endpoint acknowledged a tag, and then listed without it](bug-repeated-tag-not-listed.md)
 - [An endpoint did not show its own writes](bug-endpoint-forgets-writes.md)
 - [An endpoint listed only part of a batch that it had forwarded](bug-old-endpoint-lists-one-of-a-batch.md)
 - [An evacuation trusted a fence that came with a backup](bug-evacuation-trusted-the-backups-fence.md)
@@ -338,7 +347,9 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Whether a site had enrolled was guessed](bug-enrolment-was-guessed.md)
 - [With any site cut, a list of ports that had a limit failed](bug-paged-ports-end-in-503.md)
 - [With no fault, quota refused what fits](bug-quota-refuses-what-fits.md)
+- [With several links broken, a node that reached a majority refused](bug-several-broken-links-refused-calls.md)
 - [Withdrawing old token keys missed a node that had been replaced](bug-withdrawal-misses-replaced-node.md)
+- [Workers could not read HTTPS files that their node had accepted](bug-workers-misread-https-files.md)
 - [`openstack role remove` exited with 0 though the access stayed](bug-role-remove-hides-refusal.md)
 - [openstacksdk could not page role assignments or services](bug-role-assignments-cannot-be-paged.md)
 - [openstacksdk took a refused check of a role for its absence](bug-refused-role-check-read-as-absent.md)
