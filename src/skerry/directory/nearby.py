@@ -55,7 +55,7 @@ async def every_home(homes: Homes, origins: list[int]) -> tuple[list[LogBatch], 
             await asyncio.wait(asked.values())
         return [b for read in asked.values() if _has_answered(read) for b in read.result()], is_sure
     finally:
-        _abandon(asked.values())
+        abandon(asked.values())
 
 
 async def first_answer(
@@ -80,14 +80,14 @@ async def first_answer(
         failure = begun[0].exception() if begun and begun[0].done() else None
         raise Unavailable(str(failure or "Nobody could answer for the directory in time."))
     finally:
-        _abandon(begun)
+        abandon(begun)
 
 
 def _has_answered(attempt: asyncio.Future[Reply]) -> bool:
     return attempt.done() and not isinstance(attempt.exception(), SkerryError)
 
 
-def _abandon(attempts: Iterable[asyncio.Future[Reply]]) -> None:
+def abandon(attempts: Iterable[asyncio.Future[Reply]]) -> None:
     for attempt in attempts:
         if not attempt.cancel() and not attempt.cancelled():
             attempt.exception()

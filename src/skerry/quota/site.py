@@ -6,6 +6,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.directory import Caller, Tokens, project_region
+from skerry.directory.nearby import abandon
 from skerry.directory.opening import is_open
 from skerry.mapper import Homes, Parked, Reader, Transaction
 from skerry.models.directory import Project
@@ -135,15 +136,30 @@ class SiteQuota:
         caller.require("admin")
         change = LimitChange(caller.token, project_id, instances, cores, ram_mb)
         change.applied_to(DEFAULT_LIMIT)
-        region = self._atlas.ledger_of(project_id)
-        limits = recorded = await self._homes.write(region, SET_LIMITS, change)
-        clock = self._homes.runtime.clock
-        recorded_at = heard_at = clock.monotonic()
+        inquirer = self.inquirer(caller, project_id)
+        recorded = await self._homes.write(inquirer.region, SET_LIMITS, change)
+        # Side by side, as a silent site may use up nearly all of the time.
+        copying = asyncio.ensure_future(inquirer.await_copy(recorded.restored_at))
+        try:
+            limits = await self._await_enforced(inquirer, project_id, recorded)
+            await copying
+        finally:
+            abandon([copying])
+        return limits
+
+    async def _await_enforced(
+        self, inquirer: Inquirer, project_id: str, recorded: Limits
+    ) -> Limits:
+        clock, region, limits = self._homes.runtime.clock, inquirer.region, recorded
+        awaited_since = dict.fromkeys(recorded.blocked_by, clock.monotonic())
+        # Only a site that has had time to answer is blamed. With none, the region was slow.
+        blamed = [region]
 
         async def read() -> Limits:
-            nonlocal heard_at
-            found = await self.limits(caller, project_id)
-            heard_at = clock.monotonic()
+            nonlocal awaited_since, blamed
+            found, now = (await inquirer.ledger()).limits, clock.monotonic()
+            awaited_since = {site: awaited_since.get(site, now) for site in found.blocked_by}
+            blamed = [s for s, at in awaited_since.items() if now - at >= SITE_TIMEOUT_S] or blamed
             return found
 
         if limits.is_pending:
@@ -155,16 +171,12 @@ class SiteQuota:
                 sites=[region],
             )
         if limits.is_pending:
-            # A region that was slow, or fell silent, has not given the sites time to answer.
-            had_time = heard_at - recorded_at >= SITE_TIMEOUT_S
-            sites = limits.blocked_by if had_time and limits.blocked_by else (region,)
             raise OutcomeUnknown(
                 f"The new limits of project {project_id} are recorded but not enforced yet, as "
-                f"{', '.join(sites)} did not answer. They stay pending, and take effect once "
+                f"{', '.join(blamed)} did not answer. They stay pending, and take effect once "
                 "every site that holds rights has been reached or retired.",
-                sites=list(sites),
+                sites=blamed,
             )
-        await self.inquirer(caller, project_id).await_copy(limits.restored_at)
         return limits
 
     def _lag_s(self) -> float:

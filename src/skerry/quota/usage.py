@@ -20,7 +20,7 @@ from skerry.quota.ledger import read_ledger, uncounted_sites
 from skerry.quota.rights import read_rights
 from skerry.quota.upgrade import require_converted
 from skerry.runtime import Clock
-from skerry.runtime.errands import deadline_within
+from skerry.runtime.errands import TIMEOUT_S, deadline_within
 from skerry.runtime.errors import Forbidden, OutcomeUnknown, SkerryError
 
 T = TypeVar("T")
@@ -134,8 +134,8 @@ class Inquirer:
         self._homes, self.atlas, self._inquiry = homes, atlas, Inquiry(token, project_id)
         self.region = atlas.ledger_of(project_id)
 
-    async def ledger(self) -> LedgerView:
-        return await self._homes.read(self.region, READ_LEDGER, self._inquiry, LEDGER_TIMEOUT_S)
+    async def ledger(self, timeout_s: float = LEDGER_TIMEOUT_S) -> LedgerView:
+        return await self._homes.read(self.region, READ_LEDGER, self._inquiry, timeout_s)
 
     async def site(self, name: str) -> SiteView:
         return await self._homes.read(name, READ_SITE, self._inquiry, SITE_TIMEOUT_S)
@@ -148,7 +148,7 @@ class Inquirer:
         await await_copy(self._homes, self.region)
         cause = "has not answered since"
         with suppress(SkerryError):
-            if (await self.ledger()).limits.restored_at == restored_at:
+            if (await self.ledger(TIMEOUT_S)).limits.restored_at == restored_at:
                 return
             cause = "was restored meanwhile"
         raise OutcomeUnknown(
