@@ -13,4 +13,4 @@
 **Test.** `test_site_whose_connection_stalls_is_fed_by_another_replica_within_the_round`, in `tests/listing/test_takeover.py`, which is unchanged.
 
 The same shift failed `test_a_poller_can_start_over_at_a_cut_site_soon_after_its_restore`, and there the test was wrong. It cut a restored site at once, and used a token from before the restore.
-That is [rightly refused](bug-restored-site-takes-revoked-token.md) until the site has reached its region, which it had done by luck. The test now makes one call before the cut, within the same 20 s.
+That is [rightly refused](bug-restored-site-takes-revoked-token.md) until the site has reached every region, which it had done by luck. The test now makes one call before the cut, within the same 20 s.

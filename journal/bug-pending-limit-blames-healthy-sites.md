@@ -7,7 +7,7 @@ said that three healthy sites "did not answer".
 
 **Cause.** The message listed every site that the ledger's last reading still awaited, even if that reading was as old as the change.
 
-**Fix.** It names those sites only if the ledger was heard at least 1.5 s after the change was recorded, and otherwise the region.
+**Fix.** It names only sites that the ledger was seen to await for 1.5 s on end, and otherwise the region.
 
 **Cost.** None. The status was right, and is the same.
 

@@ -124,8 +124,13 @@ def test_a_poller_can_start_over_at_a_cut_site_soon_after_its_restore(fleet):
     site = SimpleNamespace(fleet=fleet, name=CUT)
     restore(site, back_up(site))
     restored_at = fleet.world.now
-    # Until it has reached its region, it rightly refuses a token from before the restore.
+    # Until it has reached every region, it rightly refuses a token from before the restore.
     fleet.tenant.at(CUT).list().expect(200)
     fleet.cut(CUT)
-    while Poller(fleet, fleet.tenant.at(CUT), f"availability_zone={CUT}").poll(1).status != 200:
+
+    def start_over():
+        return Poller(fleet, fleet.tenant.at(CUT), f"availability_zone={CUT}").poll(1)
+
+    start_over().expect(400)
+    while start_over().expect(200, 400).status != 200:
         assert fleet.world.now < restored_at + 20
