@@ -1,4 +1,4 @@
-"""A lower limit that a cut site holds up until the last moment is confirmed, or blames that site."""
+"""A lower limit that a cut site holds up until late is confirmed, or blames that site."""
 
 import pytest
 
