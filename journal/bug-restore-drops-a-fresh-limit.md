@@ -21,6 +21,6 @@ the region was restored.
 A key's claim was forgotten too, and is [now given again](bug-restore-forgets-claims.md).
 
 **Cost.** Setting a limit makes at least three more calls, and may wait out the feed's pause of 0.4 s. In `tests/waits`, where the nearer copies are frozen, it takes 8 round
-trips, up from 1. A lower limit takes 11, up from 6, and a reserve 9, up from 7. Its row there now waits for the regions, where it waited for one: the copy may be at any other region, or at a site that houses this one's nodes. While no such group can copy, a limit gets 504, though it takes effect.
+trips, up from 1. A lower limit takes 11, up from 6, and a reserve 9, up from 7. A limit's row there now waits for the regions, and a reserve's for a site that houses its region, where each waited for one region: the copy may be at any other region, or at a site that houses this one's nodes. While no such group can copy, a limit gets 504, though it takes effect.
 
 **Tests.** Those in `tests/quota/test_restored_ledgers.py` that stall the feed.
