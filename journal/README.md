@@ -199,6 +199,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A launch that was shed on its way to a site got 503](bug-shed-launch-got-503.md)
 - [A leader that alone lost one group stalled quota with it](bug-leader-loses-some-groups.md)
 - [A ledger gave away a reserve whose site had not said what it holds](bug-unheard-reserve-given-away.md)
+- [A limit that came into force late got 504, which blamed a healthy region](bug-late-limit-blames-its-region.md)
 - [A listing that waited out a cut gave a quarter of its rows](bug-short-page-at-a-heal.md)
 - [A login that raced a change got a lasting token for a disabled project](bug-token-for-disabled-project.md)
 - [A lost connection to libvirt failed a step](bug-lost-daemon-failed-a-step.md)
