@@ -32,6 +32,7 @@ def check_user_data(text: str) -> None:
         raise Invalid(f"User data is at most {MAX_USER_DATA_LENGTH} characters of base64.")
     try:
         base64.b64decode("".join(text.split()), validate=True)
+        text.encode("ascii")  # A host decodes it with its spaces, and takes no others.
     except ValueError:
         raise Invalid("User data is not valid base64. Nothing was done.") from None
 

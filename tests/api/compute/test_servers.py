@@ -99,6 +99,15 @@ def test_user_data_is_checked_before_anything_is_charged_and_comes_back_intact(f
     assert fleet.admin.show(server_id).server["OS-EXT-SRV-ATTR:user_data"] == longest
 
 
+@pytest.mark.parametrize("space", ["\u00a0", "\u2028"])
+def test_user_data_may_be_wrapped_only_with_spaces_that_a_host_can_decode(fleet, space):
+    fleet.tenant.launch(user_data=f"aGVs{space}bG8=").expect(400)
+    server_id = fleet.tenant.boot(user_data="aGVs \r\n\tbG8=\n")
+    rebuild = {"rebuild": {"imageRef": IMAGE_ID, "user_data": f"aGVs{space}bG8="}}
+    reply = fleet.tenant.post(f"{COMPUTE}/servers/{server_id}/action", rebuild).expect(400)
+    assert b"not valid base64" in reply.body
+
+
 def test_a_guests_password_reaches_its_hypervisor_and_no_reply(fleet):
     created = fleet.tenant.launch(site="site-001", adminPass="hunter2")
     shown = fleet.admin.wait_for(created.id, "ACTIVE")
