@@ -92,6 +92,15 @@ def test_a_quota_without_its_ledger_gives_every_limit_and_dates_the_others_rows(
     assert "site-001 as of 2.0 s ago" in text
 
 
+def test_a_quota_without_its_ledger_calls_no_site_unreachable_as_it_asked_none(real, console):
+    holding = {"holder": "site-003", "age_ms": 25_000, "is_unavailable": True}
+    holding |= dict.fromkeys(("used", "idle", "reserve"), size(1, 1))
+    quota = {"fault": "No region answers.", "limit": size(5, -1), "holdings": [holding]}
+    log_in_with_answers(console, real.new_tenant("unasked"), "/quotas/", **quota)
+    page(console, "#quota", "site-003")
+    assert console.texts("td .badge") == ["unseen"]
+
+
 def test_a_pending_limit_is_shown_beside_the_one_in_force(real, console):
     quota = {"limit": size(9, 5), "enforced": size(9, 97)}
     log_in_with_answers(console, real.new_tenant("lowered"), "/quotas/", **quota)

@@ -98,7 +98,8 @@ function holders(holdings, whenEmpty, hasLedger) {
     return [
       [
         session().isAdmin ? link(holder, "group", { name: holder }) : holder,
-        ...(isSilent ? [" ", badge("unreachable")] : []),
+        // Without the ledger, no other site was asked.
+        ...(isSilent ? [" ", badge(hasLedger ? "unreachable" : "unseen")] : []),
         ageMs > 0 && span("note", ` as of ${age(ageMs)} ago`),
       ],
       bar([isSilent ? "stranded" : "used", used.cores / most], ["idle", idle.cores / most]),
