@@ -60,6 +60,17 @@ def test_what_deletes_free_elsewhere_goes_to_the_reserve_first(fleet, tenant):
     assert launches_when_cut(tenant, FAR) == 4
 
 
+def test_a_delete_at_a_cut_site_does_not_refill_its_reserve_past_a_lowered_limit(fleet, tenant):
+    servers = [tenant.at(FAR).boot(1, FAR) for _ in range(4)]
+    fleet.admin.set_limits(tenant.project_id, cores=6).expect(200)
+    assert reserved(tenant) == {FAR: (4, True)}
+    fleet.cut(FAR)
+    remove(tenant.at(FAR), servers[:1])
+    tenant.at(FAR).launch(1, FAR).expect(503)
+    shown = tenant.at(FAR).get(f"/fleet/v1/quotas/{tenant.project_id}/reserves/{FAR}").json
+    assert shown["reserve"]["is_held"] is False
+
+
 @pytest.mark.parametrize("backed_up", ["before", "after"])
 def test_what_a_restored_site_lost_goes_back_to_its_reserve(fleet, backed_up):
     backup = back_up(fleet, FAR)
