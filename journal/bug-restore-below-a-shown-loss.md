@@ -11,7 +11,12 @@ A loss that the group noticed by itself made only the revision leap, by the lead
 **Fix.** The term leaps with the revision (`Raft.admit_loss`), as it does at a restore or a vouch. Every later backup and every replica's status has that term.
 
 **What remains.** A backup from before the loss, restored when no replica is left that knows the term, and before the true time has reached the fast clock's.
+The restored site still waits for its hosts. But quota stays stuck, probably because the ledger remembers the higher number.
+In the simulator, a minute after such a restore, a project with 10 guests under a limit of 12 got 503 at each of the three sites that were tried. With right clocks it reached its limit.
+In another run the 503 still came eleven minutes after the restore.
+No fix was tried. The restore would have to ask the regions for the highest number that they have seen, and one that is cut cannot say.
+A region that is restored below its own loss was not tried.
 
 **Cost.** None: the leader stepped down in any case.
 
-**Test.** `tests/compute/test_restore_after_a_loss.py`.
+**Test.** `tests/compute/test_restore_after_a_loss.py`. What remains is an expected failure in `tests/quota/test_restore_below_a_loss.py`.

@@ -88,6 +88,33 @@ def test_a_site_that_is_ahead_serves_tokens_that_end_in_time(make_fleet, skew_s,
     client.get(FLAVORS).expect(401)
 
 
+@pytest.mark.parametrize(
+    "restarted",
+    [
+        2,
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bug-fast-site-forgets-its-lead.md"
+            ),
+        ),
+    ],
+)
+def test_a_cut_site_that_is_ahead_accepts_its_tokens_after_a_restart(make_fleet, restarted):
+    fleet = make_fleet(sites=4, hosts=1)
+    fleet.new_tenant("leaver")
+    set_clocks(fleet, 14 * 3600, [SITE])
+    fleet.world.run_for(130)
+    client = fleet.anonymous.at(SITE).login("leaver", PASSWORD, "leaver")
+    fleet.cut(SITE)
+    for node in fleet.nodes(SITE)[:restarted]:
+        node.kill()
+        node.start()
+    fleet.world.run_for(30)
+    for node in fleet.nodes(SITE):
+        client.at(node).get(FLAVORS).expect(200)
+
+
 def test_any_regions_node_that_is_ahead_signs_an_admins_token_that_ends_in_time(fleet):
     fleet.world.run_for(10)
     for node in fleet.nodes("region-01"):
