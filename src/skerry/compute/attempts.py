@@ -15,6 +15,7 @@ import msgspec
 from skerry.compute.key_claims import KeyClaims, NobodyToAsk
 from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch, Recall, recall_at
 from skerry.compute.orders import Launched
+from skerry.compute.search import not_taken
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.servers import KeyClaim, LaunchRoute
 from skerry.runtime.errors import OTHER_VERSION, Overloaded, Refused, SkerryError, Unavailable
@@ -83,13 +84,16 @@ class Attempts:
         if (outcome := await self._make_way()) is not None:
             return outcome
         launch = replace(self._launch, attempt=self._route.attempt, is_untold=self._is_untold)
+        site = self.site
         try:
-            return await self._homes.write(self.site, LAUNCH, launch, self._time_left())
+            return await self._homes.write(site, LAUNCH, launch, self._time_left())
         except Refused as refusal:
             if not isinstance(refusal, Overloaded):
                 with suppress(SkerryError):
                     if await self.withdraw():
                         await self.give_up()
+            if isinstance(refusal, Unavailable) and site != self._homes.site:
+                raise not_taken(site, refusal) from None
             raise
 
     async def withdraw(self) -> bool:

@@ -22,6 +22,12 @@ SITES_NAMED = 5
 MOST_RESERVES_TRIED = 4
 
 
+def not_taken(site: str, refusal: Refused) -> Refused:
+    """The client did not choose the site, and would take its "this site" for the one it called."""
+    kind = Overloaded if isinstance(refusal, Overloaded) else Unavailable
+    return kind(f"{site} has room, but could not take the launch: {refusal}")
+
+
 class Search:
     def __init__(self, homes: Homes, sites: Canvass, regions: Canvass, question: Question) -> None:
         self._homes, self._sites, self._regions, self._question = homes, sites, regions, question
@@ -74,8 +80,7 @@ class Search:
     def refusal(self) -> Refused:
         for site, refusal in self._refusals.items():
             if not isinstance(refusal, NoCapacity):
-                kind = Overloaded if isinstance(refusal, Overloaded) else Unavailable
-                return kind(f"{site} has room, but could not take the launch: {refusal}")
+                return not_taken(site, refusal)
         if unknown := self._undecided():
             more = f" and {len(unknown) - SITES_NAMED} more" * (len(unknown) > SITES_NAMED)
             return Unavailable(

@@ -160,7 +160,8 @@ class Turn:
             case Count() if not is_ledger:
                 self._be_counted(sender, note)
             case Verdict() if line:
-                line.judge(note, purse.rights.used, self._project_id)
+                others = [group for group in note.silent if group != self._site.name]
+                line.judge(replace(note, silent=others), purse.rights.used, self._project_id)
                 line.asking.note_verdict()
                 if note.is_pursued:
                     line.asking.note_ask(line.size, self._step.now + 4 * self._site.lag_s())
