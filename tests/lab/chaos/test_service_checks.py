@@ -41,6 +41,19 @@ def test_a_cut_elsewhere_excuses_a_launch_only_if_it_blames_the_silent(
     assert story.broken == {"service"}
 
 
+@pytest.mark.parametrize(("refuser", "broken"), [("site-2", set()), ("site-1", {"service"})])
+def test_the_site_chosen_for_a_launch_may_blame_the_healthy_only_if_it_is_cut(
+    story, refuser, broken
+):
+    cause = f"{LACKS_RIGHTS} site-0, region did not answer."
+    message = f"{refuser} has room, but could not take the launch: {cause}"
+    story.out("site-2", "cut", 2, 50)
+    story.launch(3, "a", 503, home=-1, message=message)
+    assert story.broken == broken
+    story.launch(61, "b", 503, home=-1, message=message)
+    assert story.broken == {"service"}
+
+
 def test_a_cut_site_knows_what_became_of_its_own_launch(story):
     story.out("site-0", "cut", 2, 50)
     story.launch(3, "a", 504)

@@ -35,6 +35,7 @@ POLL_WITHIN_S = 60.0
 _ANY_CALL = (NOT_SENT, BROKEN, 429, 503, 504)
 # After these words, a refusal names only groups that are silent.
 _ABOUT_QUOTA = re.compile("too few of its rights|not enforced yet")
+_REFUSED_BY = re.compile(r"([\w.-]+) has room, but could not take the launch")
 _PROPER: dict[type[Call], tuple[int, ...]] = {
     Launch: (202, 403, 409),
     Change: (200, 202, 204, 404, 409),
@@ -175,6 +176,9 @@ class Service:
     def _blames_only_the_silent(self, call: Call) -> bool:
         """The record does not say who holds a tenant's rights, but a refusal has to."""
         silent = {group for group, silence in self._silent.items() if silence.touch(call)}
+        # As for a launch that names it: to a site that is cut off, everybody else is silent.
+        if (refuser := _REFUSED_BY.search(call.message)) and refuser[1] in silent:
+            return True
         *about_quota, text = _ABOUT_QUOTA.split(call.message)
         named = self._silent.keys() & re.findall(r"[\w.-]*\w", text)
         # It may name none of these, if a payment was lost with one that has just come back.
