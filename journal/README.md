@@ -222,6 +222,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A poll lost a change for good](bug-polls-lose-changes.md)
 - [A rebuild accepted a host that a launch would refuse](bug-rebuild-chose-by-other-rules.md)
 - [A refusal blamed sites that were only late](bug-late-sites-were-blamed.md)
+- [A refusal said that its own site did not answer](bug-refusal-blamed-its-own-site.md)
 - [A refused launch left its key's route or its group's pin behind](bug-refused-launch-binds.md)
 - [A region of an older release looked leaderless to its own sites](bug-old-region-looks-leaderless.md)
 - [A region split its vote five times in a row](bug-region-split-its-vote.md)
@@ -272,6 +273,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A site whose addresses were corrected before it was built never started](bug-corrected-site-never-starts.md)
 - [A site whose disks had gone back paid out rights that it had spent](bug-site-pays-before-its-hosts-are-heard.md)
 - [A site whose leader alone lost the WAN never heard of revocations](bug-leader-without-uplink.md)
+- [A site with fast clocks refuses its own tokens once all its nodes restart](bug-fast-site-forgets-its-lead.md)
 - [A site with no server kept a project's whole quota](bug-empty-site-keeps-the-quota.md)
 - [A site with no server kept half of the spare quota](bug-empty-site-keeps-half.md)
 - [A site's founders were told different voters](bug-founders-told-different-voters.md)
@@ -338,6 +340,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Some requests took time or memory that nothing bounded](bug-work-that-nobody-paid-for.md)
 - [The checks excused what the bugs did](bug-checks-excused-bugs.md)
 - [The console said untrue things](bug-console-untruths.md)
+- [The quota page called sites unreachable that it had not asked](bug-quota-page-blames-unasked-sites.md)
 - [The simulator outgrew its machine, and then hung](bug-simulator-outgrew-its-machine.md)
 - [The test for leaks weighed a cache](bug-leak-test-weighed-a-cache.md)
 - [The workers' chaos test failed on a busy machine](bug-workers-test-needed-an-idle-machine.md)
@@ -345,6 +348,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [Two copies of a keyed launch withdrew each other until both were refused](bug-keyed-copies-withdrew-each-other.md)
 - [Two pulls of one copy ended each other for ever](bug-pulls-end-each-other.md)
 - [Two replaced nodes came back and served as their site](bug-replaced-nodes-return-and-serve.md)
+- [User data with a no-break space was accepted, and failed on its host](bug-user-data-with-a-no-break-space.md)
 - [Whether a site had enrolled was guessed](bug-enrolment-was-guessed.md)
 - [With any site cut, a list of ports that had a limit failed](bug-paged-ports-end-in-503.md)
 - [With no fault, quota refused what fits](bug-quota-refuses-what-fits.md)

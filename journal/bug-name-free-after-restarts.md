@@ -33,4 +33,4 @@ The only other way is that a node without its majority lists nothing, and a site
 An index node that was away refuses them during some site's cut if most witnesses have restarted, no peer is sure, and one is out of reach.
 A node with no leader waits for one write to its disk before its first such page, and refuses if that fails. If it restarts in a cut with the mark still there, its site refuses empty searches until the heal.
 
-**Tests.** `tests/listing/test_forgotten_contact.py`.
+**Tests.** `tests/listing/test_forgotten_contact.py`. The one of a dead parted node in `tests/listing/test_open_bugs.py` is expected to fail.

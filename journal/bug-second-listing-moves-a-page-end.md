@@ -36,6 +36,7 @@ the site sees just what it sees of a walk that began with that listing, and has 
 A site with no page also trusts that `updated_at` has not gone back with a clock.
 
 **Cost.** An id that was answered before can get 400: at a site that did not list it, if that user was given the server in another place within 15 minutes, even by a walk that has ended, and after a page from a node of 0.5.0.
+novaclient with `--limit -1` pages only by ids, so its second sorted list after a change gets 400 with no fault, where 0.5.0 was right (4 of 4, by a model on real processes). It has to use the default order.
 The default order and `next` links are not affected. A list with a `limit` in an order in which rows move takes one more request. A sorted page sends each node of its site 8 bytes for each row, of which a node keeps 1 MiB.
 
-**Tests.** `tests/listing/test_moved_markers.py`. The last in `tests/listing/test_open_bugs.py` is expected to fail.
+**Tests.** `tests/listing/test_moved_markers.py`. The two of markers and walks in `tests/listing/test_open_bugs.py` are expected to fail.

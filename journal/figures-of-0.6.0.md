@@ -88,3 +88,19 @@ Beside the poll's cost, the fleet takes about 13% more CPU, a listing about 1 ms
 | Cores | 4.90, 5.68, 5.16 | 4.28, 4.12, 4.56 |
 
 By the medians, the fleet takes about 20% more CPU than 0.5.0, and a launch 0.4 ms more.
+
+## With the fixes to broken links, blackouts and sorted walks
+
+| | `721dc04` | 0.5.0 |
+|---|---|---|
+| Launch at its own site, p50 | 4.4, 4.7, 4.3 | 4.3, 4.3, 4.1 |
+| Its p99 | 45.6, 51.9, 50.9 | 48.4, 51.4, 45.2 |
+| Status, p50 | 1.5, 1.6, 1.5 | 1.4, 1.5, 1.4 |
+| Its p99 | 6.1, 6.2, 5.9 | 5.4, 4.7, 4.6 |
+| A listing of 100, p50 | 33.1, 33.1, 32.8 | 31.8, 32.1, 31.5 |
+| Its p99 | 80.6, 81.5, 76.7 | 79.0, 80.6, 83.1 |
+| **A poll's first page, p50** | 152.9, 146.9, 149.9 | 34.8, 35.2, 34.8 |
+| Its p99 | 293, 287, 270 | 82, 77, 82 |
+| Cores | 5.12, 5.30, 4.94 | 4.54, 4.61, 4.31 |
+
+By the medians, the fleet takes about 13% more CPU than 0.5.0, and a status 1.4 ms more at p99. The slowest launch took 155, 550 and 539 ms, against 196, 178 and 171.

@@ -62,7 +62,7 @@ and each of them is fixed unless [the README](../README.md#known-issues) lists i
 | 54 | [A restarted node of a cut site refused a poll of its own zone](bug-cut-site-refuses-own-poll.md) | Fixed |
 | 55 | [Parallel edits of one record got 409](bug-parallel-edits.md) | Fixed |
 | 56 | [Small breaks of the API's rules](bug-small-api-rules.md); [A follower failed the reads that met its disk filling up](bug-reads-at-a-filling-disk.md) | Fixed |
-| 57 | [A busy site refused the launches that an election had held up](bug-election-backlog-taken-for-overload.md); [A new leader's refusal blamed a healthy site](bug-new-leader-blamed-a-healthy-site.md) | Fixed, where the other nodes have room. Not repeated at the first runs' size |
+| 57 | [A busy site refused the launches that an election had held up](bug-election-backlog-taken-for-overload.md); [A new leader's refusal blamed a healthy site](bug-new-leader-blamed-a-healthy-site.md) | Two causes are fixed. One leader's death in ten still gave 429s that were not traced, and the first runs' size was not repeated |
 | 57 | [Some work has no bound](bug-work-without-a-bound.md) | Tried, and open |
 | 58 | [Failures on machines that were short of CPU](bug-starved-fleet.md) | Explained in part |
 | 59 | The documents disagreed with each other | Fixed |

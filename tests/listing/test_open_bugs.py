@@ -4,6 +4,9 @@ import pytest
 
 from tests.listing.test_absence import CUT, NODES, found, open_shop, open_till, outgrow_the_bound
 from tests.listing.test_faults import reboot_every_index_node
+from tests.listing.test_forgotten_contact import part_first_node
+from tests.listing.test_last_known import FAR, launch_web, searches
+from tests.listing.test_moved_markers import by_ids
 
 
 def open_bug(reason):
@@ -46,3 +49,27 @@ def test_a_marker_that_has_changed_skips_nothing_at_a_site_that_has_listed_it_si
     assert list(found(tenant.at("site-002").list(order))) == ["b", "a"]
     reply = tenant.at("site-002").list(f"{order}&marker={first}")
     assert reply.status == 400 or second.encode() in reply.body
+
+
+@open_bug("a site cannot tell a user's new walk by ids from an earlier one that is going on")
+def test_a_second_walk_by_ids_is_answered_after_a_server_has_changed(fleet):
+    tenant, order = fleet.tenant.at("site-001"), "sort_key=updated_at&sort_dir=asc"
+    first, _ = (tenant.boot(site="site-001", name=name) for name in "ab")
+    assert by_ids(tenant, order) == "ab"
+    tenant.act(first, "lock").expect(202)
+    fleet.world.run_for(2)
+    assert by_ids(tenant, order) == "ba"
+
+
+@open_bug("a node that dies while parted from its site takes what it listed with it")
+def test_a_name_that_a_dead_parted_node_listed_is_not_free_at_the_rest_of_its_site(fleet):
+    for site in ("site-001", CUT, FAR):
+        fleet.tenant.at(site).boot(site=site, name="old")
+    fleet.world.run_for(6)
+    node = part_first_node(fleet)
+    launch_web(fleet, NODES[0])
+    node.kill()
+    fleet.heal()
+    fleet.cut(CUT)
+    fleet.world.run_for(10)
+    assert () not in searches(fleet, NODES[1:])

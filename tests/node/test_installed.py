@@ -215,8 +215,9 @@ def test_workers_serve_https_with_the_certificate_that_their_node_has_loaded(fle
     node.send_signal(signal.SIGHUP)
     eventually(lambda: fleet.log(NODES[0]).read_text().count("read the certificates again") == 2)
     assert {ssl.get_server_certificate(address).encode() for _ in range(10)} == {renewed}
-    # One of two is dismissed after 5 s of quiet, but none may have been replaced.
+    # A spare one is dismissed after 5 s of light load, but none may have died or been replaced.
     assert set() < set(workers_of(node.pid)) <= set(workers)
+    assert "an API worker has ended" not in fleet.log(NODES[0]).read_text()
 
 
 def said_by(fleet, *words):
