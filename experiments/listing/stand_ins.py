@@ -32,7 +32,7 @@ class OneReplicaStore:
 
     def __init__(self) -> None:
         self.replica = self.view = self
-        self.is_leader = False
+        self.is_leader, self.leader = False, "stand-in"
         self.revision, self.restored_at, self.synced_from = 0, 0, -math.inf
         self._deletions = count()
         self._rows = SortedDict()
