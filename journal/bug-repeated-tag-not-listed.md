@@ -12,3 +12,6 @@ Likewise a repeated delete got 404, and the next listing still had the server or
 **Cost.** Adding a tag that is there, or removing a tag, key or security group that is not, takes two round trips through another site.
 
 **Test.** The two tests of repeated changes in `tests/listing/test_own_writes.py`.
+
+**Still open.** An admin's repeated delete of another project's server gets 404, and that endpoint's next `all_tenants` listing can still have it, within its stated age (9 of 10, by a model on real processes).
+The deletion is noted under the caller's project, as the refusal does not name the server's. No fix was tried. Its test in `tests/listing/test_open_bugs.py` is expected to fail.

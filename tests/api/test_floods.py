@@ -55,6 +55,13 @@ def work_taking_time():
 @pytest.fixture
 def fleet():
     """One for each flood, so that a result does not depend on which ran before it."""
+    with counted_fleet() as fleet:
+        yield fleet
+
+
+@contextmanager
+def counted_fleet(calls=0):
+    CountedLoop.calls = calls
     with patch("simulation.world.process.Loop", CountedLoop), World(seed=1) as world:
         hosts = {"host_vcpus": 500, "host_ram_mb": 10**6, "host_disk_gb": 10**4}
         fleet = Fleet(world, Layout(sites=2, **hosts)).start()
@@ -116,6 +123,15 @@ def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(flee
     assert terms_led(fleet) == terms
     assert {probe.result().status for probe in probes} == {200}
     assert share < MOST_SHARE
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="the samples can miss a cheap route's requests")
+def test_a_flood_of_a_public_route_leaves_room_wherever_the_samples_fall():
+    case = next(case for case in CASES if case.path == "/image/versions")
+    for calls in range(0, CALLS_A_SAMPLE, 4):
+        with counted_fleet(calls) as fleet:
+            assert flood(fleet, case)[0] < MOST_SHARE
 
 
 def test_a_far_node_paces_a_flood_that_its_entry_site_has_room_for(fleet):

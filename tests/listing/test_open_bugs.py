@@ -73,3 +73,16 @@ def test_a_name_that_a_dead_parted_node_listed_is_not_free_at_the_rest_of_its_si
     fleet.cut(CUT)
     fleet.world.run_for(10)
     assert () not in searches(fleet, NODES[1:])
+
+
+@open_bug("a deletion that an admin found done is noted under the admin's project")
+def test_an_admin_lists_no_server_that_a_repeated_delete_has_found_gone(fleet):
+    owner, admin = fleet.tenant.at("site-002"), fleet.admin.at("site-001")
+    server_id = owner.boot(site="site-002", name="web")
+    fleet.world.run_for(3)
+    assert "web" in found(admin.list("all_tenants=true"))
+    owner.destroy(server_id).expect(204)
+    while owner.show(server_id).status != 404:
+        fleet.world.run_for(0.01)
+    admin.destroy(server_id).expect(404)
+    assert "web" not in found(admin.list("all_tenants=true"))

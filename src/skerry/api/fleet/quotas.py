@@ -17,7 +17,7 @@ from skerry.monitoring.reserves import UNITS, Reserve, Reserves, atlas_of
 from skerry.runtime.errors import Invalid, NotFound, Overloaded
 
 # A change sets off work at a region and a site that no request's ticket pays for.
-BETWEEN_CHANGES_S, CHANGES_AT_ONCE, MAX_WAIT_S = 0.25, 3, 2.0
+BETWEEN_CHANGES_S, CHANGES_AT_ONCE, MAX_WAIT_S = 0.5, 3, 2.0
 
 
 class _Amounts(Struct, forbid_unknown_fields=True):
