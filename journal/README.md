@@ -346,6 +346,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [The workers' chaos test failed on a busy machine](bug-workers-test-needed-an-idle-machine.md)
 - [Three answers misled stock clients](bug-answers-that-mislead-clients.md)
 - [Two copies of a keyed launch withdrew each other until both were refused](bug-keyed-copies-withdrew-each-other.md)
+- [Two floods took more than their share of a core](bug-floods-pass-their-share.md)
 - [Two pulls of one copy ended each other for ever](bug-pulls-end-each-other.md)
 - [Two replaced nodes came back and served as their site](bug-replaced-nodes-return-and-serve.md)
 - [User data with a no-break space was accepted, and failed on its host](bug-user-data-with-a-no-break-space.md)
