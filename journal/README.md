@@ -277,6 +277,7 @@ One entry for each bug of 0.5.0 or later. [The README](../README.md#known-issues
 - [A site with no server kept a project's whole quota](bug-empty-site-keeps-the-quota.md)
 - [A site with no server kept half of the spare quota](bug-empty-site-keeps-half.md)
 - [A site's founders were told different voters](bug-founders-told-different-voters.md)
+- [A snapshot made a power cut pass for a loss of writes](bug-snapshot-shows-a-false-loss.md)
 - [A stolen operator's directory opened every later backup](bug-backups-key-never-changed.md)
 - [A survivor's backup lacked its last write](bug-salvage-drops-last-write.md)
 - [A test expected a search to work at the instant of a heal](bug-search-refused-just-after-a-heal.md)

@@ -200,3 +200,18 @@ def test_a_snapshot_that_is_gathered_during_writes_holds_exactly_its_own_state(
     snapshots = [read_snapshot(b"".join(pieces)) for pieces in made]
     assert len(snapshots) > 5
     assert all(each.values == states[each.head.base.index] for each in snapshots)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a snapshot hides that its last entry wrote nothing"
+)
+def test_a_replica_that_was_sent_a_snapshot_agrees_on_the_last_write(group):
+    old, _, behind = group.roles()
+    behind.kill()
+    group.fill(600, via=old)
+    old.kill()
+    old.start()
+    group.world.run_for(10)
+    behind.start()
+    group.settle()
+    assert len({group.replica(node).last_written for node in group.nodes}) == 1
