@@ -11,7 +11,7 @@
 
 **Fix.** Another site's refusal of a keyed launch begins with that site's name, as it does with no key. A site leaves itself out of a verdict's list. Both launches are still refused.
 
-The chaos check took every such refusal for the entry site's. It now judges one that names its author as it judges a launch that names that site.
+The chaos check took every such refusal for the entry site's. It now lets a 503 about quota blame healthy groups if its author was cut off, and does not blame itself.
 
 **Cost.** A refusal may name nobody.
 

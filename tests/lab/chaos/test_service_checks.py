@@ -54,6 +54,15 @@ def test_the_site_chosen_for_a_launch_may_blame_the_healthy_only_if_it_is_cut(
     assert story.broken == {"service"}
 
 
+@pytest.mark.parametrize(("status", "blamed"), [(503, "site-2"), (504, "site-0"), (429, "site-0")])
+def test_that_cut_site_may_only_refuse_and_may_not_blame_itself(story, status, blamed):
+    cause = f"{LACKS_RIGHTS} {blamed}, region did not answer."
+    message = f"site-2 has room, but could not take the launch: {cause}"
+    story.out("site-2", "cut", 2, 50)
+    story.launch(3, "a", status, home=-1, message=message)
+    assert story.broken == {"service"}
+
+
 def test_a_cut_site_knows_what_became_of_its_own_launch(story):
     story.out("site-0", "cut", 2, 50)
     story.launch(3, "a", 504)

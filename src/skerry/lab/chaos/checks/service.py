@@ -176,11 +176,14 @@ class Service:
     def _blames_only_the_silent(self, call: Call) -> bool:
         """The record does not say who holds a tenant's rights, but a refusal has to."""
         silent = {group for group, silence in self._silent.items() if silence.touch(call)}
-        # As for a launch that names it: to a site that is cut off, everybody else is silent.
-        if (refuser := _REFUSED_BY.search(call.message)) and refuser[1] in silent:
-            return True
         *about_quota, text = _ABOUT_QUOTA.split(call.message)
         named = self._silent.keys() & re.findall(r"[\w.-]*\w", text)
+        # To a site that is cut off, everybody else is silent.
+        if about_quota and (refuser := _REFUSED_BY.search(call.message)):
+            sites = zip(self._run.sites, self._cut, strict=True)
+            cut = {site.name for site, spans in sites if _until_healed(spans).touch(call)}
+            if refuser[1] in cut:
+                return call.status == 503 and refuser[1] not in named
         # It may name none of these, if a payment was lost with one that has just come back.
         return bool(silent) and named <= silent if about_quota else bool(named & silent)
 
