@@ -17,7 +17,8 @@ from skerry.net.rpc import Method
 from skerry.node.care.agents import AgentMailbox
 from skerry.node.care.caretaker import NodeCaretaker
 from skerry.runtime.errors import Forbidden, SkerryError, Unauthenticated
-from tests.operations.rights_table import ADMIN, OPERATOR, PEER, RIGHTS, USER
+from tests.operations.rights import RIGHTS
+from tests.operations.rights.callers import ADMIN, OPERATOR, PEER, USER
 
 SITE, REGION, ROGUE = "site-001/node-1", "region-01/node-1", "site-004/node-1"
 CALLERS = {

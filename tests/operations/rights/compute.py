@@ -1,0 +1,35 @@
+from tests.operations.rights.callers import NODES, OPERATOR, PEER, REGIONS, SITES, USER
+
+RIGHTS = {
+    # Inside one group.
+    "compute.advance_route": PEER,
+    # For a user, within that user's roles.
+    "compute.launch": NODES | USER,
+    "compute.recall": NODES | USER,
+    "compute.act": NODES | USER,
+    "compute.show": NODES | USER,
+    "compute.console": NODES | USER,
+    "compute.user_data": NODES | USER,
+    "compute.history": NODES | USER,
+    "compute.proven_pins": REGIONS,
+    "compute.confirm_pin": SITES,
+    "compute.pin_group": NODES | USER,
+    "compute.move_pin": NODES | USER,
+    "compute.leave_site": NODES | USER,
+    # Reading the directory, and a site's health and size.
+    "compute.room": NODES,
+    "compute.region_room": NODES,
+    "compute.recheck": NODES | OPERATOR,
+    # Idempotency keys. These can hold or prolong a key, but never give or forget a launch's answer.
+    "compute.keys_held": NODES,
+    "compute.withdraw_key": PEER | SITES,
+    "compute.claim_key": SITES,
+    "compute.release_key": SITES,
+    "compute.landed_keys": REGIONS,
+    "compute.note_key": PEER | SITES,
+    "compute.noted_keys": REGIONS,
+    "compute.find_key": SITES,
+    # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
+    "compute.tell_revision": SITES,
+    "compute.known_revision": SITES,
+}

@@ -1,0 +1,39 @@
+from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, REGIONS, SITES, USER
+
+RIGHTS = {
+    # Repairs and keys.
+    "directory.give_word": OPERATOR,
+    # Inside one group.
+    "directory.change_again": PEER,
+    "directory.apply": PEER,
+    "directory.apply_after_gap": PEER,
+    "directory.read_for_leader": PEER,
+    "directory.caught_up": PEER,
+    # For an admin.
+    "directory.claim": NODES | OPERATOR | ADMIN,
+    "directory.challenge": NODES | OPERATOR | ADMIN,
+    # For a user, within that user's roles.
+    "directory.change": NODES | OPERATOR | USER,
+    # These check the user's password or credential themselves.
+    "directory.open": SITES,
+    "directory.knows_open": SITES,
+    "directory.countersign": NODES,
+    "directory.change_password": NODES,
+    # Reading the directory, and a site's health and size.
+    "directory.poll": NODES,
+    "directory.find": NODES,
+    "directory.find_named": NODES,
+    "directory.check_token": NODES,
+    "directory.position": NODES | OPERATOR,
+    "directory.seen": REGIONS,
+    "directory.milestone": REGIONS,
+    "directory.unheard": REGIONS,
+    "directory.take_back": REGIONS,
+    "directory.take_early": REGIONS,
+    "directory.how_far_set_aside": REGIONS,
+    "directory.read_set_aside": REGIONS,
+    "directory.groups": NODES | OPERATOR,
+    "directory.fetch": NODES | OPERATOR,
+    "directory.claimant": NODES | OPERATOR,
+    "directory.read_log": NODES | OPERATOR,
+}

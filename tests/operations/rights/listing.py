@@ -1,0 +1,37 @@
+from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, REGIONS, SITES, USER
+
+RIGHTS = {
+    # For an admin.
+    "listing.summaries": NODES | OPERATOR | ADMIN,
+    # For a user, within that user's roles.
+    "listing.page": NODES | USER,
+    "listing.use": NODES | USER,
+    "listing.look_up": NODES | USER,
+    "listing.find": NODES | USER,
+    "listing.site_page": NODES | USER,
+    "listing.changes": NODES | USER,
+    # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
+    "listing.push": NODES,
+    "listing.confirm": NODES,
+    "listing.provide": SITES,
+    # A node answers only itself and its workers.
+    "listing.kept": set(),
+    "listing.is_crowded": set(),
+    "listing.note_contact": set(),
+    "listing.floor": PEER,
+    "listing.wall": PEER,
+    "listing.leftovers": PEER,
+    "listing.page_ended": PEER,
+    "listing.page_end": PEER,
+    "listing.last_contact": PEER,
+    "listing.told": PEER,
+    "listing.fleet_time": NODES,
+    "listing.witness": REGIONS,
+    "listing.reached": REGIONS,
+    "listing.reached_ago": REGIONS,
+    "listing.recall_polls": REGIONS,
+    "listing.saved_last": REGIONS,
+    "listing.pull": REGIONS,
+    "listing.subscribe": REGIONS,
+    "listing.unsubscribe": REGIONS,
+}

@@ -1,0 +1,15 @@
+from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, USER
+
+RIGHTS = {
+    # Inside one group.
+    "quota.set_again": PEER,
+    "quota.to_leader": PEER,
+    # For an admin.
+    "quota.change_limits": NODES | ADMIN,
+    "quota.set_reserve": NODES | OPERATOR | ADMIN,
+    # For a user, within that user's roles.
+    "quota.read_site": NODES | OPERATOR | USER,
+    "quota.read_ledger": NODES | OPERATOR | USER,
+    # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
+    "quota.post": NODES,
+}

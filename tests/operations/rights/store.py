@@ -1,0 +1,18 @@
+from tests.operations.rights.callers import EVERYONE, NODES, OPERATOR, PEER
+
+RIGHTS = {
+    # Repairs and keys.
+    "store.vouch": OPERATOR,
+    "store.hand_over": OPERATOR,
+    "store.members": OPERATOR,
+    "store.find_leader": OPERATOR,
+    "store.snapshot_piece": OPERATOR | PEER,
+    # Inside one group.
+    "raft": PEER,
+    "store.forward": PEER,
+    # Carriers.
+    "store.read": EVERYONE,
+    "store.write": EVERYONE,
+    # Reading the directory, and a site's health and size.
+    "store.status": NODES | OPERATOR,
+}
