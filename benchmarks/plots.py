@@ -1,4 +1,4 @@
-"""Draws the plots of journal/figures-of-0.3.0.md from the figures in benchmarks/results.
+"""Draws the plots of journal/design/figures-of-0.3.0.md from the figures in benchmarks/results.
 
 pip install matplotlib && python benchmarks/plots.py
 """
@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 from matplotlib.ticker import NullFormatter, ScalarFormatter
 
 HERE = Path(__file__).parent
-JOURNAL = HERE.parent / "journal"
+JOURNAL = HERE.parent / "journal" / "design"
 TARGET_MS = 50
 
 

@@ -1,4 +1,4 @@
-/* skerry.native: the few loops that every write runs on every replica (journal/native-module.md). */
+/* skerry.native: the few loops that every write runs on every replica (journal/design/native-module.md). */
 
 #include "native.h"
 

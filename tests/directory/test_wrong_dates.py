@@ -95,7 +95,7 @@ def test_a_site_that_is_ahead_serves_tokens_that_end_in_time(make_fleet, skew_s,
         pytest.param(
             3,
             marks=pytest.mark.xfail(
-                strict=True, reason="journal/bug-fast-site-forgets-its-lead.md"
+                strict=True, reason="journal/bugs/fast-site-forgets-its-lead.md"
             ),
         ),
     ],
@@ -124,7 +124,7 @@ def test_any_regions_node_that_is_ahead_signs_an_admins_token_that_ends_in_time(
         assert caller.claims.expires_at_s <= ends_by
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-revoked-token-returns-after-clock-jump.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/revoked-token-returns-after-clock-jump.md")
 def test_nor_does_one_last_longer_once_the_witnesses_agree_on_the_wrong_date(fleet):
     set_clocks(fleet, 2 * DAY_S)
     fleet.world.run_for(130)
@@ -205,7 +205,7 @@ def slow_the_witnesses(fleet, later_s):
     fleet.world.run_for(200)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-revoked-token-returns-after-clock-jump.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/revoked-token-returns-after-clock-jump.md")
 def test_slow_witnesses_do_not_prolong_a_token_that_was_signed_ahead(fleet):
     client = sign_ahead(fleet)
     slow_the_witnesses(fleet, TOKEN_LIFE_S + 60)

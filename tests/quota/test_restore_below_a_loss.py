@@ -7,7 +7,7 @@ from tests.quota.probes import fill, settle_at
 from tests.quota.test_repair import back_up, restore
 
 SITE, OTHER = "site-002", "site-003"
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bug-restore-below-a-shown-loss.md")
+OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/restore-below-a-shown-loss.md")
 
 
 @pytest.mark.parametrize("skew_s", [0, pytest.param(DAY_S, marks=OPEN)])

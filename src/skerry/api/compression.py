@@ -1,7 +1,7 @@
 """Gzip for the large answers to reads, if the client accepts it.
 
 ISA-L makes a page a fifteenth of its size for about the CPU that sending the rest would take, and
-the standard library takes nine times as long (journal/request-path.md).
+the standard library takes nine times as long (journal/design/request-path.md).
 """
 
 from functools import lru_cache

@@ -97,7 +97,8 @@ def backup(
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @word_options
 # It takes a working group back in time. It is off because every write since the backup is lost,
-# also if a finished restore is repeated. Give it to undo harm (journal/interrupted-repairs.md).
+# also if a finished restore is repeated. Give it to undo harm
+# (journal/design/interrupted-repairs.md).
 @click.option("--discard-current", is_flag=True, help="Even if the group is serving.")
 def restore(
     fleet_dir: Path,

@@ -32,7 +32,8 @@ def named_groups(topology: Topology, names: tuple[str, ...]) -> list[Group]:
 @fleet_option
 @json_option
 # It spares each site the listing of its guests and the sums of its books. It is off because only
-# those find a lost guest or a leak. Give it for a frequent check (journal/agent-sessions.md).
+# those find a lost guest or a leak. Give it for a frequent check
+# (journal/design/agent-sessions.md).
 @click.option("--quick", is_flag=True, help="Do not compare claims, quota and guests at each site.")
 @click.argument("groups", nargs=-1)
 def doctor(fleet_dir: Path, as_json: bool, quick: bool, groups: tuple[str, ...]) -> None:

@@ -43,7 +43,7 @@ def _note_register_check(context: click.Context, _: click.Parameter, even_if_old
 
 # Marks a command that publishes from the register, which `with_crew` then checks first.
 # The option keeps a lost copy or a lying node from blocking a revocation. It is off because an old
-# map readmits revoked machines. Give it only in those two cases (journal/remote-repairs.md).
+# map readmits revoked machines. Give it only in those two cases (journal/design/remote-repairs.md).
 publishes_map = click.option(
     "--even-if-old",
     is_flag=True,
@@ -55,7 +55,7 @@ publishes_map = click.option(
 
 def word_options(command: Callable[..., None]) -> Callable[..., None]:
     """Each lets a region that went back in time go on where it would wait, or lose more than it
-    must, so none is on by default (journal/bug-restore-undoes-what-others-hold.md)."""
+    must, so none is on by default (journal/bugs/restore-undoes-what-others-hold.md)."""
     for option in (
         click.option(
             "--trust",

@@ -90,7 +90,7 @@ def certificates_(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> Non
 @publishes_map
 @unneeded_yes
 # It ends the old authority without waiting for a cut. It is off because each machine left out must
-# rejoin by hand. Give it when the old key was stolen (journal/certificate-expiry.md).
+# rejoin by hand. Give it when the old key was stolen (journal/design/certificate-expiry.md).
 @click.option(
     "--abandon-unreachable",
     "abandon",
@@ -144,7 +144,7 @@ def api_authority_(fleet_dir: Path, as_json: bool, switch: bool) -> None:
 @wait_option
 @groups_argument
 # It ends the old keys now, and not in 13 hours. It is off because everyone whose token they signed
-# must log in again. Give it when a key may have leaked (journal/revocation.md).
+# must log in again. Give it when a key may have leaked (journal/design/revocation.md).
 @click.option("--withdraw-old", is_flag=True, help="Void the tokens that the old keys signed.")
 def token_keys_(
     fleet_dir: Path, as_json: bool, patience_s: int, names: tuple[str, ...], withdraw_old: bool

@@ -25,7 +25,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     # Addresses, for a lab over several machines.
     machines: tuple[str, ...] = ()
     # Keeps a site's commits off the network between machines. It is off because one machine's loss
-    # then takes whole sites. Turn it on if they are far apart (journal/measuring-the-peak.md).
+    # then takes whole sites. Turn it on if they are far apart
+    # (journal/design/measuring-the-peak.md).
     whole_sites: bool = False
     wan: Literal["relay", "direct"] = "relay"
 

@@ -2,7 +2,7 @@
 
 Its serial number also carries its generation, by which a group revokes all earlier ones.
 That is the only way in which a certificate ends. No date does, so neither a long cut nor a wrong
-clock can lock a machine out (see journal/certificate-expiry.md).
+clock can lock a machine out (see journal/design/certificate-expiry.md).
 """
 
 import datetime

@@ -4,7 +4,7 @@ A call fails with Unavailable only if its frame was never handed to a link. Afte
 but an answer is OutcomeUnknown.
 
 Slow is not dead. A link that misses its probe is set aside: its calls end, but it stays open for a
-while, and its next frame puts it back in use at no cost (see journal/collapse.md).
+while, and its next frame puts it back in use at no cost (see journal/design/collapse.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Lets a listener's TLS handshakes begin a few at a time, between turns of the event loop.
 
 A handshake costs milliseconds of CPU. Callers that find a node slow open more connections, so a
-node that shook every hand at once would only get slower (see journal/collapse.md).
+node that shook every hand at once would only get slower (see journal/design/collapse.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Listens at an address, and takes every waiting connection each time that it looks.
 
 The event loop's own servers take one connection a turn. When turns are slow, the queue then grows
-until each connection that reaches its head has been abandoned (see journal/collapse.md).
+until each connection that reaches its head has been abandoned (see journal/design/collapse.md).
 """
 
 import asyncio

@@ -4,7 +4,7 @@ Everything here follows from the fleet map, so both ends of a link agree without
 sites are joined at one node of each, its door to the other. Every node of a site is also joined to
 all members of its region, to the nearest index nodes, and to one member of each other region. Only
 sites of nearby regions are joined, so a site has about as many links in a fleet of any size (see
-journal/one-way-across.md).
+journal/design/one-way-across.md).
 """
 
 from collections import Counter

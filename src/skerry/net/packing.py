@@ -2,7 +2,7 @@
 
 TCP counts packets, however small. A link that has been quiet may have ten on their way, or as few
 as two if it has lost some, and the rest wait a whole round trip. So a burst's frames wait a few
-milliseconds for each other, and leave compressed together (see journal/quiet-links.md).
+milliseconds for each other, and leave compressed together (see journal/design/quiet-links.md).
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 When every answer is slow, asking again would only add to the load that made it so. So hedges,
 second ways to a member and links that go around a relay all take a permit (see
-journal/collapse.md).
+journal/design/collapse.md).
 """
 
 from skerry.runtime import Clock

@@ -1,7 +1,7 @@
 """One TLS connection, driven straight from the event loop's readiness callbacks.
 
 The loop's own TLS transport copies every record through buffers of its own, which costs a mostly
-idle process three times what the encryption does (see journal/wake-ups.md).
+idle process three times what the encryption does (see journal/design/wake-ups.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """The settings that decide how often a launch waits, and never what is allowed.
 
 None of them describes a load: flavors, bursts and favoured sites are learned from each project.
-journal/quota-detours.md gives what each rule gains by itself.
+journal/design/quota-detours.md gives what each rule gains by itself.
 """
 
 from dataclasses import dataclass

@@ -2,7 +2,8 @@
 
 Nothing is timed call by call. A request's ticket goes with whatever is done for it, in any task and
 on any node, and a few hundred times in each second of CPU the process looks whose work is running.
-So every route is covered, and a request pays only for carrying its ticket (journal/charges.md).
+So every route is covered, and a request pays only for carrying its ticket
+(journal/design/charges.md).
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 Nothing that an errand asks for may begin after its deadline, wherever it has got to by then, and
 nobody is told that its outcome is unknown before the deadline. So a change that is sent after that
-answer cannot be overtaken (see journal/deadlines.md).
+answer cannot be overtaken (see journal/design/deadlines.md).
 """
 
 import asyncio

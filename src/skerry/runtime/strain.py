@@ -2,7 +2,7 @@
 
 A process that is short of CPU has its queues in the kernel, where it cannot see them. What it can
 see is that its timers are late. One stall says nothing, so it goes by the median of several
-timers, which it sets often only while they are late (see journal/collapse.md).
+timers, which it sets often only while they are late (see journal/design/collapse.md).
 """
 
 import asyncio

@@ -18,7 +18,8 @@ def wants_ages(request: Request) -> bool:
 
 def wants_every_site(request: Request) -> bool:
     # `complete=true` rules out a page with stale or missing sites. It is off because any cut site
-    # then fails the call. Send it when absence will be acted on (journal/absence-at-a-cut-site.md).
+    # then fails the call. Send it when absence will be acted on
+    # (journal/design/absence-at-a-cut-site.md).
     return switch(request.args.get("complete"), "complete")
 
 

@@ -1,7 +1,8 @@
 """A server as Nova shows it, at each microversion.
 
 Every status call and every row of a listing passes through `ServerView.detail`, so it builds
-structs rather than dicts, and what many rows share is encoded once (see journal/rendering.md).
+structs rather than dicts, and what many rows share is encoded once (see
+journal/design/rendering.md).
 """
 
 import hashlib

@@ -49,8 +49,8 @@ class Plan:
     # Of the short-lived VMs, those that are polled until ACTIVE and until they are gone.
     follow: float = 1.0
     # Sends nothing to a site's leader, as a balancer in front of a hot site would. It cut a full
-    # site's launch p99 from 137 ms or more to 42-106 (journal/hot-site.md). It is off because it
-    # adds a hop at a quiet site. Turn it on when the leader's core is the limit.
+    # site's launch p99 from 137 ms or more to 42-106 (journal/design/hot-site.md). It is off
+    # because it adds a hop at a quiet site. Turn it on when the leader's core is the limit.
     spare_leaders: bool = False
     processes: int | None = None
     keep: bool = False

@@ -1,0 +1,208 @@
+# Bugs
+
+One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-issues) lists those that are open.
+
+- [A 409 named a stage of a revert that no read shows](refusal-named-a-reverts-stage.md)
+- [A batch made 4 servers where 72 fitted](batch-in-a-cut.md)
+- [A burst of large listings froze its node](listing-burst-froze-its-node.md)
+- [A busy node's listing waited past its deadline for a shared answer](shared-answer-outlasted-a-page.md)
+- [A busy site refused the launches that an election had held up](election-backlog-taken-for-overload.md)
+- [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
+- [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
+- [A copy of the operator's directory from before a host's enrolment passed as current](old-copy-misses-an-agent.md)
+- [A credential or a grant outlived the deletion that should have ended it](cascade-skipped.md)
+- [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
+- [A deleted flavor still read 200](deleted-flavor-shown.md)
+- [A deleted marker skipped the rest of a listing](deleted-marker.md)
+- [A deleted server's spare copy shared its address with a new server](address-of-a-spare-copy.md)
+- [A directory change was confirmed after a restore had lost it](restore-during-a-directory-change.md)
+- [A drain ended well while unknown guests ran on its host](drain-passed-over-unknown-guests.md)
+- [A drain or an evacuation exited with 0 while servers were down or unmoved](drain-counts-unmoved-servers.md)
+- [A failed evacuation split an affinity group over two sites](affinity-split-by-evacuation.md)
+- [A failed rebuild showed a key, user data or image that the guest did not have](failed-rebuild-shows-new-setup.md)
+- [A fence freed the quota of a resize that had happened](fence-frees-quota.md)
+- [A follower failed the reads that met its disk filling up](reads-at-a-filling-disk.md)
+- [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
+- [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
+- [A guest that died before its move was confirmed read as running](dead-guest-awaits-confirmation.md)
+- [A guest that panics without saying so stays ACTIVE](unreported-panic.md)
+- [A guest was started on a disk that had gone half of the way back](half-reverted-disk.md)
+- [A guest whose record was lost was erased, and one whose directory was lost ran on](lost-record-erased-its-disk.md)
+- [A hand-over under load often lost its election](hand-over-loses-its-election.md)
+- [A hard reboot grew a disk past its flavor](disk-grown-to-an-outdated-record.md)
+- [A hard reboot left a disk smaller than its flavor's](hard-reboot-leaves-disk-small.md)
+- [A healthy disk was called damaged while its guest wrote to it](busy-disk-called-damaged.md)
+- [A healthy site's poll was refused as another site's cut ended](polls-refused-at-a-heal.md)
+- [A host named SITE/x could act for every host of its site](slashed-host-name.md)
+- [A host's name was taken as another host's number](host-name-taken-as-a-number.md)
+- [A keyed launch on a host made a twin once that host had moved](keyed-twin-after-a-host-moved.md)
+- [A keyed launch that named no site made a twin through another site](keyed-twin-through-another-site.md)
+- [A keyed repeat got 409 once its affinity group had moved](keyed-repeat-after-group-moved.md)
+- [A keyed repeat was refused under a leader of 0.5.0](repeat-refused-under-old-leader.md)
+- [A large page hid every other site](large-page-hides-sites.md)
+- [A launch that had run was refused after its site lost the commit](refusal-after-a-lost-commit.md)
+- [A launch that ran out of time named no cause](late-launch-named-no-cause.md)
+- [A launch that was shed on its way to a site got 503](shed-launch-got-503.md)
+- [A leader that alone lost one group stalled quota with it](leader-loses-some-groups.md)
+- [A ledger gave away a reserve whose site had not said what it holds](unheard-reserve-given-away.md)
+- [A limit that came into force late got 504, which blamed a healthy region](late-limit-blames-its-region.md)
+- [A listing that waited out a cut gave a quarter of its rows](short-page-at-a-heal.md)
+- [A login that raced a change got a lasting token for a disabled project](token-for-disabled-project.md)
+- [A lost connection to libvirt failed a step](lost-daemon-failed-a-step.md)
+- [A lost disk was replaced by a blank one, and the server read ACTIVE](blank-disk.md)
+- [A lost key pair was dropped if its name had been used again](lost-key-pair-gives-way.md)
+- [A marker of a silent site's service was called unknown](services-marker-in-a-cut.md)
+- [A member removed an admin's lock](member-removed-admins-lock.md)
+- [A member that a restore brought back could start against its group's policy](revived-member-breaks-its-group.md)
+- [A mistaken vouch started no recount](mistaken-vouch.md)
+- [A mistaken vouch was noticed, and then undid the lost changes everywhere](vouch-buried-lost-changes.md)
+- [A move at a cut site waited for a deleted image](move-waited-for-a-deleted-image.md)
+- [A move erased the only disk, as the other copy still had its record](record-taken-for-a-disk.md)
+- [A named site's servers were missing from a listing](named-sites-rows-missing.md)
+- [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
+- [A node that could hear but not send swallowed quota notes](mute-node-swallowed-notes.md)
+- [A node trusted its copy of the directory however stale it was](stale-directory.md)
+- [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
+- [A pending limit blamed healthy sites](pending-limit-blames-healthy-sites.md)
+- [A planted bug did not always strike](planted-deadline-bug-missed.md)
+- [A poll lost a change for good](polls-lose-changes.md)
+- [A rebuild accepted a host that a launch would refuse](rebuild-chose-by-other-rules.md)
+- [A refusal blamed sites that were only late](late-sites-were-blamed.md)
+- [A refusal said that its own site did not answer](refusal-blamed-its-own-site.md)
+- [A refused launch left its key's route or its group's pin behind](refused-launch-binds.md)
+- [A region of an older release looked leaderless to its own sites](old-region-looks-leaderless.md)
+- [A region split its vote five times in a row](region-split-its-vote.md)
+- [A region that had missed a revocation spoke for a site that had stored it](region-witness-behind-the-site.md)
+- [A region that was restored without another gave that one's names out again](restore-frees-names.md)
+- [A region's leader that alone lost another region hid revocations from its sites](region-leader-hides-revocations.md)
+- [A region's restore dropped a limit that had just been confirmed](restore-drops-a-fresh-limit.md)
+- [A region's restore dropped a reserve that had just been confirmed](restore-drops-a-fresh-reserve.md)
+- [A removed host came back with guests that had been deleted](removed-host-returns.md)
+- [A replacement lost its outer addresses, and a cut site stopped a rotation](replacement-and-rotation-stumble.md)
+- [A replica deleted another group's snapshot, and stopped at a read error](strange-and-unreadable-files.md)
+- [A request with a bare line feed was read in two ways](known-head-with-a-bare-line-feed.md)
+- [A resize or a move that failed late discarded what its guest had written](failed-step-discarded-writes.md)
+- [A resize that a kill and a fence interrupted left a guest larger than its server](interrupted-resize-unlisted.md)
+- [A restart left waiting requests unanswered](restart-left-requests-unanswered.md)
+- [A restarted node of a cut site refused a poll of its own zone](cut-site-refuses-own-poll.md)
+- [A restore began below an earlier loss, and so did not count as one](restore-below-a-shown-loss.md)
+- [A restore did not wait for a revoked host](restore-ignores-revoked-host.md)
+- [A restore discarded a group that had come back](restore-discards-a-group-that-came-back.md)
+- [A restore reused the numbers of instructions](restore-reuses-numbers.md)
+- [A restore that asked a lagging site first erased what the other sites held](lagging-site-hid-later-changes.md)
+- [A restore that failed left its disks full](failed-restore-fills-disks.md)
+- [A restored ledger dropped reserves, showed no limit and ignored a lower one](restored-ledger.md)
+- [A restored region forgot where keyed launches had gone](restore-forgets-claims.md)
+- [A restored region minted under an old limit as the site with the new one returned](recount-ends-before-take-back.md)
+- [A restored region undid what only a silent site held](restore-undoes-what-a-silent-site-holds.md)
+- [A restored region undid what other groups still held](restore-undoes-what-others-hold.md)
+- [A restored site removed a host that it had not heard](unheard-host-removed.md)
+- [A restored site trusted the fences in its backup](restore-trusts-old-fences.md)
+- [A revert returned the disk, and then said that it had failed](revert-took-effect-and-denied-it.md)
+- [A revert that crossed a leader of 0.5.0 went on as a migration](revert-lost-its-direction.md)
+- [A revert that had failed erased the good copy, as its guest could not be stopped](failed-revert-taken-for-done.md)
+- [A revert that had failed still cost the server its newer disk](newer-disk-erased-after-a-failed-revert.md)
+- [A revert, a confirmation or a failed evacuation erased the only copy within reach](only-copy-erased.md)
+- [A revoked token could be exchanged for one that was good everywhere](exchange-outlives-revocation.md)
+- [A rotation of the authority gave up on an agent that it had itself cut off](rotation-gave-up-on-an-agent.md)
+- [A rotation of token keys gave a revoked node its key back](rotation-unrevokes-tokens.md)
+- [A row of the table of waits passed by luck](recount-row-counted-handshakes.md)
+- [A search found a name free by rows that were not the last](name-free-by-old-rows.md)
+- [A search found a name free on the word of processes that had restarted](name-free-after-restarts.md)
+- [A search said that a name was free](name-wrongly-free.md)
+- [A second evacuation started a stopped server](evacuation-starts-stopped-server.md)
+- [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
+- [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
+- [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
+- [A site missed a short loss that its host had seen](short-loss-at-a-site.md)
+- [A site that was restored while cut took tokens that had been revoked](restored-site-takes-revoked-token.md)
+- [A site whose addresses were corrected before it was built never started](corrected-site-never-starts.md)
+- [A site whose disks had gone back paid out rights that it had spent](site-pays-before-its-hosts-are-heard.md)
+- [A site whose leader alone lost the WAN never heard of revocations](leader-without-uplink.md)
+- [A site with fast clocks refuses its own tokens once all its nodes restart](fast-site-forgets-its-lead.md)
+- [A site with no server kept a project's whole quota](empty-site-keeps-the-quota.md)
+- [A site with no server kept half of the spare quota](empty-site-keeps-half.md)
+- [A site's founders were told different voters](founders-told-different-voters.md)
+- [A snapshot made a power cut pass for a loss of writes](snapshot-shows-a-false-loss.md)
+- [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
+- [A survivor's backup lacked its last write](salvage-drops-last-write.md)
+- [A test expected a search to work at the instant of a heal](search-refused-just-after-a-heal.md)
+- [A test's port was taken before its node started](test-lost-its-port.md)
+- [A token that a lost change had ended was good again after the take-back](regiven-role-revived-a-token.md)
+- [A walk by id markers skipped servers once a marker's old place was lost](second-listing-moves-a-page-end.md)
+- [A wrong date brought revoked tokens back](revoked-token-returns-after-clock-jump.md)
+- [After a restore, a confirmation erased a server's only live disk](restore-erases-live-disk.md)
+- [After a restore, an order outranked a guest that the site had never seen](orders-outrank-unheard-guests.md)
+- [After a restore, any action could grow a guest unchecked](restored-guest-grows.md)
+- [After a rotation, a key no longer told two passwords apart](keyed-password-after-rotation.md)
+- [An accepted loss skipped a restore's steps](accepted-loss-skips-restore-steps.md)
+- [An affinity batch tried one host, and an empty group ignored where a launch entered](affinity-launches.md)
+- [An affinity group that a restore left on two hosts could not be joined](restore-splits-a-group.md)
+- [An agent that was upgraded before its site put healthy servers in ERROR](agent-ahead-of-its-site.md)
+- [An application credential worked again once its user was enabled or given the role again](credential-comes-back.md)
+- [An election in the only region gave an admin a token for one site](local-admin-token-after-election.md)
+- [An empty page ended a stock client's listing](empty-page-with-a-link.md)
+- [An endpoint acknowledged a tag, and then listed without it](repeated-tag-not-listed.md)
+- [An endpoint did not show its own writes](endpoint-forgets-writes.md)
+- [An endpoint listed only part of a batch that it had forwarded](old-endpoint-lists-one-of-a-batch.md)
+- [An evacuation trusted a fence that came with a backup](evacuation-trusted-the-backups-fence.md)
+- [An index dropped a replica's first push, and waited a round for the next](first-push-overtook-its-answer.md)
+- [An index node's troubles named healthy sites](index-troubles-named-healthy-sites.md)
+- [An interrupted restore could not be finished](interrupted-restore.md)
+- [An inventory hid a step that was still under way](inventory-hid-an-unfinished-step.md)
+- [An inventory lost rows, or gave a host other sizes, with exit code 0](inventory-misreads.md)
+- [An inventory's 931.513 GB became 931513 GB](decimal-size-read-as-thousands.md)
+- [An old operator's directory could found a group twice](group-founded-twice.md)
+- [An upgrade broke the moves of guests whose flavor has no disk](upgrade-breaks-zero-disk-revert.md)
+- [Ansible skipped a start after a stop that it had waited for](start-skipped-after-waited-stop.md)
+- [CI took an hour on 32 cores](ci-length.md)
+- [Calls got 503 long after a cut had healed](short-deadlines-after-a-cut.md)
+- [Connections that never began TLS locked everybody out of a node](silent-connections.md)
+- [Disks that all went back let launches in before guests were compared](launch-after-rollback.md)
+- [Failures on machines that were short of CPU](starved-fleet.md)
+- [Faults showed tenants their host's paths](faults-showed-host-paths.md)
+- [Four commands acted on a state that had passed](commands-go-by-an-earlier-state.md)
+- [Four refusals of a launch were wrong](wrong-refusals-of-launches.md)
+- [Guards were checked by the command, and not where its change was made](guards-checked-too-early.md)
+- [Healthy index nodes refused polls while most sites were out](polls-refused-while-most-sites-are-out.md)
+- [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](large-aggregates-and-feeds.md)
+- [Mixed versions passed quotas, and only the changelog warned](mixed-versions.md)
+- [On a full disk, a stop started the guest again](stop-on-a-full-disk.md)
+- [One broken link, or a deaf leader, refused calls](one-broken-link-refused-calls.md)
+- [One slow page named a healthy site](slow-page-named-a-site.md)
+- [One tenant's logins got other tenants' logins refused](login-storm.md)
+- [Open: some work has no bound](work-without-a-bound.md)
+- [Open: stolen keys reach far](stolen-keys-reach-far.md)
+- [OpenTofu replaced an application credential at every apply](credential-replaced-at-every-apply.md)
+- [Other sites did not list an aggregate that was made during its site's cut](aggregate-made-in-a-cut-not-listed.md)
+- [Pages of images and flavors had no bound in bytes](pages-without-a-bound.md)
+- [Parallel edits of one record got 409](parallel-edits.md)
+- [Polls were told to start over for a loss that was older than they were](polls-refused-after-lost-indexes.md)
+- [Publishing never ended against a region on 0.5.0](publish-loops-beside-old-region.md)
+- [Real guests took disk that no claim counted](disk-that-no-claim-counted.md)
+- [Revocations arrived late, behind a tenant's images or a silent region](late-revocations.md)
+- [Saved memory and cached images were trusted without a check](stale-memory-and-damaged-images.md)
+- [Small breaks of the API's rules](small-api-rules.md)
+- [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
+- [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
+- [The checks excused what the bugs did](checks-excused-bugs.md)
+- [The console said untrue things](console-untruths.md)
+- [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)
+- [The simulator outgrew its machine, and then hung](simulator-outgrew-its-machine.md)
+- [The test for leaks weighed a cache](leak-test-weighed-a-cache.md)
+- [The workers' chaos test failed on a busy machine](workers-test-needed-an-idle-machine.md)
+- [Three answers misled stock clients](answers-that-mislead-clients.md)
+- [Two copies of a keyed launch withdrew each other until both were refused](keyed-copies-withdrew-each-other.md)
+- [Two floods took more than their share of a core](floods-pass-their-share.md)
+- [Two pulls of one copy ended each other for ever](pulls-end-each-other.md)
+- [Two replaced nodes came back and served as their site](replaced-nodes-return-and-serve.md)
+- [User data with a no-break space was accepted, and failed on its host](user-data-with-a-no-break-space.md)
+- [Whether a site had enrolled was guessed](enrolment-was-guessed.md)
+- [With any site cut, a list of ports that had a limit failed](paged-ports-end-in-503.md)
+- [With no fault, quota refused what fits](quota-refuses-what-fits.md)
+- [With several links broken, a node that reached a majority refused](several-broken-links-refused-calls.md)
+- [Withdrawing old token keys missed a node that had been replaced](withdrawal-misses-replaced-node.md)
+- [Workers could not read HTTPS files that their node had accepted](workers-misread-https-files.md)
+- [`openstack role remove` exited with 0 though the access stayed](role-remove-hides-refusal.md)
+- [openstacksdk could not page role assignments or services](role-assignments-cannot-be-paged.md)
+- [openstacksdk took a refused check of a role for its absence](refused-role-check-read-as-absent.md)
