@@ -151,6 +151,8 @@ class HostSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     # These two are set by the host's driver.
     real_guests: bool = False
     hypervisor: Hypervisor | None = None
+    # Of its machine. By default, the one from which its agent reaches the site.
+    ip: str | None = None
 
     @property
     def shape(self) -> Shape:

@@ -79,6 +79,15 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
         return self.name
 
 
+@model("quota_class", home="any", key=("id",))
+class QuotaClass(DirectoryRecord, kw_only=True, frozen=True):
+    """The limits that a new project begins with. There is one, and it is never deleted."""
+
+    id: Name
+    limit: Size
+    stamps: Stamps = ()
+
+
 @model("user", home="any", key=("id",), indexes=[("name",)])
 class User(DirectoryRecord, kw_only=True, frozen=True):
     id: Name

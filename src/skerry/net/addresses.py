@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import socket
+from contextlib import suppress
 from typing import Any
 
 from skerry.net.tls_link import DROP_UNSENT
@@ -17,6 +18,18 @@ HEAD_START_S = 0.25
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)
+
+
+def facing(nodes: list[str]) -> str:
+    """This machine's address on the way to one of those. Nothing is sent."""
+    for node in nodes:
+        with suppress(OSError):
+            found = socket.getaddrinfo(*split_address(node), 0, socket.SOCK_DGRAM)
+            family, kind, *_, target = found[0]
+            with socket.socket(family, kind) as probe:
+                probe.connect(target)
+                return str(probe.getsockname()[0])
+    raise OSError("no route leads to the site's nodes")
 
 
 async def connect(address: str, source_host: str | None) -> socket.socket:

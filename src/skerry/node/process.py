@@ -19,12 +19,14 @@ from typing import cast
 
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from skerry.agent import witness
 from skerry.agent.agent import Agent
 from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
 from skerry.api.server import HttpServer
+from skerry.net.addresses import facing
 from skerry.net.certificates import key_from_pem
 from skerry.net.rpc import Rpc
 from skerry.net.tls import TlsNetwork
@@ -222,7 +224,8 @@ async def _agent(
 
 
 async def _open_driver(config: AgentConfig, rpc: Rpc) -> Driver:
-    hosts = list(config.hosts)
+    ip = await _own_ip(config, rpc)
+    hosts = [replace(host, ip=host.ip or ip) for host in config.hosts]
     if config.libvirt is None:
         return FakeHypervisor(hosts, config.data_dir, config.faults)
     from skerry.agent.libvirt.hypervisor import LibvirtHypervisor
@@ -231,6 +234,17 @@ async def _open_driver(config: AgentConfig, rpc: Rpc) -> Driver:
     await hypervisor.open()
     await hypervisor.join(rpc)
     return hypervisor
+
+
+async def _own_ip(config: AgentConfig, rpc: Rpc) -> str | None:
+    """With no route to the site yet, the site keeps the address that it last heard."""
+    if config.libvirt and config.libvirt.address:
+        return config.libvirt.address
+    nodes = [member.lan for member in rpc.topology.group(rpc.site).members]
+    try:
+        return await rpc.runtime.offload(facing, nodes)
+    except OSError:
+        return None
 
 
 def _run(

@@ -7,9 +7,8 @@ so either end may die at any moment.
 
 import asyncio
 import logging
-import socket
 from collections.abc import AsyncGenerator, Callable
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack
 from functools import partial
 from pathlib import Path
 from typing import Annotated, NamedTuple
@@ -32,7 +31,7 @@ from skerry.compute.protocol import BLUEPRINT, Blueprint, ImageSource, Neighbour
 from skerry.compute.sessions import is_agent_of, speaks_for
 from skerry.models.directory import Sha256
 from skerry.models.hosts import Guest
-from skerry.net.addresses import split_address
+from skerry.net.addresses import facing
 from skerry.net.direct import Line, line_to
 from skerry.net.rpc import Method, Rpc
 from skerry.net.tls import TlsNetwork
@@ -100,7 +99,7 @@ class Neighbours:
         assert isinstance(rpc.network, TlsNetwork)
         if host is None:
             nodes = [member.lan for member in rpc.topology.group(rpc.site).members]
-            host = await self._runtime.offload(_facing, nodes)
+            host = await self._runtime.offload(facing, nodes)
         host = f"[{host}]" if ":" in host else host
         await rpc.listen(f"{host}:{port}")
         return f"{host}:{rpc.network.ports[-1]}"
@@ -214,15 +213,3 @@ def _read_piece(path: Path, offset: int) -> tuple[bytes, int]:
     with path.open("rb") as file:
         file.seek(offset)
         return file.read(CHUNK_BYTES), path.stat().st_size
-
-
-def _facing(nodes: list[str]) -> str:
-    """This machine's address on the way to one of those. Nothing is sent."""
-    for node in nodes:
-        with suppress(OSError):
-            found = socket.getaddrinfo(*split_address(node), 0, socket.SOCK_DGRAM)
-            family, kind, *_, target = found[0]
-            with socket.socket(family, kind) as probe:
-                probe.connect(target)
-                return str(probe.getsockname()[0])
-    raise OSError("no route leads to the site's nodes")
