@@ -52,6 +52,9 @@ class SecretHash(Struct, frozen=True, array_like=True):
     cost: Annotated[int, Meta(ge=1, le=17)]
     salt: Annotated[bytes, Meta(max_length=32)]
     digest: Annotated[bytes, Meta(max_length=32)]
+    login_key: Annotated[bytes, Meta(max_length=32)] = b""
+    """The public half of the key that signs its logins. A secret that was set before version 0.7.0
+    has none until its next login."""
 
 
 @model("project", home="any", key=("id",), indexes=[("name",)])
@@ -145,12 +148,31 @@ class ApplicationCredential(DirectoryRecord, kw_only=True, frozen=True):
 
 @model("revocation", home="any", key=("user_id", "audit_id"))
 class Revocation(DirectoryRecord, kw_only=True, frozen=True):
-    """Voids the token with this audit id, and the tokens made from it."""
+    """Voids the token with this audit id, and the tokens made from it.
+
+    Past a user's limit, one record stands for many tokens, as `directory/revocations.py` explains.
+    """
 
     user_id: Name
     audit_id: Name
     expires_at: int
     stamps: Stamps = ()
+    credential_id: Text | None = None
+    """Of the token's login: empty for a password's, and None if a node of 0.6.0 revoked it."""
+    tick: int = 0
+    """The count of its home's Tick when it was stored."""
+    shared_by: tuple[tuple[Name, int], ...] = ()
+    """The latest audit ids that it stands for, each with the sequence of its revocation."""
+    logins_from: int = 0
+    """It also voids every token of its share that logged in before its home reached this."""
+
+
+@model("tick", home="any", key=("id",))
+class Tick(DirectoryRecord, kw_only=True, frozen=True):
+    """Time as a region's monotonic clocks have counted it, by which its users' tokens end."""
+
+    id: Name
+    count: int = 0
 
 
 @model("flavor", home="any", key=("id",), indexes=[("name",)])
