@@ -1,5 +1,7 @@
 # A mistaken vouch started no recount
 
+**Superseded for regions** by [every vouch for a region is an accepted loss](../design/doubt-counts-as-loss.md).
+
 **Found by** a model, reading [what the vouch left open](../design/vouching.md#what-remains). It showed in the simulator.
 
 **How it showed.** One disk was put back from a copy while the other replica that had the latest writes was away, and the

@@ -1,5 +1,7 @@
 # A mistaken vouch was noticed, and then undid the lost changes everywhere
 
+**Superseded for regions** by [every vouch for a region is an accepted loss](../design/doubt-counts-as-loss.md).
+
 **Found by** a model, testing the operator's tools.
 
 **How it showed.** A region's disk went back, and the operator vouched. Meanwhile another region had deleted a user with a role in one of its projects. The region noticed its loss, and

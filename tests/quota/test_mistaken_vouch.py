@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.directory.migration import VouchCheck
 from skerry.quota.rights import Purse
 from skerry.store.operations import VOUCH, Vouch
 from tests.quota.probes import fill, remove
@@ -66,7 +67,7 @@ def test_a_region_that_forgot_only_an_aggregate_hears_of_it_again(make_fleet):
 
 
 @pytest.mark.parametrize("cut", [(), ("site-004",)])
-def test_a_true_vouch_needs_no_recount_and_waits_for_no_cut_site(make_fleet, cut):
+def test_after_a_true_vouch_a_region_pays_once_every_site_has_answered(make_fleet, cut):
     fleet = make_fleet(sites=5)
     tenant, fresh = fleet.new_tenant("web", cores=8), fleet.new_tenant("fresh", cores=4)
 
@@ -78,8 +79,25 @@ def test_a_true_vouch_needs_no_recount_and_waits_for_no_cut_site(make_fleet, cut
 
     vouch_after(fleet, change, is_mistaken=False)
     fleet.world.run_for(10)
+    if cut:
+        fresh.launch(4, "site-005").expect(503)
+        fleet.heal()
+        fleet.world.run_for(10)
     fresh.launch(4, "site-005").expect(202)
-    assert not went_back(fleet)
+    assert len(fill(tenant, "site-005")) == 2
+
+
+def test_a_vouch_that_the_last_release_had_yet_to_check_counts_as_a_loss(make_fleet):
+    fleet = make_fleet(sites=2)
+    check = VouchCheck(origin=0, term=1, restored_at=0, sequence=0, written=0, is_open=True)
+
+    async def write():
+        await fleet.current_leader(REGION).program.homes.write_now(lambda tx: tx.put(check))
+
+    fleet.leader(REGION).run(write())
+    fleet.leader(REGION).kill()
+    fleet.world.run_for(10)
+    assert went_back(fleet)
 
 
 @pytest.mark.parametrize(("is_mistaken", "limit"), [(True, 10), (False, 12)])
@@ -120,12 +138,7 @@ def test_a_host_shows_that_its_site_has_lost_a_single_payment(make_fleet):
     assert fleet.leader(site).program.homes.local.restored_at
 
 
-only_the_cut_site_knows = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-mistaken-vouch.md"
-)
-
-
-@pytest.mark.parametrize("lives_s", [5, pytest.param(0, marks=only_the_cut_site_knows)])
+@pytest.mark.parametrize("lives_s", [5, 0])
 def test_nor_does_it_pay_again_what_it_paid_to_a_site_that_is_now_cut(make_fleet, lives_s):
     fleet = make_fleet(sites=5)
     tenant = fleet.new_tenant("web", cores=4)

@@ -28,6 +28,7 @@ from skerry.cli.repairs import (
 from skerry.monitoring.health import health_of
 from skerry.net.topology import group_of
 from skerry.node.install.inventory import Machine, endpoint
+from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import default_api
 from skerry.node.repair import going_back, replicas
 from skerry.node.repair.crew import Crew, listed
@@ -87,7 +88,7 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
 @publishes_map
 @word_options
 # It brings a group back with no backup. It is off because acknowledged writes may be lost. Give it
-# when the replica that has them will not return in time (journal/vouching.md).
+# when the replica that has them will not return in time (journal/design/vouching.md).
 @click.option("--accept-loss", is_flag=True, help="Go on even with a disk known to be damaged.")
 def vouch(
     fleet_dir: Path,
@@ -102,19 +103,22 @@ def vouch(
 
     A rebooted replica cannot tell whether its disk went back in time, so it waits for the others.
     This is your word that none of the running replicas was restored from an image or a copy.
+    A region does not rely on that word: it asks the other groups, as after a restore.
 
     \b
     Example:
       skerry group vouch oslo
     """
-    if any(word.values()) and not accept_loss:
-        raise click.UsageError("--give-up, --give-up-sites and --trust need --accept-loss.")
+    with Register(fleet_dir) as register:
+        is_region = any(
+            group.name == name and group.kind == "region" for group in register.groups()
+        )
     confirm(yes, f"Are the disks at {name} as they were when it stopped, and no older copies?")
     vouched, unheard = with_crew(
         fleet_dir,
         lambda c: replicas.vouch(c, name, accept_loss=accept_loss, word=word_from(c, **word)),
         patience_s,
-        sends_map=accept_loss,
+        sends_map=accept_loss or is_region,
     )
     done = f"Vouched for {', '.join(vouched)}." if vouched else "Nothing needed vouching for."
     if accept_loss and not vouched:

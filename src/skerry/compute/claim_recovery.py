@@ -15,7 +15,6 @@ import msgspec
 
 from skerry.compute.key_life import ROWS_A_STEP
 from skerry.directory.placement import project_region
-from skerry.directory.vouched import require_checked
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.servers import KeyClaim, KeyNote, LaunchKey, RecoveredClaims
 from skerry.net.topology import group_of
@@ -40,7 +39,6 @@ NOTE = Procedure[KeyNote, None]("compute.note_key", KeyNote, None)
 
 
 def require_claims(reader: Reader) -> None:
-    require_checked(reader)
     if reader.restored_at and not reader.row(RecoveredClaims, reader.restored_at):
         raise Unavailable("It was restored, and is asking the sites which keys they have.")
 

@@ -7,7 +7,6 @@ launches that may still be acting on a forgotten pin.
 import asyncio
 from contextlib import suppress
 
-from skerry.directory.vouched import require_checked
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.servers import AffinityPin, RecoveredPins
 from skerry.runtime import errands
@@ -24,7 +23,6 @@ CONFIRM: Procedure[AffinityPin, bool] = Procedure("compute.confirm_pin", Affinit
 
 
 def require_pins(reader: Reader) -> None:
-    require_checked(reader)
     if _are_in_doubt(reader):
         raise Unavailable(
             "The affinity group's region was restored, and has yet to hear from every site where "

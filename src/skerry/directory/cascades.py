@@ -9,7 +9,6 @@ A region that may not write its own log just now notes what is due, and does it 
 from skerry.directory import log
 from skerry.directory.placement import home_of
 from skerry.directory.rules import lost_credentials
-from skerry.directory.vouched import is_in_doubt
 from skerry.mapper import Homes, Transaction, decode_record
 from skerry.models.directory import DirectoryRecord, DueCascade, Grant, User
 
@@ -46,7 +45,7 @@ class Cascades:
     ) -> None:
         if self._group.kind != "region" or (due.project_id and not self._is_home(due.user_id)):
             return
-        if log.is_restoring(tx) or is_in_doubt(tx):
+        if log.is_restoring(tx):
             tx.put(due)
             return
         ended: list[DirectoryRecord] = []

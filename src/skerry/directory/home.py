@@ -31,7 +31,6 @@ from skerry.directory.procedures import (
 )
 from skerry.directory.taking_back import unheard_name_holders
 from skerry.directory.tokens import Tokens
-from skerry.directory.vouched import require_checked
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, Membership, NameClaim
 from skerry.net.topology import group_of
@@ -159,7 +158,6 @@ class DirectoryHome:
 
 
 def require_restored(reader: Reader) -> None:
-    require_checked(reader)
     if log.is_restoring(reader):
         raise Unavailable(
             "The home region was restored from a backup, and is taking back its later changes from "

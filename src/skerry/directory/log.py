@@ -21,7 +21,6 @@ import msgspec
 
 from skerry.directory import stamps
 from skerry.directory.placement import home_of
-from skerry.directory.vouched import require_checked
 from skerry.mapper import Reader, Transaction, carried_over, decode_record, encode_record, replace
 from skerry.models import directory as models
 from skerry.models.directory import (
@@ -190,7 +189,6 @@ def version(reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key) 
 
 def next_sequence(tx: Transaction, origin: int) -> int:
     # An entry would take the log's end past whatever a mistaken vouch has lost.
-    require_checked(tx)
     # A restored region must be ahead of its readers, even if its clock was. A restore's revision
     # is: it counts over a million a second, and is past that of any earlier restore.
     return max(position(tx, origin).sequence + 1, tx.now_ms * 1000, tx.restored_at)

@@ -17,7 +17,6 @@ from skerry.directory.copy import Copy
 from skerry.directory.placement import home_of
 from skerry.directory.stragglers import Latecomers, open_gap
 from skerry.directory.taking_back import RETRY_S, Search, search_of, unheard_name_holders
-from skerry.directory.vouched import is_in_doubt
 from skerry.mapper import Homes, Transaction, replace
 from skerry.models.directory import (
     Deletion,
@@ -51,11 +50,10 @@ class Restorer:
                 await homes.write_now(self._republish_some)
             except SkerryError:
                 await asyncio.sleep(RETRY_S)
-        while is_in_doubt(homes.local) or homes.local.query(DueCascade).first():
+        while homes.local.query(DueCascade).first():
             with suppress(SkerryError):
-                if not is_in_doubt(homes.local):
-                    await homes.write_now(self._copy.cascades.do_some_due)
-                    continue
+                await homes.write_now(self._copy.cascades.do_some_due)
+                continue
             await asyncio.sleep(RETRY_S)
         await Latecomers(homes).run()
 

@@ -7,6 +7,7 @@ from skerry.directory.editor import Editor
 from skerry.directory.feed import FeedReader, FeedSource
 from skerry.directory.home import DirectoryHome
 from skerry.directory.membership import Memberships, keep_topology_current
+from skerry.directory.migration import migrate_region
 from skerry.directory.opening import Opener, serve_openings
 from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.restore import Restorer
@@ -37,6 +38,7 @@ class Directory:
             FeedSource(homes)
             Restorer(homes, copy)
             Trimmer(homes)
+            migrate_region(homes)
             serve_openings(homes)
         else:
             Opener(homes)

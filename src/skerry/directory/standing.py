@@ -23,7 +23,6 @@ from skerry.directory.nearby import (
     first_answer,
     other_regions,
 )
-from skerry.directory.vouched import is_in_doubt
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.directory import Rollback
 from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
@@ -179,7 +178,7 @@ def is_rolled_back(reader: Reader) -> bool:
 
 def _has_forgotten(homes: Homes) -> bool:
     is_region = homes.rpc.identity.role == "region"
-    return is_region and (log.is_restoring(homes.local) or is_in_doubt(homes.local))
+    return is_region and log.is_restoring(homes.local)
 
 
 def _note_rollback(tx: Transaction) -> None:

@@ -81,14 +81,6 @@ class HeardRestore(Record, kw_only=True, frozen=True):
     restored_at: int
 
 
-@model("milestone", home="site", key=("region",))
-class Milestone(Record, kw_only=True, frozen=True):
-    """A revision that this site's region has committed, as that region told it."""
-
-    region: str
-    reached: int
-
-
 @model("set_aside", home="site", key=("origin", "through"))
 class SetAside(Record, kw_only=True, frozen=True):
     """What a straggler held of one region's directory, just before it heard of a restore."""

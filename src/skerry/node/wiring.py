@@ -23,7 +23,6 @@ from skerry.compute.service import Compute
 from skerry.compute.settings import awaited_host, unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.directory.taking_back import serve_taking_back
-from skerry.directory.vouch_check import serve_vouch_checks
 from skerry.listing import RegionListing, SiteListing
 from skerry.listing.clock_lead import ahead_s, time_from_indexes
 from skerry.listing.witness import Witness
@@ -95,7 +94,6 @@ async def start_node(
     tokens = Tokens(homes, signing_key)
     directory = Directory(homes, tokens, password_cost=password_cost)
     serve_taking_back(homes)
-    serve_vouch_checks(homes)
     monitoring = Monitoring(homes, tokens)
     shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode

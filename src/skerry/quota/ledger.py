@@ -14,7 +14,6 @@ A restored region's recount does not end while a site may yet give back a lost l
 from msgspec.structs import astuple
 
 from skerry.directory.log import is_restoring
-from skerry.directory.vouched import is_in_doubt
 from skerry.mapper import Reader, replace
 from skerry.models.directory import Project
 from skerry.models.quota import (
@@ -94,7 +93,7 @@ class Ledgers:
         project_id = envelope.project_id
         is_homed_here = self._atlas.ledger_of(project_id) == self._name
         is_known = is_homed_here and step.tx.row(Project, project_id) and not is_restoring(step.tx)
-        if is_known and self._atlas.is_site(sender) and not is_in_doubt(step.tx):
+        if is_known and self._atlas.is_site(sender):
             books = Books(step, self._atlas, project_id)
             for note in envelope.notes:
                 books.hear(sender, envelope, note)
@@ -102,9 +101,6 @@ class Ledgers:
 
     def wake(self, step: Step, project_id: str) -> None:
         if is_restoring(step.tx):
-            return
-        if is_in_doubt(step.tx):
-            step.wakes[project_id] = step.now + REMIND_S
             return
         books = Books(step, self._atlas, project_id)
         if step.tx.row(Project, project_id):

@@ -170,10 +170,6 @@ class LocalReplica(Protocol):
         """
 
     @property
-    def vouched_term(self) -> int:
-        """Of the operator's latest word that nothing was lost. 0 if none, or a loss is accepted."""
-
-    @property
     def last_written(self) -> int:
         """For `before_leading`: the last transaction's revision. Elections take revisions too."""
 

@@ -95,7 +95,8 @@ class Operations:
                 )
             highest = max(self._raft.state.term, self._replica.view.revision)
             term = vouch.term or leap(self._rpc.runtime.clock.wall(), highest)
-            recovery.vouch(term, vouch.accept_loss)
+            # A region has no hosts that could show a loss, so it takes every vouch for one.
+            recovery.vouch(term, vouch.accept_loss or self._rpc.identity.role == "region")
             self._raft.stable.set_blackout(True)
         return self._replica.status()
 

@@ -29,7 +29,6 @@ from skerry.store.messages import (
     LOSS_ACCEPTED,
     LOSS_SHOWN,
     MAY_DETOUR,
-    VOUCHED,
     Message,
     Vote,
     VoteRequest,
@@ -125,12 +124,6 @@ class Replica:
     @property
     def follows_blackout(self) -> bool:
         return self.raft.state.follows_blackout
-
-    @property
-    def vouched_term(self) -> int:
-        known = self.raft.state.incarnations
-        term = known.get(VOUCHED, 0)
-        return term if term > known.get(LOSS_ACCEPTED, 0) else 0
 
     @property
     def last_written(self) -> int:

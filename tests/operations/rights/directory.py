@@ -25,8 +25,6 @@ RIGHTS = {
     "directory.find_named": NODES,
     "directory.check_token": NODES,
     "directory.position": NODES | OPERATOR,
-    "directory.seen": REGIONS,
-    "directory.milestone": REGIONS,
     "directory.unheard": REGIONS,
     "directory.take_back": REGIONS,
     "directory.take_early": REGIONS,

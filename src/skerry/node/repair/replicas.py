@@ -38,14 +38,17 @@ class Vouched(NamedTuple):
 
 
 async def vouch(crew: Crew, name: str, *, accept_loss: bool, word: Word = NO_WORD) -> Vouched:
-    """Returns once the group serves."""
+    """Returns once the group serves. A region goes back even if no loss is accepted."""
     group = crew.group(name)
     going_back.check_word(crew, group, word)
-    members = await _end_wait(crew, group, accept_loss, word)
-    return Vouched(members, await going_back.finish(crew, group, word) if accept_loss else [])
+    goes_back = accept_loss or group.kind == "region"
+    members = await _end_wait(crew, group, accept_loss, goes_back, word)
+    return Vouched(members, await going_back.finish(crew, group, word) if goes_back else [])
 
 
-async def _end_wait(crew: Crew, group: Group, accept_loss: bool, word: Word) -> list[str]:
+async def _end_wait(
+    crew: Crew, group: Group, accept_loss: bool, goes_back: bool, word: Word
+) -> list[str]:
     statuses = await crew.statuses(name := group.name)
     heard = [status for status in statuses.values() if isinstance(status, Status)]
     if any(status.can_serve for status in heard):
@@ -75,13 +78,13 @@ async def _end_wait(crew: Crew, group: Group, accept_loss: bool, word: Word) -> 
             "writes may have made the others a majority by themselves. Nothing was changed. Start "
             "them; if they are lost, see `skerry group backup --from` and `skerry group restore`."
         )
-    if accept_loss:
+    if goes_back:
         await going_back.check_versions(crew, group, word)
     known = (max(status.term, status.commit) for status in heard)
     highest = max(logbook.read(crew.register, name, Leap).revision, *known)
     term = leap(crew.rpc.runtime.clock.wall(), highest)
     logbook.write(crew.register, name, Leap(term))
-    if accept_loss:
+    if goes_back:
         nodes = [crew.register.machine(status.name) for status in heard]
         await going_back.brief(crew, group, nodes, term, word)
     for status in waiting:

@@ -30,7 +30,7 @@ Waiters = list[tuple[float, Then]]
 class BorrowedReplica:
     is_leader = is_recovering = follows_blackout = False
     working_since = math.inf
-    vouched_term = last_written = 0
+    last_written = 0
 
     def __init__(self, clock: Clock, line: Line) -> None:
         self.leader: str | None = None

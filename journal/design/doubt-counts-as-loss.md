@@ -1,0 +1,28 @@
+# Every vouch for a region is an accepted loss
+
+**Decision.** A region that is vouched for always begins as after a restore. It no longer tries to find out whether the vouch was
+mistaken. That closed the last case in which a vouch paid quota twice, and removed about 200 lines.
+
+## The problem
+
+0.6.0 asked the other groups whether they had seen more than the vouched disks held, and told its sites a milestone once a second so
+that they could say. A payment in the last second, to a site that was then cut, had no witness in reach.
+`test_nor_does_it_pay_again_what_it_paid_to_a_site_that_is_now_cut[0]` showed a project with 5 cores under a limit of 4.
+
+## Options
+
+| Option | Pays twice? | Cost |
+|---|---|---|
+| Ask for 5 s, and then go on (0.6.0) | Yes, after a loss that only a silent site saw | A message to each site of the region, and a write there, after most decisions |
+| Store a milestone at other sites before each payment | No | A WAN round trip in every payment, to serve a rare repair |
+| Wait for every site's answer, and recount only if one saw more | No | The same wait as a recount, and a second mechanism |
+| **Take every vouch for a loss** | No | After a true vouch, no new rights until every site has answered once |
+
+The [earlier proof](../bugs/mistaken-vouch.md) that the first row could not be bettered assumed that a launch may not be refused. The
+promise is the other way round: if the deciding replicas are in doubt, refuse.
+
+A site's vouch is different. Taken for a loss, it would drop the site's rights and tokens, and a cut site could not get them back.
+A site also has hosts, which can show a loss.
+
+The rule is in the replica (`store/operations.py`), so it holds whichever command sends the vouch. A region that 0.6.0 left in the
+middle of its check takes that for a loss too (`directory/migration.py`).
