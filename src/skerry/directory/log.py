@@ -62,6 +62,7 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         models.KeyPair,
         models.ServerGroup,
         models.Membership,
+        models.QuotaClass,
         Deletion,
     )
 }
@@ -74,6 +75,7 @@ _URGENT = {
         models.Revocation,
         models.Flavor,
         models.Membership,
+        models.QuotaClass,
     )
 }
 _decode_key = msgspec.msgpack.Decoder(Key).decode

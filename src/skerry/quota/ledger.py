@@ -17,6 +17,7 @@ from skerry.directory.log import is_restoring
 from skerry.mapper import Reader, replace
 from skerry.models.directory import Project
 from skerry.models.quota import (
+    DEFAULT_LIMIT,
     NOTHING,
     UNLIMITED,
     Account,
@@ -58,7 +59,10 @@ def read_ledger(reader: Reader, project_id: str) -> Ledger:
     ledger, restored_at = reader.get(Ledger, project_id), reader.restored_at
     if ledger is None:
         is_new = not last_restore(reader, project_id)
-        ledger = Ledger(project_id=project_id, incarnation=restored_at if is_new else 0)
+        project = reader.get(Project, project_id)
+        limit = project.limit if project and project.limit is not None else DEFAULT_LIMIT
+        incarnation = restored_at if is_new else 0
+        ledger = Ledger(project_id=project_id, limit=limit, enforced=limit, incarnation=incarnation)
     if ledger.incarnation >= restored_at:
         return ledger
     # The directory has taken its later changes back from the other groups.
