@@ -87,7 +87,12 @@ class FleetScenario:
         # Every machine that has ever been in each group.
         self.machines: dict[str, list[Process]] = {group: [] for group in fleet.groups}
         self.true_logs = {
-            group: TrueLog(machines, _is_recovered, self.records.commit, partial(self._lost, group))
+            group: TrueLog(
+                machines,
+                _is_recovered,
+                partial(self.records.commit, group),
+                partial(self._lost, group),
+            )
             for group, machines in self.machines.items()
         }
         for group in fleet.groups:

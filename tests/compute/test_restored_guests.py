@@ -663,10 +663,22 @@ def test_a_cut_site_launches_after_a_power_cut_and_starts_no_restore_when_it_hea
     assert (site.store.restored_at, region_doubt(site.store, site.name)) == (0, 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No machine in reach has seen what was lost"
-)
 def test_disks_that_all_went_back_unannounced_are_noticed_with_no_region_either(site, monkeypatch):
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
     roll_back_all_but_a_silent_host(site)
     site.admin.launch(networks="auto").expect(409, 503)
+
+
+def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut_once_that_is_fenced(
+    site, server_id, monkeypatch
+):
+    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
+    site.switch_off(HOST_2)
+    site.world.run_for(30)
+    power_cycle(site, lambda _: None)
+    site.world.run_for(15)
+    assert HOST_2.encode() in site.admin.launch().expect(503).body
+    do(site, server_id, "os-stop", status="SHUTOFF")
+    site.change(HOST_2, fenced=True)
+    site.admin.boot()
+    assert not site.store.restored_at

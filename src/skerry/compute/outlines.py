@@ -5,7 +5,7 @@ A list of subnets then need not ask every site, and a cut site's aggregates do n
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -22,6 +22,7 @@ from skerry.models.hosts import Aggregate, KnownAggregate, KnownNetwork, SiteSet
 from skerry.models.restores import HeardRestore
 from skerry.net.rpc import any_node
 from skerry.net.topology import group_of
+from skerry.recovery import Resource, recover
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import (
@@ -37,6 +38,7 @@ HEARD_WITHIN_S, USUALLY_HEARD_S = 4.0, 1.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
 # In case the region lost it in some way that it does not know of.
 REPEAT_S = 600.0
+_OUTLINES = Resource("networks and aggregates")
 
 
 class Outline(msgspec.Struct, frozen=True):
@@ -76,26 +78,18 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     gate = AdminGate(homes, tokens)
     gate.read(AGGREGATES, _aggregates)
     gate.write(KEEP, _keep)
-    homes.while_leading(partial(_ask_again, homes))
+    recover(homes, _OUTLINES, partial(_own_sites, homes), partial(_ask_again, homes))
     serve_site_revisions(homes)
 
 
-async def _ask_again(homes: Homes) -> None:
-    """Until each of its sites has told it since its restore."""
-    if not (restored_at := homes.local.restored_at):
-        return
+def _own_sites(homes: Homes, _: Reader) -> list[str]:
+    return [site.name for site in homes.topology.enrolled_sites() if site.region == homes.group]
 
-    async def ask(site: str) -> None:
-        backoff = Backoff(homes.runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
-        while not homes.topology.group(site).retired:
-            if (known := homes.local.get(KnownNetwork, site)) and known.revision > restored_at:
-                return
-            with suppress(SkerryError):
-                return await homes.write(site, TELL_AGAIN, restored_at, TIMEOUT_S)
-            await backoff.pause()
 
-    own = (site for site in homes.topology.enrolled_sites() if site.region == homes.group)
-    await asyncio.gather(*(ask(site.name) for site in own))
+async def _ask_again(homes: Homes, site: str) -> AsyncIterator[list[None]]:
+    """The site then sends its share by itself, in turn with its changes."""
+    await homes.write(site, TELL_AGAIN, homes.local.restored_at, TIMEOUT_S)
+    yield []
 
 
 def _note_restore(tx: Transaction, restored_at: int) -> None:
@@ -105,11 +99,7 @@ def _note_restore(tx: Transaction, restored_at: int) -> None:
 def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
     site, known = tx.peer.site, tx.get(KnownNetwork, tx.peer.site)
     cidr, gateway = outline.network
-    if (
-        known is None
-        or known.revision <= tx.restored_at
-        or (known.cidr, known.gateway) != (cidr, gateway)
-    ):
+    if known is None or (known.cidr, known.gateway) != (cidr, gateway):
         tx.put(KnownNetwork(site=site, cidr=cidr, gateway=gateway))
     held = {}
     for row in tx.query(KnownAggregate).where(site=site).all():

@@ -6,32 +6,29 @@ outwaits the launches that may still be acting on a turn whose end it has forgot
 """
 
 import asyncio
-from contextlib import suppress
-from functools import partial
+from collections.abc import AsyncIterator
 
 from skerry.compute import claims, groups
-from skerry.compute.pin_recovery import CONFIRM, PROVEN, RETRY_S, Proof
+from skerry.compute.pin_recovery import CONFIRM, PROVEN, Proof
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.hosts import Claim
-from skerry.models.servers import AffinityExit, AffinityPin, ConfirmedPins, Server
+from skerry.models.servers import AffinityExit, AffinityPin, Server
+from skerry.recovery import Resource, recover
 from skerry.runtime import errands
-from skerry.runtime.errors import SkerryError, Unavailable
 
 GROUPS_AT_ONCE = 32
-
-
-def require_confirmed(reader: Reader, site: str) -> None:
-    if _is_in_doubt(reader, site):
-        raise Unavailable(
-            f"{site} was restored, and has yet to hear from the regions which affinity groups are "
-            "still there. Nothing was done. Try again; `skerry doctor` names silent regions."
-        )
+QUIET_S = errands.TIMEOUT_S + 1
+MEMBERS = Resource(
+    "affinity members",
+    "Its site was restored, and has yet to hear from the regions which affinity groups are still "
+    "there. Nothing was done. Try again.",
+)
 
 
 def require_group_here(reader: Reader, server: Server) -> None:
     """Before a server that has no guest is given one."""
     if server.power == "absent" and server.group and server.group.policy == "affinity":
-        require_confirmed(reader, server.site)
+        MEMBERS.require(reader)
 
 
 class RestoredMembers:
@@ -39,12 +36,25 @@ class RestoredMembers:
 
     def __init__(self, homes: Homes) -> None:
         self._homes = homes
-        self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
         homes.serve_read(PROVEN, self._proof, lambda peer: peer.role == "region")
-        homes.while_leading(self._run)
+        recover(homes, MEMBERS, self._regions, self._groups_that_left, _take_out_of_group, QUIET_S)
 
     def _proof(self, reader: Reader, _: None) -> Proof:
-        return self._pins(reader), not _is_in_doubt(reader, self._homes.site)
+        return self._pins(reader), not MEMBERS.is_pending(reader)
+
+    def _region_of(self, pin: AffinityPin) -> str:
+        return self._homes.topology.region_for_name(pin.group_id).name
+
+    def _regions(self, reader: Reader) -> list[str]:
+        return [self._region_of(pin) for pin in self._pins(reader)]
+
+    async def _groups_that_left(self, region: str) -> AsyncIterator[list[str]]:
+        homes = self._homes
+        pins = [pin for pin in self._pins(homes.local) if self._region_of(pin) == region]
+        for first in range(0, len(pins), GROUPS_AT_ONCE):
+            asked = pins[first : first + GROUPS_AT_ONCE]
+            stays = await asyncio.gather(*(homes.write(region, CONFIRM, pin) for pin in asked))
+            yield [pin.group_id for pin, is_here in zip(asked, stays, strict=True) if not is_here]
 
     def _pins(self, reader: Reader) -> list[AffinityPin]:
         held = reader.query(Claim).where(group_id__gt="")
@@ -60,32 +70,8 @@ class RestoredMembers:
                 pins.append(AffinityPin(group_id=group_id, site=self._homes.site, turn=turn))
         return pins
 
-    async def _run(self) -> None:
-        homes, settled = self._homes, set[str]()
 
-        async def settle(pin: AffinityPin) -> None:
-            with suppress(SkerryError):
-                async with self._turns:
-                    region = homes.topology.region_for_name(pin.group_id).name
-                    if not await homes.write(region, CONFIRM, pin):
-                        while await homes.write_now(partial(_take_out_of_group, pin.group_id)):
-                            pass
-                settled.add(pin.group_id)
-
-        def confirm(tx: Transaction) -> None:
-            if settled.issuperset(pin.group_id for pin in self._pins(tx)):
-                tx.put(ConfirmedPins(site=homes.site, restored_at=tx.restored_at))
-
-        wait_s = errands.TIMEOUT_S + RETRY_S
-        while _is_in_doubt(homes.local, homes.site):
-            await asyncio.sleep(wait_s)
-            wait_s, pins = RETRY_S, self._pins(homes.local)
-            await asyncio.gather(*(settle(pin) for pin in pins if pin.group_id not in settled))
-            with suppress(SkerryError):
-                await homes.write_now(confirm)
-
-
-def _take_out_of_group(group_id: str, tx: Transaction) -> bool:
+def _take_out_of_group(tx: Transaction, _region: str, group_id: str) -> bool:
     """One batch of the members. Returns whether any are left."""
     for server_id in tx.while_room(_members(tx, group_id)):
         server = tx.get(Server, server_id)
@@ -99,10 +85,3 @@ def _take_out_of_group(group_id: str, tx: Transaction) -> bool:
 def _members(reader: Reader, group_id: str) -> list[str]:
     placed = dict.fromkeys(c.server_id for c in reader.query(Claim).where(group_id=group_id))
     return [*placed, *(s.id for s in groups.stranded_members(reader) if s.group_id == group_id)]
-
-
-def _is_in_doubt(reader: Reader, site: str) -> bool:
-    if not reader.restored_at:
-        return False
-    confirmed = reader.get(ConfirmedPins, site)
-    return confirmed is None or confirmed.restored_at != reader.restored_at

@@ -110,6 +110,7 @@ class _Examination:
             self._troubles.append(Trouble("critical", "unreachable", name, message))
             return
         self._troubles += group_troubles(name, report)
+        self._troubles += [Trouble("warning", "awaiting", name, str(w)) for w in report.awaited]
         self._replicas += len(report.heard)
         self._hosts += report.room.hosts if report.room else 0
         if not report.has_leader:

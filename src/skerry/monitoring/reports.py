@@ -5,12 +5,14 @@ from contextlib import suppress
 
 from msgspec import Struct
 
+from skerry.compute.settings import doubted_hosts
 from skerry.mapper import Homes
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape
 from skerry.monitoring.access import Onlookers
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
+from skerry.recovery import Wait, awaited
 from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
 from skerry.store.interface import Status
 
@@ -58,6 +60,8 @@ class GroupReport(Struct, frozen=True, omit_defaults=True):
     members: dict[str, NodeReport | str]
     room: Room | None = None
     hosts: tuple[Host, ...] = ()
+    # Whom it waits for, if it has gone back in time or may have.
+    awaited: tuple[Wait, ...] = ()
 
     @property
     def heard(self) -> dict[str, NodeReport]:
@@ -123,7 +127,12 @@ class Reporter:
                 return member, error.message.replace(f"{member} ", "It ", 1)
 
         members = dict(await asyncio.gather(*(hear(member.name) for member in group.members)))
+        local = self._homes.local
+        waits = awaited(local)
         if group.kind == "region":
-            return GroupReport(members)
-        hosts = self._homes.local.query(Host).all()
-        return GroupReport(members, Room.of(hosts), tuple(hosts) if ask.with_hosts else ())
+            return GroupReport(members, awaited=tuple(waits))
+        if doubted := doubted_hosts(local, group.name):
+            waits.append(Wait("last writes before a power cut", tuple(doubted)))
+        hosts = local.query(Host).all()
+        listed = tuple(hosts) if ask.with_hosts else ()
+        return GroupReport(members, Room.of(hosts), listed, tuple(waits))
