@@ -7,13 +7,13 @@ committed and leadership was confirmed after the request arrived.
 
 import asyncio
 import random
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any, Protocol, TypeVar
 
 import msgspec
 
 from skerry.net.topology import Identity
-from skerry.runtime.errors import Refused
+from skerry.runtime.errors import Refused, Unavailable
 
 T = TypeVar("T")
 # What `write_now`'s transaction may return if nothing rests on what it read. If it also wrote
@@ -97,6 +97,19 @@ class Postponed(Exception):
 
     def __init__(self, hold: Callable[[Parked], None], overdue: Refused | None = None) -> None:
         self.hold, self.overdue = hold, overdue
+
+
+class Lagging(Unavailable):
+    """Raised by a transaction or a read that needs what its group has yet to copy from another.
+
+    It is run again once `until` has returned, and is refused with whatever `until` raises.
+    """
+
+    def __init__(
+        self, message: str, until: Callable[[], Awaitable[object]], **details: Any
+    ) -> None:
+        super().__init__(message, **details)
+        self.until = until
 
 
 class Heavy(Exception):

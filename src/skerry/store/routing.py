@@ -31,7 +31,7 @@ from skerry.runtime.errors import (
     Unavailable,
 )
 from skerry.runtime.timing import spent
-from skerry.store.interface import Allow, View, Writes
+from skerry.store.interface import Allow, Lagging, View, Writes
 from skerry.store.outcomes import Outcome, TimedOutcome
 from skerry.store.replica import Replica
 from skerry.store.transactions import Transactions
@@ -71,6 +71,16 @@ FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
 class _Procedure(NamedTuple, Generic[Handler]):
     run: Handler
     allow: Allow
+
+
+async def _read_here(
+    run: Callable[[View, Identity, bytes], bytes], replica: Replica, peer: Identity, argument: bytes
+) -> bytes:
+    try:
+        return run(replica.view, peer, argument)
+    except Lagging as lagging:
+        await lagging.until()
+    return run(replica.view, peer, argument)
 
 
 class RoutingStore:
@@ -149,7 +159,7 @@ class RoutingStore:
                     raise
                 timeout_s = time_left(self._clock, timeout_s)
             else:
-                return run(replica.view, rpc.identity, argument)
+                return await _read_here(run, replica, rpc.identity, argument)
         request = ReadRequest(name, argument, timeout_s * (1 - HOP_MARGIN))
         try:
             outcome = await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)
@@ -190,7 +200,7 @@ class RoutingStore:
         run = self._find(self._reads, request.name, peer)
         await replica.sync(request.timeout_s)
         try:
-            return Outcome(run(replica.view, peer, request.argument))
+            return Outcome(await _read_here(run, replica, peer, request.argument))
         except Refused as error:
             return Outcome(b"", PackedError.of(error))
 

@@ -9,7 +9,8 @@ after the deadline therefore comes later in this log, or in another that has dro
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -25,7 +26,7 @@ from skerry.runtime.errors import (
     TooLarge,
     Unavailable,
 )
-from skerry.store.interface import UNCONFIRMED, Heavy, Postponed, Writes
+from skerry.store.interface import UNCONFIRMED, Heavy, Lagging, Parked, Postponed, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import NO_EFFECT, Effect, Machine, encode_effect
 from skerry.store.messages import Entry
@@ -229,6 +230,8 @@ class Transactions:
 
     def _take_failure(self, request: Request, tx: Transaction, error: Exception) -> None:
         # A traceback would hold frames in a cycle, and only a bug needs one.
+        if isinstance(error, Lagging):
+            error = Postponed(partial(self._hold_until, error.until), Unavailable(error.message))
         if isinstance(error, Postponed | Heavy):
             if request in self._parked or len(self._parked) < MAX_PARKED:
                 return self._park(request, error.with_traceback(None))
@@ -290,6 +293,17 @@ class Transactions:
                 request.was_postponed, request.postponed_at = True, self._now()
             request.overdue = cause.overdue
             cause.hold(request)
+
+    def _hold_until(self, until: Callable[[], Awaitable[object]], parked: Parked) -> None:
+        async def wait() -> None:
+            try:
+                await until()
+            except Refused as refusal:
+                return None if parked.done else parked.refuse(refusal)
+            if not parked.done:
+                parked.retry()
+
+        self._runtime.spawn(wait(), "catch up for a transaction")
 
     async def _run_in_turn(self, request: Request, owner: str) -> None:
         """Only one of an owner's is postponed at a time, or all might be retried at once.
