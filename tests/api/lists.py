@@ -29,12 +29,18 @@ class Listing:
     def markers(self) -> list[Any]:
         return list(map(self.marker_of, self.rows()))
 
-    def check_markers(self) -> None:
-        """Each row is a marker for the rows after it, and the links visit each row once."""
+    def check_markers(self, may_move: bool = False) -> None:
+        """Each row is a marker for the rows after it, and the links visit each row once.
+
+        In an order in which rows may move, a marker can be refused instead.
+        """
         markers = self.markers()
         assert len(markers) >= 3, self.url
         for at, marker in enumerate(markers):
             rest = self.narrowed(f"marker={quote(str(marker))}")
+            if may_move and (reply := self.client.get(rest.url)).status == 400:
+                assert b"may have moved" in reply.body, rest.url
+                continue
             assert rest.markers() == markers[at + 1 :], rest.url
         seen, url = [], self.narrowed("limit=2").url
         while url:

@@ -4,7 +4,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from skerry.listing import page_ends, search
+from skerry.listing import search
 from tests.listing.test_absence import found
 
 HERE, THERE = "site-001", "site-002"
@@ -66,6 +66,14 @@ def ask_elsewhere(_fleet, tenant, _order):
     return tenant.at(THERE)
 
 
+def ask_again(_fleet, tenant, _order):
+    return tenant
+
+
+def list_elsewhere(fleet, tenant, order):
+    return list_again(fleet, tenant.at(THERE), order)
+
+
 def list_again(_fleet, tenant, order):
     assert names(tenant.list(order)) == "bcz"
     return tenant
@@ -81,14 +89,16 @@ def restart_the_site(fleet, tenant, _order):
 
 
 @pytest.mark.parametrize("order", [BY_CHANGE, BY_NAME])
-@pytest.mark.parametrize("lose_the_place", [ask_elsewhere, list_again, restart_the_site])
-def test_it_is_refused_if_its_place_is_not_known(
-    fleet, tenant, servers, rename, order, lose_the_place
+@pytest.mark.parametrize(
+    "meanwhile", [ask_again, ask_elsewhere, list_again, list_elsewhere, restart_the_site]
+)
+def test_it_is_refused_if_it_may_have_passed_a_row(
+    fleet, tenant, servers, rename, order, meanwhile
 ):
     first = tenant.list(f"{order}&limit=1")
     assert names(first) == "a"
     rename("a", "z")
-    tenant = lose_the_place(fleet, tenant, order)
+    tenant = meanwhile(fleet, tenant, order)
     assert b"may have moved" in tenant.list(f"{order}&marker={servers['a']}").expect(400).body
     assert rest_by_link(tenant, first) == "bcz"
 
@@ -106,64 +116,8 @@ def test_it_needs_no_page_if_it_cannot_have_passed_a_row(tenant, servers, order,
     assert names(tenant.at(THERE).list(f"{order}&marker={servers['b']}")) == rest
 
 
-def test_a_row_within_a_page_is_a_marker_until_it_moves(tenant, servers, rename):
-    after_b = f"{BY_CHANGE}&marker={servers['b']}"
-    assert names(tenant.list(BY_CHANGE)) == "abc"
-    assert names(tenant.list(after_b)) == "c"
-    rename("b", "z")
-    tenant.list(after_b).expect(400)
-
-
-def test_a_walk_that_has_ended_stands_in_the_way_only_for_a_while(
-    fleet, tenant, rename, monkeypatch
-):
-    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 5)
-    for limit in (1, 2, 3, 3):
-        assert by_ids(tenant, f"{BY_CHANGE}&limit={limit}") == "abc"
-        assert by_ids(tenant, f"{BY_CHANGE}&limit={limit}") == "abc"
-        for name in "abc":
-            rename(name, name)
-
-
 def test_openstacksdks_walk_ends_though_it_meets_a_server_twice(tenant, rename):
     assert as_the_sdk(tenant, f"{BY_CHANGE}&limit=2", lambda: rename("a", "z")) == "abcz"
-
-
-def test_one_walk_does_not_take_away_the_place_of_another(tenant, servers, rename):
-    after_a = f"{BY_CHANGE}&marker={servers['a']}"
-    assert [names(tenant.list(f"{BY_CHANGE}&limit=1")) for _ in range(2)] == ["a", "a"]
-    rename("a", "z")
-    assert names(tenant.list(after_a)) == "bc"
-    assert names(tenant.list(BY_CHANGE)) == "bcz"
-    tenant.list(after_a).expect(400)
-
-
-def test_a_page_can_be_asked_for_again(tenant, servers, rename):
-    assert names(tenant.list(f"{BY_CHANGE}&limit=1")) == "a"
-    rename("a", "z")
-    for _ in range(3):
-        assert names(tenant.list(f"{BY_CHANGE}&marker={servers['a']}")) == "bc"
-
-
-def test_a_walk_that_was_given_up_stands_in_the_way_only_for_a_while(
-    fleet, tenant, rename, monkeypatch
-):
-    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 10)
-    assert names(tenant.list(f"{BY_CHANGE}&limit=1")) == "a"
-    rename("a", "z")
-    fleet.world.run_for(10)
-    assert by_ids(tenant, BY_CHANGE) == "bcz"
-
-
-def test_many_later_pages_do_not_push_the_place_out(tenant, servers, rename, monkeypatch):
-    monkeypatch.setattr(page_ends, "MAX_PLACES", 2)
-    assert names(tenant.list(f"{BY_CHANGE}&limit=1")) == "a"
-    for name in "wxyz":
-        rename("a", name)
-        assert names(tenant.list(BY_CHANGE)) == f"bc{name}"
-        rename("c", "c")
-        assert names(tenant.list(f"{BY_CHANGE}&limit=2")) == f"b{name}"
-    tenant.list(f"{BY_CHANGE}&marker={servers['a']}").expect(400)
 
 
 def test_a_page_with_room_for_only_its_marker_is_not_left_empty(
@@ -173,7 +127,8 @@ def test_a_page_with_room_for_only_its_marker_is_not_left_empty(
     order = f"{BY_NAME}&availability_zone={HERE}"
     assert names(tenant.list(order)) == "a"
     rename("a", "aa")
-    assert names(tenant.list(f"{order}&marker={servers['a']}")) == "b"
+    tenant.list(f"{order}&marker={servers['a']}").expect(400)
+    assert names(tenant.list(f"{order}&marker={servers['b']}")) == "c"
 
 
 @pytest.mark.parametrize("limit", [1, 2, 9])
@@ -183,70 +138,6 @@ def test_an_earlier_listing_does_not_stand_in_openstacksdks_way(tenant, rename, 
     for name in "ac":
         rename(name, name)
     assert as_the_sdk(tenant, f"{BY_CHANGE}&limit={limit}{filters}") == "bac"
-
-
-@pytest.mark.parametrize("first_walk", ["has ended", "was given up", "may go on"])
-def test_an_old_end_does_not_outrank_a_row_within_a_later_page(
-    fleet, tenant, servers, rename, monkeypatch, first_walk
-):
-    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 10)
-    first = tenant.list(f"{BY_NAME}&limit=1")
-    if first_walk == "has ended":
-        rest_by_link(tenant, first)
-    rename("a", "bb")
-    fleet.world.run_for(10 * (first_walk == "was given up"))
-    assert names(tenant.list(BY_NAME)) == "bbbc"
-    reply = tenant.list(f"{BY_NAME}&marker={servers['a']}")
-    assert names(reply) == "c" if first_walk == "was given up" else reply.status == 400
-
-
-def test_a_place_from_long_before_its_page_is_not_held_against_a_marker(
-    fleet, tenant, servers, rename, monkeypatch
-):
-    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 10)
-    rename("a", "bb")
-    assert names(tenant.list(BY_NAME)) == "bbbc"
-    fleet.world.run_for(10)
-    rename("a", "a")
-    assert names(tenant.list(f"{BY_NAME}&limit=1")) == "a"
-    rename("a", "bb")
-    assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "bc"
-
-
-def test_a_row_within_a_page_is_no_marker_for_a_while_once_it_is_listed_elsewhere(
-    fleet, tenant, servers, rename, monkeypatch
-):
-    monkeypatch.setattr(page_ends, "GIVEN_UP_AFTER_S", 10)
-    assert names(tenant.list(f"{BY_NAME}&limit=2")) == "ab"
-    rename("a", "bb")
-    assert names(tenant.list(BY_NAME)) == "bbbc"
-    tenant.list(f"{BY_NAME}&marker={servers['a']}").expect(400)
-    fleet.world.run_for(10)
-    tenant.list(f"{BY_NAME}&marker={servers['a']}").expect(400)
-    assert names(tenant.list(BY_NAME)) == "bbbc"
-    assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "c"
-
-
-def test_a_pages_end_stays_a_marker_though_another_page_had_it_there(tenant, servers, rename):
-    assert names(tenant.list(f"{BY_NAME}&limit=1")) == "a"
-    assert names(tenant.list(BY_NAME)) == "abc"
-    rename("a", "z")
-    assert names(tenant.list(f"{BY_NAME}&marker={servers['a']}")) == "bc"
-
-
-@pytest.mark.parametrize("order", [BY_CHANGE, BY_NAME])
-@pytest.mark.parametrize("marker_was", ["within its page", "sent already", "sent twice by another"])
-def test_a_later_listing_takes_away_no_place(fleet, tenant, servers, rename, order, marker_was):
-    after_a = f"{order}&limit=1&marker={servers['a']}"
-    if marker_was == "within its page":
-        assert names(tenant.list(f"{order}&limit=2")) == "ab"
-    else:
-        walks = range(1 if marker_was == "sent already" else 2)
-        assert {names(tenant.list(f"{order}&limit=1")) for _ in walks} == {"a"}
-        assert {names(tenant.list(after_a)) for _ in walks} == {"b"}
-    rename("a", "z")
-    list_again(fleet, tenant, order)
-    tenant.list(after_a).expect(400)
 
 
 def test_a_walk_that_edits_what_it_lists_does_not_go_back_to_the_top(tenant, servers, rename):
@@ -278,3 +169,33 @@ def test_a_last_page_with_a_limit_links_to_one_that_stays_empty(tenant, rename, 
     rename("a", "z"), rename("c", "0")
     query = urlsplit(last.json["servers_links"][0]["href"]).query
     assert tenant.at(THERE).list(query).expect(200).json == {"servers": []}
+
+
+@pytest.mark.parametrize("way", ["asc", "desc"])
+@pytest.mark.parametrize("key", ["updated_at", "display_name", "vm_state"])
+@pytest.mark.parametrize("changed", "abc")
+def test_no_change_makes_a_marker_skip_a_row(tenant, servers, rename, key, way, changed):
+    order = f"sort_key={key}&sort_dir={way}"
+    listed = names(tenant.list(order))
+    tenant.act(servers[changed], "os-stop").expect(202)
+    rename(changed, "bb")
+    for at, name in enumerate(listed):
+        reply = tenant.at(THERE).list(f"{order}&marker={servers[name]}").expect(200, 400)
+        assert reply.status == 400 or set(listed[at + 1 :]) - {changed} <= set(found(reply))
+
+
+def test_a_marker_is_placed_by_its_home_and_not_by_an_index_that_lags(fleet, tenant, servers):
+    tenant.put(f"/compute/v2.1/servers/{servers['c']}", {"server": {"name": "0"}}).expect(200)
+    assert names(tenant.list(f"{BY_NAME}&limit=1")) == "0"
+    tenant.at(THERE).list(f"{BY_NAME}&marker={servers['c']}").expect(400)
+
+
+def test_a_walk_by_ids_is_answered_while_no_server_has_been_renamed(tenant, servers):
+    tenant.act(servers["a"], "lock").expect(202)
+    assert by_ids(tenant, f"{BY_NAME}&limit=1") == "abc"
+
+
+def test_a_changed_marker_that_was_the_only_row_ends_the_listing(tenant):
+    only = tenant.boot(site=HERE)
+    tenant.act(only, "lock").expect(202)
+    assert tenant.list(f"{BY_CHANGE}&marker={only}").expect(200).json == {"servers": []}

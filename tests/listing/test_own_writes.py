@@ -4,12 +4,11 @@ from types import SimpleNamespace
 from urllib.parse import quote
 
 import pytest
-from msgspec.structs import replace
 
 from simulation.fleet import COMPUTE
 from skerry.compute import launch, service
 from skerry.compute.orders import Launched
-from skerry.listing import deletions, forwarded, region
+from skerry.listing import deletions, forwarded
 from skerry.listing.publisher import Publisher
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_changes import Poller, come_and_go, restart
@@ -282,15 +281,6 @@ def test_a_longest_name_that_is_no_pattern_can_be_sought(fleet, name):
     tenant.list(f"name={quote(name)}x").expect(400)
 
 
-def test_an_index_that_ignores_such_a_name_adds_no_row_to_the_search(fleet, monkeypatch):
-    """As one of 0.5.0 does."""
-    check = region.check_query
-    monkeypatch.setattr(region, "check_query", lambda q: check(replace(q, name__contains=None)))
-    wanted, *_ = (fleet.tenant.at(THERE).boot(name=name) for name in ("*.a", "b", "c", "d", "e"))
-    fleet.world.run_for(2)
-    assert ids(fleet.tenant.at(HERE).list("name=*.a&limit=1")) == [wanted]
-
-
 @pytest.mark.parametrize("can_read", [True, False])
 @pytest.mark.parametrize(("method", "status"), [("PUT", 204), ("DELETE", 404)])
 def test_it_lists_a_tag_as_a_repeated_change_has_found_it(
@@ -318,3 +308,18 @@ def test_it_lists_no_server_that_a_repeated_delete_has_found_gone(fleet):
         fleet.world.run_for(0.01)
     second.delete(path).expect(404)
     assert ids(second.list()) == []
+
+
+@pytest.mark.parametrize("scope", ["", "&project_id={}"], ids=["every project", "its project"])
+@pytest.mark.parametrize("call", ["destroy", "show"])
+def test_an_admin_lists_no_server_that_it_has_found_gone(fleet, call, scope):
+    owner, admin = fleet.tenant.at(THERE), fleet.admin.at(HERE)
+    query = "all_tenants=true" + scope.format(owner.project_id)
+    server_id = owner.boot(site=THERE)
+    fleet.world.run_for(3)
+    assert ids(admin.list(query)) == [server_id]
+    owner.destroy(server_id).expect(204)
+    while owner.show(server_id).status != 404:
+        fleet.world.run_for(0.01)
+    getattr(admin, call)(server_id).expect(404)
+    assert ids(admin.list(query)) == []

@@ -120,7 +120,6 @@ def test_a_poller_can_start_over_soon_after_a_restore_in_a_cut(fleet, off_s):
         start_over(fleet).poll().expect(200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No clock in reach shows the time")
 def test_it_is_refused_if_new_machines_and_the_operator_all_have_slow_clocks(fleet):
     fleet.cut(SITE)
     poller = start_over(fleet)

@@ -207,7 +207,7 @@ class Compute:
         try:
             server = await self._homes.read(home, actions.SHOW, about, SHOW_TIMEOUT_S)
         except NotFound as error:
-            self._listing.note_gone(server_id, caller.project_id, error.details.get("revision"))
+            self._listing.note_gone(caller, server_id, error.details.get("revision"))
             raise
         self._listing.note_read(server)
         return server
@@ -269,7 +269,7 @@ class Compute:
     async def _note_as_found(self, caller: Caller, server_id: str, gone_at: int | None) -> None:
         """A change that had been made already brings no row, but is to be listed like any other."""
         if gone_at is not None:
-            return self._listing.note_gone(server_id, caller.project_id, gone_at)
+            return self._listing.note_gone(caller, server_id, gone_at)
         try:
             with suppress(NotFound):
                 await self.show(caller, server_id)

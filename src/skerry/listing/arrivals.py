@@ -31,8 +31,6 @@ class SentArrivals(msgspec.Struct, array_like=True):
     """Arrivals as they travel with a whole copy, in seconds before it was sent."""
 
     marks: list[tuple[float, int]]
-    # Only an index of 0.5.0 fills or reads it.
-    outages: list[msgspec.Raw] = []
 
 
 class Arrivals:

@@ -47,7 +47,6 @@ class Collection:
         self._publisher = Publisher(rpc, index, codec)
         self._intake = Intake(rpc, index, codec, self._publisher.run)
         self.lateness, self.polls = self._intake.lateness, self._intake.polls
-        self.old_indexes = self._intake.old_indexes
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
         self._followed_sites: dict[str, FollowedSite] = {}
@@ -104,10 +103,7 @@ class Collection:
         if upstream := self._peers.get(peer.name):
             upstream.notice_run(request.run)
         reply = self._publisher.subscribe(peer, request)
-        reply.omissions = Omissions([], self.polls.retired_s(), has_witnesses=True)
-        if not request.has_witnesses:
-            told_at = request.told[1] if request.told and request.told[0] == reply.run else None
-            reply.omissions.outages = self.old_indexes.tell(told_at, self.lateness.served_sites)
+        reply.omissions = Omissions(retired_s=self.polls.retired_s())
         return reply
 
     async def _serve_confirm(self, _peer: Identity, _request: None) -> None:

@@ -20,12 +20,12 @@ from skerry.listing.arrivals import FROM_THE_START, Arrivals, Floors
 from skerry.listing.fleet_time import FleetTime
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.witness import MAX_AHEAD_S, MAX_BEHIND_S
-from skerry.mapper import REVISIONS_PER_SECOND, Homes
+from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import HEDGE_AFTER_S, Method
 from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
-from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
+from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 WAIT_S = BOUND_S - 2 * MAX_AHEAD_S
 FILE = "listing-losses"
@@ -94,6 +94,11 @@ class Dates:
         time, since = time - MAX_BEHIND_S, since - MAX_BEHIND_S
         # In a cut it may be further behind still.
         fleets = self._fleet_time.now()
+        if fleets is None and self._homes.local.restored_at:
+            raise Invalid(
+                f"Since that time {self._homes.site} may have been restored, or deleted servers "
+                "that it has forgotten. List all of the servers instead."
+            )
         latest = fleets.latest if fleets and fleets.is_bounded else -math.inf
         lag_s = latest + MAX_AHEAD_S - MAX_BEHIND_S - self._clock.wall()
         members = self._homes.topology.group(self._homes.site).members
@@ -145,11 +150,8 @@ class Dates:
     async def _ask(self, name: str, time: float, since: float, lag_s: float = 0) -> _Dated | None:
         asked_at = self._clock.monotonic()
         with suppress(SkerryError):
-            try:
-                asked = _Asked(time, asked_at - since, max(lag_s, 0))
-                dated = await self._rpc.call(name, FLOOR, asked, WAIT_S)
-            except Elsewhere:
-                return _Dated(FROM_THE_START, FROM_THE_START, math.nan)  # A node of 0.5.0.
+            asked = _Asked(time, asked_at - since, max(lag_s, 0))
+            dated = await self._rpc.call(name, FLOOR, asked, WAIT_S)
             is_prompt = self._clock.monotonic() - asked_at <= WAIT_S
             wall = time + self._clock.monotonic() - since
             if is_prompt and abs(dated.wall - wall) <= MAX_AHEAD_S:
@@ -166,9 +168,6 @@ class Dates:
         was_set_back = self._set_back_from >= time
         voters = self._homes.replica.status().voters
         given_before, is_checked = self._fleet_time.given_before, self._saved.unchecked_wall is None
-        if self._fleet_time.now() is None:
-            # New disks say nothing, but a restore's revision follows the operator's clock.
-            given_before = max(given_before, self._homes.local.restored_at / REVISIONS_PER_SECOND)
         wall = self._clock.wall()
         return _Dated(floor, saved_floor, wall, was_set_back, voters, given_before, is_checked)
 

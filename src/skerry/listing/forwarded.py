@@ -20,6 +20,8 @@ MAX_READS_PER_PROJECT = 250
 KEEP_S = 3600.0
 # For a 404 that states no revision, which then stands until it expires.
 LAST_REVISION = 2**63 - 1
+# Of an admin's 404, which holds whoever owned the server.
+ANY_PROJECT = "*"
 
 
 class Note(NamedTuple):
@@ -35,6 +37,9 @@ class Note(NamedTuple):
     # Of one that does not exist: the last row that this endpoint had of it.
     last: Server | None = None
     is_read: bool = False
+
+    def is_about(self, project_id: str) -> bool:
+        return self.project_id in (project_id, ANY_PROJECT)
 
 
 def _lost(project_id: str, at: float) -> Note:
@@ -78,7 +83,7 @@ class _Notes:
 
     def lost_at(self, project_id: str | None) -> float:
         if project_id is not None:
-            return self._lost_at.get(project_id, -math.inf)
+            return max(self._lost_at.get(each, -math.inf) for each in (project_id, ANY_PROJECT))
         unlisted = list(self._notes.values())[: -self._most_listed]
         return max([-math.inf, *self._lost_at.values(), *(note.noted_at for note in unlisted)])
 
@@ -107,7 +112,10 @@ class _Notes:
         self.expire()
         if project_id is None:
             return list(self._notes.values())[-self._most_listed :]
-        return list(self._by_project.get(project_id, {}).values())
+        notes = list(self._by_project.get(project_id, {}).values())
+        if of_any := self._by_project.get(ANY_PROJECT):
+            return sorted([*notes, *of_any.values()], key=attrgetter("revision"))
+        return notes
 
 
 class Forwarded:

@@ -18,7 +18,7 @@ from skerry.listing.witness import (
 )
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Rpc
-from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
+from skerry.runtime.errors import SkerryError, Unavailable
 
 # Polls that come within this long share their calls.
 GAP_S = 0.1
@@ -44,8 +44,6 @@ class _Hearing:
     judged_at: float = math.inf
     sent_at: float = math.inf
     heard: list[Testimony] = field(default_factory=list)
-    # Nodes of 0.5.0. They count, as each will speak only for the time after its upgrade.
-    forgetful: int = 0
     ended: int = 0
     changed: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -55,11 +53,11 @@ class _Hearing:
         found = [each.findings[time] for each in self.heard if is_near(stamp, each.wall)]
         known = [each.left_out for each in found if each.left_out is not None]
         is_known = len(known) >= majority
-        if len(found) + self.forgetful < majority:
+        if len(found) < majority:
             return None
         if not is_known and len(known) + may_come >= majority:
             return None
-        span_s = max((each.span_s for each in found), default=stamp - time)
+        span_s = max(each.span_s for each in found)
         since = self.sent_at - span_s - abs(span_s) * MAX_DRIFT
         return Debt(since, lowest(known) if is_known else None)
 
@@ -112,12 +110,8 @@ class Hearings:
 
     async def _ask(self, name: str, statement: Statement, hearing: _Hearing) -> None:
         with suppress(SkerryError):
-            try:
-                testimony = await self._rpc.call(name, WITNESS, statement, WAIT_S)
-            except Elsewhere:
-                hearing.forgetful += self._now() <= hearing.sent_at + WAIT_S
-            else:
-                hearing.heard += [testimony] * (self._now() <= hearing.sent_at + WAIT_S)
+            testimony = await self._rpc.call(name, WITNESS, statement, WAIT_S)
+            hearing.heard += [testimony] * (self._now() <= hearing.sent_at + WAIT_S)
         hearing.ended += 1
         hearing.changed.set()
         hearing.changed.clear()

@@ -1,12 +1,11 @@
 """From a marker to a position in a listing's order.
 
 Stock clients send the id of the last row, and outside the default order only that server's fields
-say where it stands. They are read where the row was, as another copy may hold another version.
+say where it stands. They are read at its home, as no listing has had a later version.
 
-That server may have changed since, so a site remembers where its last pages had it. If it knows of
-none that had the server, that may have been wherever it can have stood. A page goes on from the
-earliest such place. It is refused if a row lies before the latest, as to list that row could repeat
-pages without end, and to leave it out could skip it.
+That server may have changed since it was listed, and nothing remembers where a page had it. So a
+page goes on from the earliest place in which it can have stood. It is refused if a row lies before
+the latest, as to list that row could repeat pages without end, and to leave it out could skip it.
 """
 
 from collections.abc import Awaitable, Callable
@@ -20,7 +19,6 @@ from skerry.directory import Caller, Tokens
 from skerry.listing import rows
 from skerry.listing.merge import MixedPage
 from skerry.listing.mirror import Mirror
-from skerry.listing.page_ends import Order, PageEnds
 from skerry.listing.query import Listed, ListQuery
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
@@ -56,14 +54,7 @@ class Markers:
         ask_index: Callable[[Caller, str, bool], Awaitable[Listed | None]],
     ) -> None:
         self._homes, self._tokens, self._mirror, self._ask_index = homes, tokens, mirror, ask_index
-        self._ends = PageEnds(homes)
         homes.rpc.serve(FIND, self._serve_find, any_node)
-
-    def note(self, caller: Caller, query: ListQuery, page: MixedPage) -> MixedPage:
-        if _NEVER_CHANGED.issuperset(_keys(query)):
-            return page
-        self._ends.note(_order(caller, query), list(map(query.position, page.rows)))
-        return replace(page, end=query.cursor_past_all())
 
     async def start(self, caller: Caller, query: ListQuery) -> Start:
         if (marker := query.marker) is None:
@@ -74,43 +65,31 @@ class Markers:
         if query.is_by_id or number is None:
             return Start(query.position_at(marker))
         server = await self._server(caller, query, marker, number)
-        now = query.position(server)
-        places = await self._ends.places(_order(caller, query), now)
-        places = sorted(places or _outermost_places(server, query), reverse=query.descending)
-        # Another site may have listed it where it is now, so no page goes on from later than that.
-        earliest = places[0] if query.is_past(now, places[0]) else now
-        return Start(now) if set(places) == {now} else Start(earliest, places[-1])
+        places = {_outermost(server, query, is_highest) for is_highest in (False, True)}
+        return Start(*sorted(places, reverse=query.descending))
 
     async def _server(self, caller: Caller, query: ListQuery, marker: str, number: int) -> Server:
         home = self._homes.topology.site_by_number(number)
-        if home and not home.retired:
-            is_listed_by_home = home.name == self._homes.site or (
-                home.name == query.site and not query.is_by_change
+        if home and not home.retired and (server := await self._find(caller, home.name, marker)):
+            is_as_listed = server.status != "DELETED" or query.with_deleted
+            if is_as_listed or _CHANGED_BY_DELETION.isdisjoint(_keys(query)):
+                return server
+            raise Invalid(
+                f"The marker {marker} has been deleted, which lost its place in a listing "
+                f"sorted by {query.sort}. Use the link to the next page, which needs no server."
             )
-            if server := await self._find(caller, home.name, marker, is_listed_by_home):
-                is_as_listed = server.status != "DELETED" or query.with_deleted
-                if is_as_listed or _CHANGED_BY_DELETION.isdisjoint(_keys(query)):
-                    return server
-                raise Invalid(
-                    f"The marker {marker} has been deleted, which lost its place in a listing "
-                    f"sorted by {query.sort}. Use the link to the next page, which needs no server."
-                )
         raise Invalid(
             f"The marker {marker} is not a server that exists or was lately deleted. In a listing "
             f"sorted by {query.sort}, use the link to the next page, which needs no server."
         )
 
-    async def _find(
-        self, caller: Caller, home: str, server_id: str, is_listed_by_home: bool
-    ) -> Server | None:
-        if not is_listed_by_home and (known := await self._ask_index(caller, server_id, True)):
-            return known.server
+    async def _find(self, caller: Caller, home: str, server_id: str) -> Server | None:
         with suppress(SkerryError):
             asked = caller.token, server_id
             return await self._homes.rpc.call_group(
                 home, FIND, asked, SITE_TIMEOUT_S, HEDGE_AFTER_S
             )
-        if is_listed_by_home and (known := await self._ask_index(caller, server_id, True)):
+        if known := await self._ask_index(caller, server_id, True):
             return known.server
         raise Unavailable(
             f"The marker is a server of {home}, which does not answer. Try again, or use the link "
@@ -126,20 +105,19 @@ class Markers:
         return server if server and caller.has("reader", server.project_id) else None
 
 
-def _order(caller: Caller, query: ListQuery) -> Order:
-    return caller.user_id, query.sort, query.descending
-
-
 def _keys(query: ListQuery) -> list[str]:
     return query.sort.replace("-", "").split(",")
 
 
-def _outermost_places(server: Server, query: ListQuery) -> list[bytes]:
-    """Every version of it has stood between these."""
-    return [_outermost(server, query, is_highest) for is_highest in (False, True)]
+def with_end(page: MixedPage, query: ListQuery) -> MixedPage:
+    """In an order in which rows move, a last page can link to one that stays empty."""
+    if _NEVER_CHANGED.issuperset(_keys(query)):
+        return page
+    return replace(page, end=query.cursor_past_all())
 
 
 def _outermost(server: Server, query: ListQuery, is_highest: bool) -> bytes:
+    """Every version of the server has stood between its lowest and its highest place."""
     fields: dict[str, object] = {"id": server.id}
     for key in query.sort.split(","):
         name, is_high = key.removeprefix("-"), is_highest != key.startswith("-")
@@ -158,8 +136,8 @@ def after_moved_marker(page: MixedPage, query: ListQuery, start: Start) -> Mixed
     first = query.position(others[0]) if others else page.cursor and query.position_at(page.cursor)
     if first and start.latest and query.is_past(start.latest, first):
         raise Invalid(
-            f"The marker {query.marker} may have moved in a listing sorted by {query.sort}, and "
-            "this site does not know where it was listed. Use the link to the next page."
+            f"The marker {query.marker} may have moved in a listing sorted by {query.sort}, so "
+            "going on from it could skip servers. Use the link to the next page."
         )
     if len(others) > query.limit:
         del others[query.limit :]

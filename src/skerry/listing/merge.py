@@ -178,7 +178,7 @@ def _overlay(
             continue
         if server is None:
             # Only one project's rows come rendered, and the notes are then that project's.
-            if held and (isinstance(held, Rendered) or held.project_id == note.project_id):
+            if held and (isinstance(held, Rendered) or note.is_about(held.project_id)):
                 del servers[note.server_id]
         else:
             servers.pop(server.id, None)

@@ -28,9 +28,6 @@ MAX_SENT_PAGE_BYTES = 80 << 10
 # An index counts a poll's time back from the request's arrival, which is allowed to take this long.
 POLL_TRIP_S = 0.5
 
-# To and from an index of 0.5.0: how long ago it began and ended, and the revision that polls had.
-Outage = tuple[float, float, int]
-
 
 class Subscribe(msgspec.Struct, array_like=True):
     run: int
@@ -38,20 +35,21 @@ class Subscribe(msgspec.Struct, array_like=True):
     lacking: list[int]
     # To a site: how long after this arrives it should push, to be in step with its collector.
     push_in_s: float | None = None
-    # To an index node: the run and the clock of its last reply, whose omissions have been taken.
+    # Nothing reads these, but an index of 0.6.0 must be sent them.
     told: tuple[int, float] | None = None
-    # A publisher of 0.5.0 sends no graves without it.
     is_current: bool = True
-    # An index of 0.5.0 does not.
-    has_witnesses: bool = False
+    has_witnesses: bool = True
 
 
-class Omissions(msgspec.Struct, array_like=True):
-    """What an index node's answers to polls may have lacked, in seconds ago."""
+class Omissions(msgspec.Struct, array_like=True, kw_only=True):
+    """How many seconds ago an index node learned of each site's retirement.
 
-    outages: list[tuple[int, Outage]]
+    Nothing reads the other two fields, but an index of 0.6.0 must be sent them.
+    """
+
+    outages: tuple[()] = ()
     retired_s: dict[int, float]
-    has_witnesses: bool = False
+    has_witnesses: bool = True
 
 
 class Subscribed(msgspec.Struct, array_like=True):
@@ -81,9 +79,6 @@ class Pull(msgspec.Struct, array_like=True):
     # For one project, or else for all but those that are late at the asker.
     project: bytes = EVERY_PROJECT
     apart: tuple[bytes, ...] = ()
-    # A publisher of 0.5.0 expects these two.
-    stretch: int = 1
-    is_current: bool = True
 
 
 class Part(msgspec.Struct, array_like=True):
@@ -111,7 +106,7 @@ class PageRequest(msgspec.Struct, array_like=True):
     held_digest: bytes | None = None
     # Of a poll: at most this long before the request's arrival was the time that it asks for.
     since_s: float | None = None
-    # Of a poll: the endpoint's wall clock. One of 0.5.0 does not say.
+    # Of a poll: the endpoint's wall clock.
     stamp: float | None = None
 
 
@@ -153,7 +148,7 @@ class Answer(msgspec.Struct, array_like=True):
     refusal: str | None = None
     # Of a poll: the retirements that this node has taken into account.
     retired_sites: tuple[int, ...] = ()
-    # Of a poll: the only sites that it may name. An index of 0.5.0 does not say.
+    # Of a poll: the only sites that it may name.
     left_out: tuple[int, ...] | None = None
     # Of a poll: how long this node had the request, and how far back from its arrival it looked.
     held_s: float = 0.0
@@ -167,7 +162,7 @@ class Answer(msgspec.Struct, array_like=True):
 class SitePage(msgspec.Struct, array_like=True):
     servers: bytes
     is_all: bool
-    # The answering node's wall clock. One of 0.5.0 does not say.
+    # The answering node's wall clock.
     wall: float = math.inf
 
 

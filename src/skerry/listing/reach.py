@@ -10,12 +10,11 @@ from the sites. The witnesses say how long ago that was, so that later polls are
 """
 
 import asyncio
-from contextlib import suppress
 
 from skerry.listing.index import Index
 from skerry.listing.merge import UNKNOWN_AGE_S
 from skerry.listing.neighbours import ask_each
-from skerry.listing.rounds import BOUND_S, LEASE_S, ROUND_S, SILENT_S
+from skerry.listing.rounds import BOUND_S, ROUND_S, SILENT_S
 from skerry.listing.upstream import Intake
 from skerry.listing.witness import (
     REACHED,
@@ -30,7 +29,6 @@ from skerry.listing.witness import (
 )
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Rpc
-from skerry.runtime.errors import Elsewhere, SkerryError
 
 
 async def ask_witnesses(rpc: Rpc) -> Revisions | None:
@@ -40,17 +38,7 @@ async def ask_witnesses(rpc: Rpc) -> Revisions | None:
 
 
 async def _recall(rpc: Rpc, bench: Bench) -> list[Memory]:
-    heard: list[Memory] = []
-
-    async def ask(name: str) -> None:
-        with suppress(SkerryError):
-            try:
-                heard.append(await rpc.call(name, RECALL, bench.digest, SILENT_S))
-            except Elsewhere:
-                heard.append(Memory(0, 0, [], {}, {}, []))  # A node of 0.5.0.
-
-    await asyncio.gather(*map(ask, bench.names))
-    return heard
+    return await ask_each(rpc, bench.names, RECALL, bench.digest, SILENT_S)
 
 
 async def backdate(rpc: Rpc, index: Index, revisions: Revisions) -> None:
@@ -77,16 +65,14 @@ async def tell_witnesses(intake: Intake) -> None:
 
 
 async def settle_doubts(intake: Intake) -> None:
-    """An index of 0.5.0 tells the witnesses nothing, so beside one they cannot become sure."""
     lateness, copies, now = intake.lateness, intake.index.copies, intake.rpc.runtime.clock.monotonic
     while True:
         if sites := lateness.doubted():
             asked_at, bench = now(), Bench.of(intake.rpc.topology)
             heard = await _recall(intake.rpc, bench)
             reached = highest(each.reached for each in heard)
-            is_upgrading = intake.old_indexes.heard_at > asked_at - LEASE_S
             for site in filter(copies.__contains__, sites):
-                sure = sum(is_upgrading or site not in each.unsure for each in heard)
+                sure = sum(site not in each.unsure for each in heard)
                 if sure >= bench.majority and copies[site].revision >= reached.get(site, 0):
                     lateness.confirmed_at[site] = asked_at
         await asyncio.sleep(SILENT_S if sites else ROUND_S)

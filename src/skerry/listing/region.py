@@ -20,7 +20,6 @@ from skerry.listing.protocol import (
     NO_AGES,
     PAGE,
     POLL,
-    POLL_TRIP_S,
     PROVIDE,
     SUMMARIES,
     USE,
@@ -100,18 +99,16 @@ class RegionListing:
     async def _serve_poll(self, peer: Identity, request: PageRequest) -> Answer:
         arrived_at, query = self._clock.monotonic(), request.query
         await self._admit(request)
-        if request.since_s is None or query.updated_at__gte is None:
+        if request.since_s is None or request.stamp is None or query.updated_at__gte is None:
             return (await self._page(peer, request, arrived_at))[0]
         await self._get_in_touch(peer, query, arrived_at)
         sites, time = self._lateness.live_sites, query.updated_at__gte / 1000
         if query.site is not None:
             sites = {number: name for number, name in sites.items() if name == query.site}
         left_out = self._polls.older_than(DOUBTED_S, sites, query.project)
-        self.collection.old_indexes.note_ours(left_out)
-        stamp = time + request.since_s - POLL_TRIP_S if request.stamp is None else request.stamp
         since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
-        debt = await self._hearings.exchange(stamp, math.floor(time), left_out)
-        debt = self.collection.old_indexes.added_to(debt._replace(since=min(since, debt.since)))
+        debt = await self._hearings.exchange(request.stamp, math.floor(time), left_out)
+        debt = debt._replace(since=min(since, debt.since))
         answer, poll = await self._page_of_changes(peer, request, arrived_at, debt, left_out)
         # After the search, as graves may have been dropped during it.
         if query.with_deleted and (losses := poll.losses(query.project, sites)):

@@ -15,8 +15,8 @@ from skerry.listing.access import check_query, require_reader
 from skerry.listing.asking import Indexes
 from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
-from skerry.listing.forwarded import LAST_REVISION, Forwarded
-from skerry.listing.markers import Markers, Start, after_moved_marker
+from skerry.listing.forwarded import ANY_PROJECT, LAST_REVISION, Forwarded
+from skerry.listing.markers import Markers, Start, after_moved_marker, with_end
 from skerry.listing.merge import MixedPage, after_empty, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.plans import Route, plan_of, route_of
@@ -99,7 +99,7 @@ class SiteListing:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters):
                     raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
-        return self._markers.note(caller, query, page)
+        return with_end(page, query)
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
         """Those that a listing from here would name."""
@@ -166,9 +166,12 @@ class SiteListing:
             if len(given) < len(ids):
                 self.forwarded.add_lost(project_id)
 
-    def note_gone(self, server_id: str, project_id: str, revision: int | None) -> None:
-        """Another site told a member of this project that the server does not exist."""
-        self._note(server_id, project_id, None, LAST_REVISION if revision is None else revision)
+    def note_gone(self, caller: Caller, server_id: str, revision: int | None) -> None:
+        """Another site told this caller that the server does not exist."""
+        revision = LAST_REVISION if revision is None else revision
+        self._note(server_id, caller.project_id, None, revision)
+        if caller.is_admin:
+            self._note(server_id, ANY_PROJECT, None, revision)
 
     def _note(self, server_id: str, project_id: str, server: Server | None, revision: int) -> None:
         site = site_number_of(server_id)
@@ -232,10 +235,6 @@ class SiteListing:
                 f"Cannot list servers: neither {query.site or self._rpc.site} nor a listing index "
                 "answers. Try again later, or at another site."
             )
-        if query.name__contains is not None:
-            # An index or a site of 0.5.0 ignores this condition.
-            servers = cast(list[Server], page.rows)
-            page = replace(page, rows=[s for s in servers if query.name__contains in s.name])
         return after_moved_marker(page, query, start) if has_moved else page
 
     def _check(self, query: ListQuery) -> Filters:

@@ -46,7 +46,7 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     as_of: float
     # In order of revision.
     rows: tuple[Row, ...] = ()
-    # Always empty. It keeps the places of the others, in saved files and for 0.5.0.
+    # Always empty. It keeps the places of the others, in saved files and on the wire.
     gone: bytes = b""
     # There are no other rows in the projects that it covers.
     is_whole: bool = False

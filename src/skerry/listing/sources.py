@@ -40,7 +40,6 @@ from skerry.listing.protocol import (
 )
 from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
 from skerry.listing.reuse import Reuse
-from skerry.listing.rounds import DOUBTED_S
 from skerry.listing.search import NO_SITE, Sought
 from skerry.listing.shelf import EVERY_PROJECT
 from skerry.listing.turns import TOO_MANY
@@ -348,7 +347,8 @@ class Sources:
             reached = min(since, self._now() - answer.span_s)
             self.refuse_if_retired(request.query, reached, but=answer.retired_sites)
             if (took_s := self._now() - began_at - answer.held_s) <= allowed_s:
-                return asked._replace(copy=replace(asked.copy, left_out=_left_out(asked)))
+                left_out = sum(1 << site for site in answer.left_out or ())
+                return asked._replace(copy=replace(asked.copy, left_out=left_out))
             allowed_s = 2 * took_s
 
     def _is_due(self, wanted: Wanted) -> bool:
@@ -433,19 +433,12 @@ def _hides_a_site(copy: Copy, known: int) -> bool:
 
 def _with_deletions(notes: list[Note], indexed: Copy) -> list[Note]:
     """A server that is known to be gone is DELETED, if there is any row to make that from."""
-    listed = {(s.project_id, s.id): s for s in indexed.servers if isinstance(s, Server)}
+    listed = {s.id: s for s in indexed.servers if isinstance(s, Server)}
     changes = []
     for note in notes:
-        last = None if note.server else note.last or listed.get((note.project_id, note.server_id))
+        held = listed.get(note.server_id)
+        held = held if held and note.is_about(held.project_id) else None
+        last = None if note.server else note.last or held
         server = deletions.remains(last, note.revision, last.updated_at) if last else note.server
         changes.append(note._replace(server=server))
     return changes
-
-
-def _left_out(asked: Answered) -> int:
-    """An index of 0.5.0 does not say, but makes up for every site that it doubts."""
-    copy = asked.copy
-    if (sites := asked.answer.left_out) is not None:
-        return sum(1 << site for site in sites)
-    doubted = (site for site, age_ms in copy.ages.by_site.items() if age_ms > DOUBTED_S * 1000)
-    return sum(1 << site for site in doubted) | ~copy.sites

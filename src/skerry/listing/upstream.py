@@ -16,7 +16,6 @@ from skerry.listing.clocks import PeerClock
 from skerry.listing.deletions import Grave
 from skerry.listing.index import Fit, Index, Key
 from skerry.listing.lateness import LAGGING_S, Lateness
-from skerry.listing.old_indexes import OldIndexes
 from skerry.listing.polls import Polls
 from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Part, Pull, Push, Subscribe
 from skerry.listing.rounds import BOUND_S, LEASE_S, MARGIN_S, ROUND_S, SILENT_S
@@ -50,7 +49,6 @@ class Intake:
         self.beat_at = rpc.runtime.clock.monotonic()
         self.lateness = Lateness(index, rpc.runtime.clock)
         self.polls = Polls(index, rpc.runtime.clock)
-        self.old_indexes = OldIndexes(rpc.runtime.clock)
         # For each copy that is being pulled: from whom.
         self.pulling: dict[Key, set[Upstream]] = {}
         # Sites heard from directly since this node last published, and those that it waits for.
@@ -79,7 +77,6 @@ class Upstream:
         # One that overtook the first answer, without which its times mean nothing.
         self._early_push: Push | None = None
         self._renew_at = -math.inf
-        self._told: tuple[int, float] | None = None
         self._requests, self._is_subscribing = 0, False
         self._gaps: dict[Key, Mark] = {}
         self._turns = [asyncio.Semaphore(MAX_PULLS_PER_PUBLISHER) for _ in range(2)]
@@ -128,7 +125,7 @@ class Upstream:
         intake, asked_at = self._intake, self._now()
         if self._only_site is None:
             lacking = intake.lateness.lacking(LAGGING_S)
-            request = Subscribe(intake.run, lacking, None, self._told, has_witnesses=True)
+            request = Subscribe(intake.run, lacking)
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
             request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S)
@@ -150,9 +147,6 @@ class Upstream:
                 self.receive(early)
             if reply.omissions and self._only_site is None:
                 intake.polls.take_omissions(reply.omissions)
-                if not reply.omissions.has_witnesses:
-                    intake.old_indexes.hear(reply.omissions.outages)
-                self._told = reply.run, reply.clock
             if self.publisher in intake.lateness.compared_at:
                 intake.lateness.compared_at[self.publisher] = asked_at
             self._renew_at = asked_at + BOUND_S * self._runtime.random.uniform(0.8, 1)

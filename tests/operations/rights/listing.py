@@ -21,8 +21,6 @@ RIGHTS = {
     "listing.floor": PEER,
     "listing.wall": PEER,
     "listing.leftovers": PEER,
-    "listing.page_ended": PEER,
-    "listing.page_end": PEER,
     "listing.last_contact": PEER,
     "listing.told": PEER,
     "listing.fleet_time": NODES,
