@@ -56,6 +56,7 @@ def as_dict(server: Server) -> dict[str, object]:
     flavor = server.flavor
     image = f"{BASE}/image/v2/images/{server.image_id}"
     address = {"addr": server.address, "version": 4, "OS-EXT-IPS:type": "fixed"}
+    address["OS-EXT-IPS-MAC:mac_addr"] = server.mac
     return {
         "id": server.id,
         "name": server.name,
@@ -113,7 +114,8 @@ def as_text(server: Server) -> str:
         f'"image":{{"id":"{server.image_id}","links":[{{"rel":"bookmark",'
         f'"href":"{BASE}/image/v2/images/{server.image_id}"}}]}},'
         f'"addresses":{{"{server.site}":[{{"addr":"{server.address}","version":4,'
-        f'"OS-EXT-IPS:type":"fixed"}}]}},"metadata":{"?" if server.metadata else "{}"},'
+        f'"OS-EXT-IPS:type":"fixed","OS-EXT-IPS-MAC:mac_addr":"{server.mac}"}}]}},'
+        f'"metadata":{"?" if server.metadata else "{}"},'
         f'"created":"{table_stamp(server.created_at)}",'
         f'"updated":"{table_stamp(server.updated_at)}",'
         f'"hostId":"{host_id(server.project_id, server.host)}",'

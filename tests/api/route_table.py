@@ -5,7 +5,7 @@ from typing import Any
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.api.compute.absent import COLLECTIONS
+from skerry.api.compute.absent import REFUSED
 from tests.api.things import IDENTITY, NETWORK, PUBLIC_KEY, SITE
 
 
@@ -87,14 +87,20 @@ _NEW_GROUP = {"name": "g", "policy": "anti-affinity", "rules": {"max_server_per_
 _KEY_PAIR = "/os-keypairs/{key_pair}?user_id={user}"
 _SPEC = "/flavors/{flavor}/os-extra_specs"
 _QUOTA = "/os-quota-sets/{project}"
+_CLASS = "/os-quota-class-sets/default"
+_PROVIDERS = "/placement/resource_providers"
 
 # fmt: off
+_NEVER_ANY = (
+    "floatingips", "routers", "extensions", "availability_zones", "subnetpools", "service-providers"
+)
 CASES = [
     Case("anyone", 200, "GET", "/compute"),
     Case("anyone", 200, "GET", COMPUTE),
     _compute("member", 202, "POST", "/servers", {"server": _NEW_SERVER}),
     _compute("reader", 200, "GET", "/servers"),
     _compute("reader", 200, "GET", "/servers/detail"),
+    _compute("reader", 200, "GET", "/servers/detail?uuid={server}"),
     _compute("admin", 200, "GET", "/servers/detail?all_tenants=1"),
     _compute("admin", 200, "GET", "/servers/detail?host={host}"),
     _server("reader", 200, "GET", ""),
@@ -102,6 +108,8 @@ CASES = [
     _server("member", 204, "DELETE", ""),
     _server("reader", 200, "GET", "/ips"),
     _server("reader", 200, "GET", f"/ips/{SITE}"),
+    _server("reader", 200, "GET", "/os-interface"),
+    _server("reader", 200, "GET", "/os-interface/{port}"),
     _server("reader", 200, "GET", "/os-security-groups"),
     _server("reader", 200, "GET", "/os-volume_attachments"),
     _server("reader", 200, "GET", "/os-instance-actions"),
@@ -179,6 +187,8 @@ CASES = [
     _compute("reader", 200, "GET", _QUOTA + "/defaults"),
     _compute("admin", 200, "PUT", _QUOTA, {"quota_set": {"cores": 4000, "force": True}}),
     _compute("admin", 202, "DELETE", _QUOTA),
+    _compute("admin", 200, "GET", _CLASS),
+    _compute("admin", 200, "PUT", _CLASS, {"quota_class_set": {"cores": 4000}}),
     _compute("reader", 200, "GET", "/limits"),
     _compute("reader", 200, "GET", "/limits?tenant_id={project}", stranger=403),
     _compute("reader", 200, "GET", "/os-availability-zone"),
@@ -205,11 +215,17 @@ CASES = [
              {"set_metadata": {"metadata": {"a": "b"}}}),
     _compute("reader", 501, "POST", "/servers/any/os-volume_attachments"),
     *(
-        _compute("reader", 501, method, path.replace("{id}", "any") + item)
-        for path in COLLECTIONS
-        for item in ("", "/any")
-        for method in ("GET", "POST", "PUT", "DELETE")
+        _compute("reader", 501, method, path.format(id="any", item="any"))
+        for method, path, _ in REFUSED
     ),
+    _compute("reader", 200, "GET", "/os-floating-ips", microversion="2.35"),
+    _compute("reader", 404, "GET", "/os-floating-ips/any", microversion="2.35"),
+    _compute("reader", 200, "GET", "/os-floating-ip-pools", microversion="2.35"),
+    Case("anyone", 200, "GET", "/placement"),
+    Case("admin", 200, "GET", _PROVIDERS),
+    Case("admin", 200, "GET", _PROVIDERS + "/{provider}"),
+    Case("admin", 200, "GET", _PROVIDERS + "/{provider}/inventories"),
+    Case("admin", 200, "GET", _PROVIDERS + "/{provider}/usages"),
     Case("anyone", 200, "GET", "/network"),
     Case("anyone", 200, "GET", NETWORK),
     Case("reader", 200, "GET", NETWORK + "/quotas/{project}"),
@@ -219,23 +235,23 @@ CASES = [
     Case("reader", 200, "GET", NETWORK + "/networks/{network}"),
     Case("reader", 200, "GET", NETWORK + "/subnets/{subnet}"),
     Case("reader", 200, "GET", NETWORK + "/ports/{port}", stranger=404),
+    Case("member", 200, "PUT", NETWORK + "/ports/{port}", {"port": {"name": ""}}, stranger=404),
     Case("reader", 200, "GET", NETWORK + "/security-groups/{security_group}", stranger=404),
     Case("reader", 501, "DELETE", NETWORK + "/security-groups/{security_group}", admin=204),
     Case("reader", 200, "GET", NETWORK + "/security-group-rules/{rule}", stranger=404),
     *(
         Case("reader", 404, "GET", f"{NETWORK}/{empty}/any")
-        for empty in ("floatingips", "routers", "extensions", "availability_zones")
+        for empty in _NEVER_ANY
     ),
     *(
         Case("reader", status, method, f"{NETWORK}/{collection}{item}")
         for collection in (
-            "networks", "subnets", "ports", "security-groups", "security-group-rules",
-            "floatingips", "routers", "extensions", "availability_zones",
+            "networks", "subnets", "ports", "security-groups", "security-group-rules", *_NEVER_ANY,
         )
         for status, method, item in (
             (200, "GET", ""), (501, "POST", ""), (501, "PUT", "/any"), (501, "DELETE", "/any"),
         )
-        if (method, collection) != ("DELETE", "security-groups")
+        if (method, collection) not in (("DELETE", "security-groups"), ("PUT", "ports"))
     ),
     Case("anyone", 300, "GET", "/identity"),
     Case("anyone", 200, "GET", IDENTITY),
@@ -288,14 +304,18 @@ CASES = [
     *(
         _identity("reader", 400, method, f"/{absent}")
         for absent in (
-            "groups", "credentials", "policies", "limits", "registered_limits", "role_inferences",
-            "OS-TRUST/trusts", "roles/member/implies", "users/{user}/groups",
+            "credentials", "policies", "limits", "registered_limits", "role_inferences",
+            "OS-TRUST/trusts", "roles/member/implies",
             "users/{user}/access_rules", "users/{user}/credentials/OS-EC2",
             "projects/{project}/groups/any/roles", "domains/default/users/{user}/roles",
             "system/users/{user}/roles",
         )
         for method in ("GET", "POST")
     ),
+    _identity("reader", 200, "GET", "/groups"),
+    _identity("reader", 400, "POST", "/groups"),
+    _identity("member", 200, "GET", "/users/{user}/groups", stranger=403),
+    _identity("reader", 400, "POST", "/users/{user}/groups"),
     Case("anyone", 300, "GET", "/image"),
     Case("anyone", 200, "GET", "/image/versions"),
     *(

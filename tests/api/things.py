@@ -86,6 +86,10 @@ class Things:
         return self._owner.post(f"{COMPUTE}/os-server-groups", body).json["server_group"]["id"]
 
     @cached_property
+    def provider(self) -> str:
+        return self._admin.get(f"{COMPUTE}/os-hypervisors/{self.host}").json["hypervisor"]["id"]
+
+    @cached_property
     def aggregate(self) -> int:
         body = {"aggregate": {"name": f"a-{self.label}"}}
         return self._admin.post(f"{COMPUTE}/os-aggregates", body).json["aggregate"]["id"]

@@ -1,11 +1,17 @@
 """The one place where errors become HTTP."""
 
+import re
 from http import HTTPStatus
 
-from skerry.api.messages import Response, json_response
+from skerry.api.messages import MAX_BODY_BYTES, Response, json_response
 from skerry.runtime import errors
 
 RETRY_AFTER_S = 1
+NO_IMAGE_DATA = (
+    "Skerry keeps the image catalog, but no image data. An image is active once it is "
+    "created; an admin says where its data is with skerry_location and skerry_sha256."
+)
+_UPLOAD = re.compile(r"/image/v2/images/[^/]+/(file|stage)\b")
 
 
 class HttpRefusal(errors.Refused):
@@ -44,6 +50,13 @@ _NOVA_FAULTS = {
 }
 
 
+def too_large(path: str) -> HttpRefusal:
+    """A smaller image would be refused too."""
+    if _UPLOAD.match(path):
+        return HttpRefusal(400, NO_IMAGE_DATA)
+    return HttpRefusal(413, f"A request body may have at most {MAX_BODY_BYTES} bytes.")
+
+
 def error_response(error: errors.SkerryError, path: str) -> Response:
     if isinstance(error, HttpRefusal):
         response = fault_response(error.status, error.message, path)
@@ -54,10 +67,14 @@ def error_response(error: errors.SkerryError, path: str) -> Response:
 
 
 def fault_response(status: int, message: str, path: str) -> Response:
-    """In Nova's shape, except where a stock client expects Keystone's."""
+    """In Nova's shape, except where a stock client expects Keystone's or Placement's."""
     fault = {"code": status, "message": message.encode(errors="replace").decode()}
+    body: dict[str, object]
     if path.startswith("/identity"):
         body = {"error": fault | {"title": HTTPStatus(status).phrase}}
+    elif path.startswith("/placement"):
+        error = {"status": status, "title": HTTPStatus(status).phrase, "detail": fault["message"]}
+        body = {"errors": [error]}
     else:
         body = {_NOVA_FAULTS.get(status, "computeFault"): fault}
     return json_response(body, status, {"Retry-After": str(RETRY_AFTER_S)} if status == 429 else {})

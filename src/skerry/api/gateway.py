@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from skerry.api.errors import error_response, fault_response
+from skerry.api.errors import error_response, fault_response, too_large
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
 from skerry.api.recorder import Recorder
 from skerry.api.routing import Access, Route, Routes
@@ -22,7 +22,6 @@ from skerry.runtime.errors import (
     Forbidden,
     OutcomeUnknown,
     SkerryError,
-    TooLarge,
     Unauthenticated,
     Unavailable,
 )
@@ -100,7 +99,7 @@ class Gateway:
         visit = _Visit(request, respond, began_at)
         try:
             if len(request.body) > MAX_BODY_BYTES:
-                raise TooLarge(f"A request body may have at most {MAX_BODY_BYTES} bytes.")
+                raise too_large(request.path)
             route, request.params = self.routes.match(request.method, request.path)
             visit.route = route
             visit.turn = self._admit(request, route, began_at)

@@ -9,7 +9,7 @@ from typing import Any, cast
 import httptools
 import msgspec
 
-from skerry.api.errors import HttpRefusal, error_response
+from skerry.api.errors import HttpRefusal, error_response, too_large
 from skerry.api.messages import MAX_BODY_BYTES, Request, Response
 
 MAX_HEAD_BYTES = 64 << 10
@@ -165,17 +165,21 @@ class RequestReader:
                 raise HttpRefusal(400, "A request needs one Host header, with a host and its port.")
             self._host = host
         if "content-length" in headers:
-            _check_body_size(int(headers["content-length"]))
+            self._check_body_size(int(headers["content-length"]))
         if (coding := headers.get("transfer-encoding")) is not None:
             _check_coding(coding, version)
         if "expect" in headers and version == "1.1":
             self.wants_continue = "100-continue" in headers["expect"].lower()
 
     def on_body(self, part: bytes) -> None:
-        _check_body_size(len(self._body) + len(part))
+        self._check_body_size(len(self._body) + len(part))
         self._body += part
         if "transfer-encoding" in self.headers:
             self._count_part()
+
+    def _check_body_size(self, size: int) -> None:
+        if size > MAX_BODY_BYTES:
+            raise too_large(self._target())
 
     def _count_part(self) -> None:
         self._parts += 1
@@ -216,11 +220,6 @@ class RequestReader:
 
 def _head_too_large() -> HttpRefusal:
     return HttpRefusal(431, f"A request's head may have at most {MAX_HEAD_BYTES} bytes.")
-
-
-def _check_body_size(size: int) -> None:
-    if size > MAX_BODY_BYTES:
-        raise HttpRefusal(413, f"A request body may have at most {MAX_BODY_BYTES} bytes.")
 
 
 def _check_coding(coding: str, version: str) -> None:

@@ -7,6 +7,7 @@ from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
 from skerry.directory.placement import HEX_ID, hex_id_beside
+from skerry.directory.quota_class import DefaultLimit
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import ROLES, Grant, Project, Role, User
@@ -20,6 +21,7 @@ class Accounts:
 
     def __init__(self, homes: Homes, copy: Copy, editor: Editor) -> None:
         self._homes, self._copy, self._editor = homes, copy, editor
+        self.default_limit = DefaultLimit(homes, editor)
 
     async def get(self, kind: type[Account], account_id: str) -> Account:
         # Clients try a name as an id first, and need a plain 404 even from a cut-off site.

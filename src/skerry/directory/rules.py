@@ -12,6 +12,7 @@ from skerry.directory import stamps
 from skerry.directory.caller import Caller
 from skerry.directory.log import key_of
 from skerry.directory.placement import home_of
+from skerry.directory.quota_class import logged_limit
 from skerry.mapper import Query, Transaction, replace
 from skerry.models.directory import (
     ApplicationCredential,
@@ -27,7 +28,6 @@ from skerry.models.directory import (
     ServerGroup,
     User,
 )
-from skerry.models.quota import DEFAULT_LIMIT
 from skerry.net.topology import Group, Topology, group_of
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQuota
 
@@ -80,7 +80,9 @@ def vet(
         return after
     context.require("admin")
     if isinstance(after, Project):
-        old = before or Project(id=after.id, name=after.name, limit=DEFAULT_LIMIT)
+        # The site that makes it sends its copy of the class, so that it sees its own change of it.
+        limit = logged_limit(context.tx) if after.limit is None else after.limit
+        old = before or Project(id=after.id, name=after.name, limit=limit)
         after = replace(after, **{name: getattr(old, name) for name in _KEPT_BY_THE_HOME})
     match after:
         case User() | Project() | Grant():

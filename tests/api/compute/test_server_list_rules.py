@@ -27,6 +27,7 @@ SORT_KEYS = {
     "vm_state": itemgetter("OS-EXT-STS:vm_state"),
 }
 EQUALITIES = {
+    "uuid": itemgetter("id"),
     "project_id": itemgetter("tenant_id"),
     "tenant_id": itemgetter("tenant_id"),
     "user_id": itemgetter("user_id"),

@@ -37,7 +37,13 @@ def use_credential(client, made):
 
 def test_the_catalog_points_at_the_endpoint_that_issued_the_token(cloud):
     token = cloud.anonymous.at("site-002").try_login("demo", PASSWORD, "demo").json["token"]
-    assert [s["type"] for s in token["catalog"]] == ["identity", "compute", "image", "network"]
+    assert [s["type"] for s in token["catalog"]] == [
+        "identity",
+        "compute",
+        "image",
+        "network",
+        "placement",
+    ]
     assert all("site-002" in e["url"] for s in token["catalog"] for e in s["endpoints"])
     assert [role["name"] for role in token["roles"]] == ["member", "reader"]
 

@@ -1,4 +1,4 @@
-"""Nova's API, microversions 2.1 to 2.79."""
+"""Nova's API, microversions 2.1 to 2.79, and its hosts as Placement shows them."""
 
 from skerry.api.compute import (
     absent,
@@ -9,9 +9,11 @@ from skerry.api.compute import (
     host_services,
     hypervisors,
     images,
+    interfaces,
     key_pairs,
     labels,
     launches,
+    providers,
     quotas,
     server_groups,
     server_lists,
@@ -26,9 +28,10 @@ from skerry.api.services import Services
 
 def add_routes(routes: Routes, services: Services) -> None:
     versions.add_routes(routes)
+    providers.add_routes(routes, services)
     compute_routes = ComputeRoutes(routes, services)
     for resource in (
-        *(launches, servers, server_lists, actions, labels, history),
+        *(launches, servers, server_lists, actions, labels, history, interfaces),
         *(flavors, images, key_pairs, server_groups, quotas, zones),
         *(hypervisors, host_services, aggregates, absent),
     ):

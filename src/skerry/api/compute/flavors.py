@@ -165,7 +165,7 @@ async def change_access(call: Call) -> Response:
     match call.request.json(_Action):
         case _Action(add=_Tenant(tenant=project_id), remove=None):
             await _check_project(call, project_id)
-            return _access_list(await _change(call, lambda old: _admit(old, project_id)))
+            return _access_list(await _change(call, lambda old: _admit(call, old, project_id)))
         case _Action(add=None, remove=_Tenant(tenant=project_id)):
             return _access_list(await _change(call, lambda old: _bar(old, project_id)))
     raise Invalid("The body must name exactly one of addTenantAccess and removeTenantAccess.")
@@ -258,8 +258,8 @@ async def _check_project(call: Call, project_id: str) -> None:
         raise Invalid(error.message) from None
 
 
-def _admit(flavor: Flavor, project_id: str) -> Flavor:
-    if flavor.is_public:
+def _admit(call: Call, flavor: Flavor, project_id: str) -> Flavor:
+    if flavor.is_public and call.version >= 7:
         raise Conflict("A public flavor has no access list.")
     if project_id in flavor.access:
         raise Conflict(f"Project {project_id} already has access to the flavor.")

@@ -188,7 +188,7 @@ def _detail(call: Call, host: Host) -> dict[str, Any]:
     return _room(host) | {
         "hypervisor_type": "skerry",
         "hypervisor_version": 1,
-        "host_ip": None,
+        "host_ip": host.ip,
         "cpu_info": {} if call.version >= 28 else "{}",
         "service": {
             "id": public_id(call, host),

@@ -16,6 +16,7 @@ from skerry.api.compute.fields import (
     Numeral,
     Tag,
     Text,
+    convert,
     flag,
     given,
     ip_address,
@@ -57,14 +58,26 @@ class _Disk(Fields):
     uuid: Text = ""
     boot_index: Numeral | None = None
     delete_on_termination: Flag = True
+    # Nova's other fields, so that a refusal can name what they would need.
+    volume_size: Numeral | None = None
+    volume_type: Text | None = None
+    guest_format: Text | None = None
+    device_name: Text | None = None
+    device_type: Text | None = None
+    disk_bus: Text | None = None
+    no_device: Flag | None = None
+    tag: Text | None = None
+
+
+_DISK_DETAILS = _Disk.__struct_fields__[_Disk.__struct_fields__.index("volume_size") :]
+_NO_VOLUMES = "Skerry has no volumes: a server boots from an image on local disk."
 
 
 class _SecurityGroup(Fields):
     name: Key
 
 
-class _Hints(Fields):
-    group: Key | None = None
+_Hints = dict[Key, Any]
 
 
 class _NewServer(Fields, kw_only=True):
@@ -85,6 +98,7 @@ class _NewServer(Fields, kw_only=True):
     tags: tuple[Tag, ...] | UnsetType = UNSET
     security_groups: Annotated[tuple[_SecurityGroup, ...], _Few] = ()
     block_device_mapping_v2: Annotated[tuple[_Disk, ...], _Few] = ()
+    block_device_mapping: list[Any] | None = None
     access_ipv4: Text = field(default="", name="accessIPv4")
     access_ipv6: Text = field(default="", name="accessIPv6")
     disk_config: DiskConfig = field(default="MANUAL", name="OS-DCF:diskConfig")
@@ -185,7 +199,7 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
         max_count=number(max_count, "max_count", least=min_count),
         wants_address=sent.networks != "none",
         fixed_address=fixed_address,
-        group_id=hints.group if hints else None,
+        group_id=_group(hints) if hints else None,
         key_name=sent.key_name,
         user_data=sent.user_data or None,
         admin_password=sent.admin_password or None,
@@ -226,17 +240,34 @@ def _network(call: Call, networks: list[_Network], site: str | None) -> tuple[st
 def _image(sent: _NewServer) -> str:
     """The stock client repeats the image as a mapping onto local disk; no other is possible."""
     images = {reference(sent.image)} if sent.image else set()
+    if sent.block_device_mapping:
+        raise Invalid(_NO_VOLUMES)
     for disk in sent.block_device_mapping_v2:
-        if (disk.source_type, disk.destination_type, str(disk.boot_index)) != (
-            "image",
-            "local",
-            "0",
-        ):
-            raise Invalid("Skerry has no volumes: a server boots from an image on local disk.")
+        _check_is_root_image(disk)
         images.add(disk.uuid)
     if len(images) != 1:
         raise Invalid("A server needs exactly one image. Name it in imageRef.")
     return images.pop()
+
+
+def _check_is_root_image(disk: _Disk) -> None:
+    if disk.destination_type != "local" or disk.source_type not in ("image", "blank"):
+        raise Invalid(_NO_VOLUMES)
+    if (disk.source_type, str(disk.boot_index)) != ("image", "0"):
+        raise Invalid("A launch cannot add a swap or ephemeral disk. Its flavor sets its disks.")
+    for name in _DISK_DETAILS:
+        if getattr(disk, name) is not None:
+            raise Invalid(f"Skerry does not support choosing the root disk's {name}.")
+
+
+def _group(hints: _Hints) -> str | None:
+    for name in hints:
+        if name != "group":
+            raise Invalid(
+                f"Skerry does not support the scheduler hint {name!r}. It takes only 'group': "
+                "a server group's policy keeps servers together or apart."
+            )
+    return None if hints["group"] is None else convert(hints["group"], Key, "server group")
 
 
 def _idempotency_key(call: Call) -> str | None:

@@ -1,20 +1,24 @@
-"""Quota sets and limits. Instances, cores and RAM are settable; the other limits are fixed."""
+"""Quota sets, the default class and limits. Only instances, cores and RAM can be set."""
 
 from typing import Any
 
+from msgspec.structs import asdict
+
 from skerry.api.compute.ages import AGE_PARAMETERS
 from skerry.api.compute.calls import Call, ComputeRoutes
-from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query
+from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query, unsupported
 from skerry.api.compute.quota_use import KnownUse, known_use, last_known_limits, use_response
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.limits import MAX_METADATA_ITEMS
+from skerry.directory.quota_class import NAME, DefaultLimit
 from skerry.directory.rules import MAX_KEY_PAIRS_PER_USER, MAX_SERVER_GROUPS_PER_PROJECT
 from skerry.models.directory import MAX_PROPERTIES
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
 from skerry.monitoring.quota_survey import survey
-from skerry.quota.usage import Limits
+from skerry.quota.region import LimitChange
+from skerry.quota.usage import Limits, shown
 from skerry.runtime.errors import Invalid, Unavailable
 
 UNLIMITED = -1
@@ -23,6 +27,10 @@ _SETTABLE = {"instances": "instances", "cores": "cores", "ram": "ram_mb"}
 
 class _Update(Fields):
     quota_set: dict[Text, Numeral | bool]
+
+
+class _ClassUpdate(Fields):
+    quota_class_set: dict[Text, Numeral | bool]
 
 
 class _Whose(Fields):
@@ -42,6 +50,8 @@ def add_routes(routes: ComputeRoutes) -> None:
     routes.add("GET", path + "/defaults", show_defaults, Access.READER)
     routes.add("PUT", path, update, Access.ADMIN)
     routes.add("DELETE", path, reset, Access.ADMIN)
+    routes.add("GET", "/os-quota-class-sets/{name}", show_class, Access.ADMIN)
+    routes.add("PUT", "/os-quota-class-sets/{name}", update_class, Access.ADMIN)
     routes.add("GET", "/limits", show_limits, Access.READER, takes=None)
 
 
@@ -57,8 +67,25 @@ async def show(call: Call) -> Response:
 
 
 async def show_defaults(call: Call) -> Response:
-    quota_set = _quota_set(call, DEFAULT_LIMIT) | {"id": call.request.params["project"]}
+    try:
+        limit = await call.services.directory.accounts.default_limit.get()
+    except Unavailable:
+        limit = DEFAULT_LIMIT  # As with a project's own limits, the last that this site heard of.
+    quota_set = _quota_set(call, shown(limit)) | {"id": call.request.params["project"]}
     return json_response({"quota_set": quota_set})
+
+
+async def show_class(call: Call) -> Response:
+    limit = _amounts(shown(await _default_class(call).get()))
+    return json_response({"quota_class_set": limit | _fixed_in_class(call) | {"id": NAME}})
+
+
+async def update_class(call: Call) -> Response:
+    request, default, fixed = call.request, _default_class(call), _fixed_in_class(call)
+    changes = _changes(request.json(_ClassUpdate).quota_class_set, fixed)
+    change = LimitChange(request.caller.token, "", **changes)
+    limit = await default.change(request.caller, change.applied_to, list(changes))
+    return json_response({"quota_class_set": _amounts(shown(limit)) | fixed})
 
 
 async def show_usage(call: Call) -> Response:
@@ -77,15 +104,7 @@ async def show_usage(call: Call) -> Response:
 async def update(call: Call) -> Response:
     sent = call.request.json(_Update).quota_set
     is_forced = flag(str(sent.pop("force", True)), "force")
-    fixed, changes = _fixed_limits(call), {}
-    for name, value in sent.items():
-        limit = number(str(value), name, least=UNLIMITED)
-        if name in _SETTABLE:
-            changes[_SETTABLE[name]] = limit
-        elif limit != fixed.get(name):
-            raise Invalid(
-                f"Only {', '.join(_SETTABLE)} can be set, not {name}. Nothing was changed."
-            )
+    changes = _changes(sent, _fixed_limits(call))
     if changes and not is_forced:
         await _check_use_fits(call, changes)
     limits = await _set(call, changes)
@@ -93,7 +112,7 @@ async def update(call: Call) -> Response:
 
 
 async def reset(call: Call) -> Response:
-    await _set(call, {name: getattr(DEFAULT_LIMIT, name) for name in _SETTABLE.values()})
+    await _set(call, asdict(shown(await call.services.directory.accounts.default_limit.get())))
     return Response(202)
 
 
@@ -134,6 +153,25 @@ _USE_LABELS = {
     "totalFloatingIpsUsed": "floating_ips",
     "totalSecurityGroupsUsed": "security_groups",
 }
+
+
+def _default_class(call: Call) -> DefaultLimit:
+    if call.request.params["name"] != NAME:
+        raise unsupported(f"quota classes other than {NAME!r}")
+    return call.services.directory.accounts.default_limit
+
+
+def _changes(sent: dict[str, Numeral | bool], fixed: dict[str, int]) -> dict[str, int]:
+    changes = {}
+    for name, value in sent.items():
+        limit = number(str(value), name, least=UNLIMITED)
+        if name in _SETTABLE:
+            changes[_SETTABLE[name]] = limit
+        elif limit != fixed.get(name):
+            raise Invalid(
+                f"Only {', '.join(_SETTABLE)} can be set, not {name}. Nothing was changed."
+            )
+    return changes
 
 
 async def _check_use_fits(call: Call, changes: dict[str, int]) -> None:
@@ -192,14 +230,22 @@ def _quota_set(call: Call, limit: Size) -> dict[str, Any]:
     return _amounts(limit) | _fixed_limits(call)
 
 
-def _fixed_limits(call: Call) -> dict[str, int]:
+def _fixed_in_class(call: Call) -> dict[str, int]:
+    """Nova's classes changed later than its quota sets did."""
+    limits = _fixed_limits(call, networks_before=50)
+    if call.version < 50:
+        del limits["server_groups"], limits["server_group_members"]
+    return limits
+
+
+def _fixed_limits(call: Call, networks_before: int = 36) -> dict[str, int]:
     limits = {
         "metadata_items": MAX_METADATA_ITEMS,
         "key_pairs": MAX_KEY_PAIRS_PER_USER,
         "server_groups": MAX_SERVER_GROUPS_PER_PROJECT,
         "server_group_members": UNLIMITED,
     }
-    if call.version < 36:
+    if call.version < networks_before:
         limits |= {"fixed_ips": UNLIMITED}
         limits |= dict.fromkeys(("floating_ips", "security_groups", "security_group_rules"), 0)
     if call.version < 57:

@@ -3,8 +3,10 @@
 from email.utils import formatdate
 from functools import lru_cache
 from typing import Any, NamedTuple, get_args
+from uuid import UUID
 
 from msgspec import UNSET, UnsetType, field
+from msgspec.structs import replace
 
 from skerry.api.compute import host_statuses, server_rows
 from skerry.api.compute.calls import Call, ComputeRoutes, check_fields
@@ -20,13 +22,16 @@ from skerry.api.compute.fields import (
 )
 from skerry.api.compute.server_view import age_headers
 from skerry.api.messages import Request, Response, json_response
+from skerry.api.network import model
 from skerry.api.network.selection import next_link, values_of
 from skerry.api.routing import Access
 from skerry.listing.query import Showing
+from skerry.mapper.ages import AgedPage
 from skerry.mapper.conditions import MAX_PATTERN_CHARS, Pattern
+from skerry.mapper.fleet import FleetQuery
 from skerry.mapper.selection import MAX_PAGE_ROWS
 from skerry.models.servers import Server, Status
-from skerry.runtime.errors import Forbidden, Invalid
+from skerry.runtime.errors import Forbidden, Invalid, Unavailable
 
 MAX_UNDERSTOOD = 128
 # Too short to hold a marker, which is seldom sent twice.
@@ -62,6 +67,7 @@ class _Asked(NamedTuple):
     marker: str | None
     # Why the name that is sought is no pattern. An empty list for it would read as absence.
     flaw: str | None
+    server_id: str | None
 
 
 class _Filters(Fields):
@@ -77,6 +83,7 @@ class _Filters(Fields):
     tenant_id: Text | None = None
     deleted: Text | None = None
     availability_zone: Text | None = None
+    uuid: Text | None = None
     name: str | None = None
     ip: str | None = None
     status: Text | None = None
@@ -118,9 +125,11 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     own = {"project_id": caller.project_id}
     servers = servers.where(**own | asked.conditions).order_by(*asked.order)
     servers = servers.with_deleted() if asked.with_deleted else servers
+    if asked.server_id:
+        asked, servers = _at_its_site(call, asked, servers)
     if asked.wants_plan:
         return json_response({"plan": servers.explain()})
-    reading = servers.page(asked.limit, asked.marker)
+    reading = _only(asked, servers) if asked.server_id else servers.page(asked.limit, asked.marker)
     if with_hosts:
         statuses, page = await host_statuses.beside(call, reading, asked.conditions.get("site"))
     else:
@@ -141,6 +150,29 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     if page.wall is not None:
         headers["Date"] = formatdate(page.wall // 1, usegmt=True)
     return Response(200, body, headers)
+
+
+def _at_its_site(
+    call: Call, asked: _Asked, servers: FleetQuery[Server]
+) -> tuple[_Asked, FleetQuery[Server]]:
+    """An id names its site. With one row at most, the order that was asked for decides nothing."""
+    if asked.marker not in (None, asked.server_id):
+        raise Invalid("A list that is filtered by uuid has no other server to be its marker.")
+    site = model.site_of_id(call.services.homes.topology, asked.server_id or "")
+    if asked.marker or site is None or asked.conditions.get("site", site.name) != site.name:
+        return asked._replace(limit=0), servers
+    asked = asked._replace(conditions=asked.conditions | {"site": site.name})
+    return asked, servers.where(site=site.name).order_by("created_at")
+
+
+async def _only(asked: _Asked, servers: FleetQuery[Server]) -> AgedPage[Server]:
+    """If it passes the other filters, it is the first row after the id that is one lower."""
+    before = asked.limit and str(UUID(int=UUID(asked.server_id).int - 1))
+    page = await servers.page(min(asked.limit, 1), before or None)
+    rows = [row for row in page.rows if row.id == asked.server_id]
+    if not rows and (sites := page.freshness.unavailable_sites):
+        raise Unavailable(f"Nothing recent is known of {sites[0]}, so the server may exist there.")
+    return replace(page, rows=rows, cursor=None, end=None)
 
 
 def _understand(call: Call) -> _Asked:
@@ -202,6 +234,7 @@ def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
         min(sent.limit, MAX_PAGE_ROWS) if host == (sent.node or host) else 0,
         sent.marker,
         flaw,
+        sent.uuid or None,
     )
 
 

@@ -42,6 +42,7 @@ class Address(Struct, gc=False):
     addr: str
     version: int = 4
     type: str | UnsetType = field(default="fixed", name="OS-EXT-IPS:type")
+    mac: str | UnsetType | None = field(default=UNSET, name="OS-EXT-IPS-MAC:mac_addr")
 
 
 class _Flavor(Struct, gc=False):
@@ -143,6 +144,10 @@ class ServerView:
         row.key_name = server.key_name
         row.config_drive = "True" if server.config_drive else ""
         row.security_groups = _NO_ITEMS if server.left_default_group else IN_DEFAULT_GROUP
+        if server.silent_host and server.silent_host == server.host and not is_gone:
+            row.power_state = 0
+            if self._version >= 16 and not self._is_admin:
+                row.host_status = "UNKNOWN"
         if self._is_admin:
             self._add_placement(row, server)
         return row
@@ -161,7 +166,7 @@ class ServerView:
         return row
 
     def _essentials(self, server: Server) -> Detail:
-        version, flavor = self._version, server.flavor
+        version, flavor, address = self._version, server.flavor, server.address
         row = Detail(
             server.id,
             server.status,
@@ -173,7 +178,7 @@ class ServerView:
             if version >= 47
             else _pointer(self._base_url, _FLAVORS, flavor.id),
             _pointer(self._base_url, _IMAGES, server.image_id),
-            {server.site: (Address(server.address),)} if server.address else _NO_MEMBERS,
+            {server.site: (Address(address, 4, "fixed", server.mac),)} if address else _NO_MEMBERS,
             server.metadata,
             _moment(server.created_at // 1000, UTC),
             _moment(server.updated_at // 1000, UTC),

@@ -17,7 +17,7 @@ from skerry.directory.accounts import Account
 from skerry.mapper import replace
 from skerry.models.directory import LongText, Name, Project, Tags, Text, User
 from skerry.runtime import Runtime
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import Invalid, NotFound, OutcomeUnknown
 
 _ACCOUNT_FILTERS = ("name", "enabled", "domain_id", *long_lists.PAGING)
 _PROJECT_FILTERS = (*_ACCOUNT_FILTERS, "parent_id", "is_domain", *views.TAG_FILTERS)
@@ -123,7 +123,13 @@ class AccountRoutes:
 
     async def _create_project(self, request: Request) -> Response:
         fields = _named(_project_fields(request))
-        project = await self._accounts.create(request.caller, Project(id="", **fields))
+        limit = self._accounts.default_limit.copied
+        project = await self._accounts.create(request.caller, Project(id="", limit=limit, **fields))
+        if limit not in (None, project.limit):
+            raise OutcomeUnknown(
+                f"Project {project.id} was made, but its region is not upgraded yet, and did not "
+                "give it the limits of the default quota class. Set its quota."
+            )
         return json_response({"project": views.project(request, project)}, 201)
 
     async def _show_project(self, request: Request) -> Response:

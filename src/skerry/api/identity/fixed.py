@@ -47,9 +47,16 @@ def add_fixed_routes(routes: Routes) -> None:
     _add_table(routes, "region", _regions, ("parent_region_id",))
     _add_table(routes, "service", _services, ("name", "type"))
     _add_table(routes, "endpoint", _endpoints, ("service_id", "interface", "region_id"))
+    routes.add("GET", f"{V3}/groups", list_groups, Access.TOKEN)
     for path, feature in UNSUPPORTED.items():
-        for method in ("GET", "POST"):
+        for method in ("POST",) if path in ("groups", "users/{id}/groups") else ("GET", "POST"):
             routes.add(method, f"{V3}/{path}", refusal(feature), Access.TOKEN)
+
+
+async def list_groups(request: Request) -> Response:
+    """None can be made, so there are none."""
+    views.filters(request, ("name", "domain_id", "limit", "marker"))
+    return views.collection(request, "groups", [])
 
 
 def refusal(feature: str) -> Handler:

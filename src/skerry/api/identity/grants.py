@@ -1,7 +1,7 @@
 """Roles of users in projects."""
 
 from skerry.api.identity import long_lists, views
-from skerry.api.identity.fixed import OTHER_SCOPES, refusal
+from skerry.api.identity.fixed import OTHER_SCOPES, list_groups, refusal
 from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import V3
 from skerry.api.messages import Request, Response
@@ -10,9 +10,10 @@ from skerry.directory.accounts import Accounts
 from skerry.directory.caller import implied_roles, strongest
 from skerry.models.directory import ROLES, Project, Role, User
 from skerry.runtime import Runtime
-from skerry.runtime.errors import NotFound
+from skerry.runtime.errors import Invalid, NotFound
 
-_FILTERS = ("user.id", "scope.project.id", "role.id", "effective", "include_names")
+_FLAGS = ("effective", "include_names", "include_subtree")
+_FILTERS = ("user.id", "scope.project.id", "role.id", *_FLAGS)
 _NEVER_MATCHED = ("group.id", "scope.domain.id", "scope.system", "scope.OS-INHERIT:inherited_to")
 """Kinds of assignment of which Skerry has none."""
 
@@ -28,6 +29,7 @@ class GrantRoutes:
         routes.add("PUT", f"{roles}/{{role}}", self._grant, Access.ADMIN)
         routes.add("DELETE", f"{roles}/{{role}}", self._withdraw, Access.ADMIN)
         routes.add("GET", f"{V3}/role_assignments", self._assignments, Access.ADMIN)
+        routes.add("GET", f"{V3}/users/{{id}}/groups", self._groups, Access.TOKEN)
         elsewhere = refusal(OTHER_SCOPES)
         for scope in ("domains/{domain}", "system"):
             routes.add(
@@ -53,12 +55,22 @@ class GrantRoutes:
         await self._accounts.withdraw(request.caller, *_pair(request), _role(request))
         return Response(204)
 
+    async def _groups(self, request: Request) -> Response:
+        request.caller.require_user(request.params["id"])
+        await self._accounts.get(User, request.params["id"])
+        return await list_groups(request)
+
     async def _assignments(self, request: Request) -> Response:
         wanted = views.filters(request, _FILTERS + _NEVER_MATCHED + long_lists.PAGING)
-        is_effective, with_names = (
-            views.is_true(wanted.get(flag, "false")) for flag in ("effective", "include_names")
+        is_effective, with_names, with_subtree = (
+            views.is_true(wanted.get(flag, "false")) for flag in _FLAGS
         )
-        pair = wanted.get("scope.project.id"), wanted.get("user.id")
+        project_id = wanted.get("scope.project.id")
+        if with_subtree and not project_id:
+            raise Invalid("include_subtree needs scope.project.id.")
+        # The domain is every project's parent, and nothing else has children.
+        is_whole_tree = with_subtree and project_id == views.DOMAIN["id"]
+        pair = None if is_whole_tree else project_id, wanted.get("user.id")
         from_project_id = long_lists.marker_of(request).partition(":")[0]
         grants = self._accounts.all_grants(*pair, from_project_id)
         rows = (

@@ -17,6 +17,7 @@ SERVICES = {
     "compute": ("nova", "/compute/v2.1"),
     "image": ("glance", "/image"),
     "network": ("neutron", "/network"),
+    "placement": ("placement", "/placement"),
 }
 INTERFACES = ("public", "internal", "admin")
 TAG_FILTERS = ("tags", "tags-any", "not-tags", "not-tags-any")

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from skerry.api.errors import HttpRefusal
+from skerry.api.errors import NO_IMAGE_DATA, HttpRefusal
 from skerry.api.image import document, listing
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
@@ -165,11 +165,7 @@ async def _import_methods(request: Request) -> Response:
 
 
 async def _no_data(request: Request) -> Response:
-    raise HttpRefusal(
-        400,
-        "Skerry keeps the image catalog, but no image data. An image is active once it is "
-        "created; an admin says where its data is with skerry_location and skerry_sha256.",
-    )
+    raise HttpRefusal(400, NO_IMAGE_DATA)
 
 
 async def _no_members(request: Request) -> Response:

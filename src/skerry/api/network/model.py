@@ -2,13 +2,15 @@
 
 import uuid
 
-from skerry.mapper import Reader
+from skerry.api.network.selection import Row
+from skerry.mapper import Homes, Reader
 from skerry.models.directory import Project
 from skerry.models.hosts import NUMBERS_PER_SITE, uuid_of_number
-from skerry.models.servers import site_number_of
+from skerry.models.servers import Server, site_number_of
 from skerry.net.topology import Group, Topology
 
 DEFAULT_SECURITY_GROUP = {"name": "default", "description": "Allows all traffic."}
+SAME_FOR_ALL_PORTS: Row = {"name": "", "description": "", "admin_state_up": True}
 
 
 def network_id(site: Group) -> str:
@@ -59,3 +61,34 @@ def site_of_id(topology: Topology, item_id: str) -> Group | None:
 def site_of_network(topology: Topology, item_id: str) -> Group | None:
     site = site_of_id(topology, item_id)
     return site if site and network_id(site) == item_id else None
+
+
+def port_of(homes: Homes, server: Server) -> Row:
+    """Only a server with an address has one."""
+    site = homes.topology.group(server.site)
+    group_id = security_group_id(homes.local, server.project_id)
+    return {
+        "id": port_id_of(server.id),
+        "device_id": server.id,
+        "status": server.port_status,
+        "mac_address": server.mac,
+        "fixed_ips": [{"subnet_id": subnet_id(site), "ip_address": server.address}],
+        "security_groups": [] if server.left_default_group else [group_id],
+        "tags": [],
+        **SAME_FOR_ALL_PORTS,
+        **same_for_ports_at(site),
+        **owned_by(server.project_id),
+    }
+
+
+def same_for_ports_at(site: Group) -> Row:
+    return {"network_id": network_id(site), "device_owner": f"compute:{site.name}"}
+
+
+def port_id_of(server_id: str) -> str:
+    """A port's id is its server's, with the UUID's version digit changed from 7 to 8."""
+    return f"{server_id[:14]}8{server_id[15:]}"
+
+
+def server_id_of(port_id: str) -> str:
+    return f"{port_id[:14]}7{port_id[15:]}"

@@ -5,16 +5,25 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from ipaddress import IPv4Address
 
-from skerry.api.errors import HttpRefusal
+from skerry.api.compute.fields import unsupported
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import model
-from skerry.api.network.ports import list_ports, show_port
-from skerry.api.network.selection import Row, next_link, page_size, select, trim, values_of
+from skerry.api.network.ports import list_ports, show_port, update_port
+from skerry.api.network.selection import (
+    Row,
+    in_order,
+    next_link,
+    page_size,
+    select,
+    trim,
+    values_of,
+)
 from skerry.api.routing import Access, Handler, Routes
 from skerry.api.services import Services
 from skerry.compute.addresses import Network, usable
 from skerry.directory.placement import UUID_ID
 from skerry.mapper import Reader, replace
+from skerry.mapper.ages import some_of
 from skerry.models.directory import Project
 from skerry.net.topology import Group
 from skerry.runtime.errors import Invalid, NotFound, Unavailable
@@ -27,6 +36,20 @@ _QUOTA = dict.fromkeys(
     ("network", "subnet", "port", "router", "floatingip", "security_group", "security_group_rule"),
     0,
 )
+# What a write to each collection would need.
+_LACKED = {
+    "network": "networks other than each site's own, or changes to those",
+    "subnet": "subnets other than each site's own, or changes to those",
+    "port": "creating or deleting a port apart from its server",
+    "security_group": "creating, changing or deleting security groups",
+    "security_group_rule": "changing the rules of a security group",
+    "floatingip": "floating addresses",
+    "router": "routers",
+    "subnetpool": "subnet pools",
+    "service_provider": "service providers",
+    "extension": "changing the list of extensions",
+    "availability_zone": "changing availability zones",
+}
 
 # Given the id of the one row that is wanted, if there is such an id.
 _Source = Callable[[Services, Request, str | None], Awaitable[list[Row]]]
@@ -38,7 +61,7 @@ def add_routes(routes: Routes, services: Services) -> None:
     routes.add("GET", ROOT + "/quotas/{project}", _show_quota, Access.READER)
     routes.add("GET", ROOT + "/quotas/{project}/default", _show_quota, Access.READER)
     routes.add("GET", ROOT + "/quotas/{project}/details", _show_quota_details, Access.READER)
-    routes.add("PUT", ROOT + "/quotas/{project}", _refuse_change, Access.READER)
+    routes.add("PUT", ROOT + "/quotas/{project}", _refusal("network quotas"), Access.READER)
     sources: dict[str, _Source] = {
         "network": _networks,
         "subnet": _subnets,
@@ -46,6 +69,7 @@ def add_routes(routes: Routes, services: Services) -> None:
         "security_group_rule": _security_group_rules,
         # Clients look for these, and carry on when there are none.
         **dict.fromkeys(("floatingip", "router", "extension", "availability_zone"), _nothing),
+        **dict.fromkeys(("subnetpool", "service_provider"), _nothing),
     }
     reads: dict[str, tuple[Handler, Handler]] = {
         kind: (partial(_list, services, kind, source), partial(_show, services, kind, source))
@@ -53,12 +77,16 @@ def add_routes(routes: Routes, services: Services) -> None:
     }
     reads["port"] = partial(list_ports, services), partial(show_port, services)
     for kind, (list_all, show_one) in reads.items():
-        path = f"{ROOT}/{kind.replace('_', '-') if 'security' in kind else kind}s"
+        path = f"{ROOT}/{kind if kind == 'availability_zone' else kind.replace('_', '-')}s"
+        refuse = _refusal(_LACKED[kind])
         routes.add("GET", path, list_all, Access.READER)
         routes.add("GET", path + "/{id}", show_one, Access.READER)
-        routes.add("POST", path, _refuse_change, Access.READER)
-        routes.add("PUT", path + "/{id}", _refuse_change, Access.READER)
-        delete = partial(_delete_group, services) if kind == "security_group" else _refuse_change
+        routes.add("POST", path, refuse, Access.READER)
+        if kind == "port":
+            routes.add("PUT", path + "/{id}", partial(update_port, services), Access.MEMBER)
+        else:
+            routes.add("PUT", path + "/{id}", refuse, Access.READER)
+        delete = partial(_delete_group, services) if kind == "security_group" else refuse
         routes.add("DELETE", path + "/{id}", delete, Access.READER)
 
 
@@ -76,11 +104,11 @@ async def _show_quota_details(request: Request) -> Response:
     return json_response({"quota": rows})
 
 
-async def _refuse_change(request: Request) -> Response:
-    raise HttpRefusal(
-        501,
-        "Skerry has one fixed network a site, so its network API is read-only. Nothing was done.",
-    )
+def _refusal(feature: str) -> Handler:
+    async def refuse(request: Request) -> Response:
+        raise unsupported(feature)
+
+    return refuse
 
 
 async def _delete_group(services: Services, request: Request) -> Response:
@@ -89,7 +117,7 @@ async def _delete_group(services: Services, request: Request) -> Response:
     Tools do that as they remove a project. Here the new one differs only in its ids.
     """
     if not request.caller.is_admin:
-        return await _refuse_change(request)
+        raise unsupported(_LACKED["security_group"])
     wanted = request.params["id"]
     groups = [
         row for row in await _security_groups(services, request, wanted) if row["id"] == wanted
@@ -110,7 +138,7 @@ async def _delete_group(services: Services, request: Request) -> Response:
 
 
 async def _list(services: Services, kind: str, source: _Source, request: Request) -> Response:
-    rows = select(request, await source(services, request, None))
+    rows = select(request, in_order(request, await source(services, request, None)))
     ids, after = [row["id"] for row in rows], request.args.get("marker")
     if after is not None and after not in ids:
         raise Invalid(f"The marker {after[:255]} is not in this list.")
@@ -149,7 +177,13 @@ async def _subnets(services: Services, request: Request, wanted: str | None) -> 
     names = values_of(request, "name")
     if not (ids or names):
         known = await services.compute.hosts.networks()
-        return [_subnet(site, known.get(site.name)) for site in topology.sites()]
+        rows = [_subnet(site, known.get(site.name)) for site in topology.sites()]
+        unheard = [site.name for site in topology.served_sites() if site.name not in known]
+        if unheard and request.args.keys() & {"cidr", "gateway_ip"} and not select(request, rows):
+            raise Unavailable(
+                f"No such subnet is known, but neither is the network of {some_of(unheard)}."
+            )
+        return rows
     named = {site.name for each in ids if (site := model.site_of_id(topology, each))}.union(names)
     if len(named) > MAX_SUBNETS_AT_ONCE:
         raise Invalid(f"Ask for at most {MAX_SUBNETS_AT_ONCE} subnets at once.")

@@ -1,5 +1,6 @@
-"""Neutron's filters, paging and choice of fields, over rows that are already in memory."""
+"""Neutron's filters, sorting, paging and choice of fields, over rows that are already in memory."""
 
+from collections.abc import Callable, Collection
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -8,7 +9,14 @@ from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.runtime.errors import Invalid
 
 Row = dict[str, Any]
-_NOT_FILTERS = ("fields", "limit", "marker", "freshness", "complete")
+_NOT_FILTERS = ("fields", "limit", "marker", "sort_key", "sort_dir", "freshness", "complete")
+# Each is given the tags that are named, and those that a row has.
+TAG_FILTERS: dict[str, Callable[[set[str], Collection[str]], bool]] = {
+    "tags": set.issubset,
+    "tags-any": lambda named, held: not named.isdisjoint(held),
+    "not-tags": lambda named, held: not named.issubset(held),
+    "not-tags-any": set.isdisjoint,
+}
 
 
 def values_of(request: Request, name: str) -> list[str]:
@@ -37,18 +45,51 @@ def passes(value: object, wanted: list[str]) -> bool:
     return any(_equals(value, text) for text in wanted)
 
 
+def has_tags(held: Collection[str], filters: dict[str, list[str]]) -> bool:
+    """Whether a row with these tags passes every filter on tags."""
+    for name in filters.keys() & TAG_FILTERS.keys():
+        named = {tag for value in filters[name] for tag in value.split(",") if tag}
+        if named and not TAG_FILTERS[name](named, held):
+            return False
+    return True
+
+
 def select(request: Request, rows: list[Row]) -> list[Row]:
     """The rows that match every filter."""
-    for name, wanted in filters_of(request).items():
-        if rows and not isinstance(rows[0].get(name, ()), str | int | None):
+    filters = filters_of(request)
+    for name in filters if rows else ():
+        if name not in TAG_FILTERS and not _is_plain(rows[0], name):
             raise Invalid(f"Skerry cannot filter this list by {name[:60]!r}.")
-        rows = [row for row in rows if passes(row[name], wanted)]
+    for name in filters.keys() - TAG_FILTERS.keys():
+        rows = [row for row in rows if passes(row[name], filters[name])]
+    return [row for row in rows if has_tags(row.get("tags", ()), filters)]
+
+
+def order_of(request: Request) -> list[tuple[str, bool]]:
+    """Each key, and whether it descends. As in Neutron, ties go by rising id."""
+    keys, ways = (list(filter(None, values_of(request, n))) for n in ("sort_key", "sort_dir"))
+    if len(keys) != len(ways) or not {"asc", "desc"}.issuperset(ways):
+        raise Invalid("Give one sort_dir, asc or desc, for each sort_key.")
+    order = [(key, way == "desc") for key, way in zip(keys, ways, strict=True)]
+    return order and [*order, ("id", False)]
+
+
+def in_order(request: Request, rows: list[Row]) -> list[Row]:
+    """A null sorts first, as in SQL."""
+    for key, is_descending in reversed(order_of(request)):
+        if rows and not _is_plain(rows[0], key):
+            raise Invalid(f"Skerry cannot sort this list by {key[:60]!r}.")
+        rows = sorted(rows, key=lambda r: (r[key] is not None, r[key]), reverse=is_descending)
     return rows
 
 
 def trim(request: Request, row: Row) -> Row:
     fields = values_of(request, "fields")
     return {name: row[name] for name in fields if name in row} if fields else row
+
+
+def _is_plain(row: Row, name: str) -> bool:
+    return isinstance(row.get(name, ()), str | int | None)
 
 
 def _equals(value: object, text: str) -> bool:

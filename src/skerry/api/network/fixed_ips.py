@@ -1,0 +1,50 @@
+"""The `fixed_ips` filter of ports. A port must match one value of each key that it names."""
+
+import re
+from typing import NamedTuple
+
+from skerry.mapper.conditions import MAX_PATTERN_CHARS
+from skerry.runtime.errors import Invalid
+
+_PART_OF_AN_ADDRESS = re.compile(r"[0-9.]*")
+
+
+class FixedIps(NamedTuple):
+    ip_address: list[str]
+    ip_address_substr: list[str]
+    subnet_id: list[str]
+
+    @classmethod
+    def parse(cls, terms: list[str]) -> "FixedIps":
+        wanted = cls([], [], [])
+        for key, equals, value in (term.partition("=") for term in terms):
+            if not equals or key not in cls._fields:
+                raise Invalid(
+                    f"Write fixed_ips as KEY=VALUE, with one of {', '.join(cls._fields)}."
+                )
+            getattr(wanted, key).append(value)
+        return wanted
+
+    def allows_address(self, address: str) -> bool:
+        parts = self.ip_address_substr
+        is_named = not self.ip_address or address in self.ip_address
+        return is_named and (not parts or any(part in address for part in parts))
+
+    def allows_subnet(self, subnet_id: str) -> bool:
+        return not self.subnet_id or subnet_id in self.subnet_id
+
+    @property
+    def allows_none(self) -> bool:
+        """As when it names only IPv6 addresses."""
+        return any(texts and not _possible(texts) for texts in self[:2])
+
+    @property
+    def pattern(self) -> str | None:
+        """It matches every address that is allowed, so that an index need not send the others."""
+        wholes = [f"^{re.escape(text)}$" for text in _possible(self.ip_address)]
+        pattern = "|".join(wholes or map(re.escape, _possible(self.ip_address_substr)))
+        return pattern if 0 < len(pattern) <= MAX_PATTERN_CHARS else None
+
+
+def _possible(texts: list[str]) -> list[str]:
+    return list(filter(_PART_OF_AN_ADDRESS.fullmatch, texts))

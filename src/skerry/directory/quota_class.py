@@ -1,0 +1,64 @@
+"""The limits that a new project begins with (journal/design/default-quota-class.md).
+
+A site's copy may lack the class because none was ever set, or because the site ran a release that
+did not store it when it came. A region has it either way, as its log keeps entries of every kind.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+
+from skerry.directory.caller import Caller
+from skerry.directory.editor import Editor
+from skerry.mapper import Homes, Reader, decode_record
+from skerry.models.directory import LogEntry, QuotaClass
+from skerry.models.quota import DEFAULT_LIMIT
+from skerry.models.size import Size
+from skerry.runtime.errors import Invalid, Unavailable
+
+NAME = "default"
+
+
+def logged_limit(reader: Reader) -> Size:
+    """At a region."""
+    entry = reader.get(LogEntry, QuotaClass.schema.name, msgspec.msgpack.encode((NAME,)))
+    return decode_record(QuotaClass, entry.body).limit if entry and entry.body else DEFAULT_LIMIT
+
+
+class DefaultLimit:
+    def __init__(self, homes: Homes, editor: Editor) -> None:
+        self._homes, self._editor = homes, editor
+
+    @property
+    def copied(self) -> Size | None:
+        held = self._homes.local.get(QuotaClass, NAME)
+        return held.limit if held else None
+
+    async def get(self) -> Size:
+        """From this site's copy, or if that has none, from the home."""
+        if (limit := self.copied) is not None:
+            return limit
+        try:
+            held, _ = await self._editor.fetch(QuotaClass, (NAME,))
+        except Invalid:  # A home of 0.6.0 knows no such record, and so has none.
+            return DEFAULT_LIMIT
+        return held.limit if held else DEFAULT_LIMIT
+
+    async def change(
+        self, caller: Caller, change: Callable[[Size], Size], units: list[str]
+    ) -> Size:
+        """`change` sets those units, and may run again."""
+
+        def edit(old: QuotaClass | None) -> QuotaClass:
+            return QuotaClass(id=NAME, limit=change(old.limit if old else DEFAULT_LIMIT))
+
+        sets = tuple(f"limit.{unit}" for unit in units)
+        try:
+            stored = await self._editor.edit(caller.token, QuotaClass, (NAME,), edit, sets)
+        except Invalid:
+            raise Unavailable(
+                "The region that keeps the default quota class is not upgraded yet. Nothing was "
+                "done."
+            ) from None
+        assert stored is not None
+        return stored.limit
