@@ -15,13 +15,13 @@ from skerry.lab.control import Lab
 from tests.lab.real_fleet import RealFleet
 from tests.operations.desk import SKERRY, Desk
 
-COMMIT, VERSION = "c716ba0", "0.5.0"
+COMMIT, VERSION = "d69bfba", "0.6.0"
 PRESENT = Path(skerry.__file__).parents[1]
 
 
-def build(folder: Path) -> Path:
+def build(folder: Path, commit: str = COMMIT) -> Path:
     """Returns a directory for PYTHONPATH, with its C module and the record of its version."""
-    export = ["git", "-C", Path(__file__).parents[2], "archive", COMMIT, ":!tests"]
+    export = ["git", "-C", Path(__file__).parents[2], "archive", commit, ":!tests"]
     with tarfile.open(fileobj=io.BytesIO(subprocess.check_output(export))) as archive:
         archive.extractall(folder / "source", filter="data")
     install = ["install", "--quiet", "--no-deps", "--target", folder / "built", folder / "source"]

@@ -31,6 +31,8 @@ from tests.operations.stored_fleet import (
 from tests.quota.probes import fill, remove
 
 LAUNCHED_AT = "OS-SRV-USG:launched_at"
+# Kinds of record that only a former mechanism read. Their rows open, but have no model.
+RETIRED = ("b'milestone\\x00",)
 
 each_release = pytest.mark.parametrize(
     "path", sorted(STORED.glob("release-*.zip")), ids=lambda path: path.stem
@@ -132,7 +134,8 @@ def test_every_replica_opens_with_every_record_as_it_was(world, path, group):
     for node in fleet.nodes(group):
         found = records_in(node.program.replica.view)
         assert found.keys() == stored.keys()
-        assert cut_to(stored, found) == stored
+        modelled = {key: row for key, row in stored.items() if not key.startswith(RETIRED)}
+        assert cut_to(modelled, found) == modelled
 
 
 @each_release

@@ -74,9 +74,8 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, firs
     assert desk.attempt("doctor").returncode == 0
 
 
-def test_an_unbuilt_site_that_the_last_release_corrected_is_no_longer_waited_for(
-    make_old_desk, tmp_path
-):
+def test_an_unbuilt_site_that_0_5_0_corrected_is_no_longer_waited_for(make_old_desk, tmp_path):
+    corrector = last_release.build(tmp_path / "0.5.0", "c716ba0")
     desk = make_old_desk(sites=1, hosts=1)
     rows = [f"late,region-01,node,node-{n},{free_address()},http://{free_address()}" for n in "123"]
     (inventory := tmp_path / "late.csv").write_text(
@@ -87,7 +86,7 @@ def test_an_unbuilt_site_that_the_last_release_corrected_is_no_longer_waited_for
         ("fleet", "import", inventory),
         ("group", "replace", "late/node-1", *addresses, "--yes"),
     ):
-        command = desk.spawn(*words, log=(log := tmp_path / "log"), PYTHONPATH=str(desk.installed))
+        command = desk.spawn(*words, log=(log := tmp_path / "log"), PYTHONPATH=str(corrector))
         assert command.wait() == 0, log.read_text()
 
     def is_named():

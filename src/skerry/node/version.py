@@ -5,7 +5,7 @@ from importlib import metadata
 
 VERSION = metadata.version("skerry")
 # Links carry no version, so the operator's commands keep anything older out of the fleet.
-OLDEST_BESIDE = "0.5.0"
+OLDEST_BESIDE = "0.6.0"
 
 
 def is_older(version: str, than: str) -> bool:
