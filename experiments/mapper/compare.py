@@ -11,10 +11,11 @@ from random import Random
 
 import msgspec
 
-from skerry.compute.stages import guest_of
+from skerry.compute.steps.stage import guest_of
 from skerry.mapper import Transaction, encode_record, replace
 from skerry.mapper.keys import pack
 from skerry.models.hosts import Claim, Host
+from skerry.models.operations import CREATE
 from skerry.models.servers import Server, ServerFlavor, Shape, new_id
 from skerry.native import key
 from skerry.net.topology import Identity
@@ -134,7 +135,7 @@ def measure(mapper, lives):
     for _ in range(lives):
         server_id = new_id(1, times["created_at"], chance)
         server = Server(id=server_id, name="vm", flavor=FLAVOR, status="BUILD", **owner, **times)
-        guest = guest_of(server, "running")
+        guest = guest_of(server, CREATE, "running")
         steps += life(server, Claim(host="host", server_id=server_id, reserved=room, guest=guest))
     began = time.process_time()
     for index, step in enumerate(steps, start=1):

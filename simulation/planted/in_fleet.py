@@ -55,9 +55,9 @@ def release_a_claim_twice(release, tx, claim):
     tx.put(replace(host, used=host.used - claim.reserved))
 
 
-@plant("compute.progress.Progress.delete", "every guest has its claim")
-def free_a_claim_before_its_guest_is_gone(delete, progress, tx, server):
-    server = delete(progress, tx, server)
+@plant("compute.steps.delete.start", "every guest has its claim")
+def free_a_claim_before_its_guest_is_gone(delete, tx, server):
+    server = delete(tx, server)
     for claim in claims.claims_of(tx, server):
         claims.release(tx, claim)
     return replace(server, status="DELETED", task=None)

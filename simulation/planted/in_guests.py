@@ -18,10 +18,10 @@ def let_a_waiting_step_make_a_blank_disk(*_):
     return False
 
 
-@plant("compute.progress.Progress.note_found", "no quota is exceeded")
-def charge_a_guest_only_for_its_flavor(note_found, progress, tx, server, guest):
+@plant("compute.steps.found.note", "no quota is exceeded")
+def charge_a_guest_only_for_its_flavor(note_found, tx, books, server, guest):
     flavor = server.flavor
     shape = replace(guest.shape, vcpus=flavor.vcpus, ram_mb=flavor.ram_mb)
-    noted = note_found(progress, tx, server, replace(guest, shape=shape))
+    noted = note_found(tx, books, server, replace(guest, shape=shape))
     claims.cover(tx, claims.claim_on(tx, server.host, server.id), guest.shape)
     return noted

@@ -54,7 +54,7 @@ def test_a_revert_to_a_dead_host_keeps_the_guest(site, server_id, dead_for_s):
 def test_a_revert_that_an_older_leader_has_rewritten_is_still_one(site, server_id):
     def rewrite_as_0_5_0(tx):
         server = tx.get(Server, server_id)
-        tx.put(replace(server, move=replace(server.move, goes_back=False)))
+        tx.put(replace(server, move=replace(server.move, goes_back=False, stage="")))
 
     async def write():
         await leader.program.homes.write_now(rewrite_as_0_5_0)

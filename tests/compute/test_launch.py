@@ -6,7 +6,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.compute.orders import LaunchOrder, Rebuild
-from skerry.compute.progress import MAX_HOSTS_TRIED
+from skerry.compute.steps.books import MAX_HOSTS_TRIED
 from skerry.models.servers import GuestSetup
 from tests.compute.sites import HOST_1, HOST_2, Site, cores_used, listed, new_flavor
 

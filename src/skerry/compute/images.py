@@ -12,9 +12,10 @@ import msgspec
 
 from skerry.compute.admin_calls import AdminGate, Signed, admin_procedure
 from skerry.compute.lifecycle import AWAITING_IMAGE, STEPS
-from skerry.compute.progress import Progress
 from skerry.compute.protocol import STOCK, ImageSource, Neighbour, StageOrder, Stock
 from skerry.compute.sessions import is_agent_of, require_hosts, require_leader
+from skerry.compute.steps import engine
+from skerry.compute.steps.books import Books
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.hosts import Host, HostImages, StagedImage
@@ -46,12 +47,12 @@ AT_SITE: Procedure[Signed[None], list[SiteImage]] = admin_procedure(
 )
 
 
-def serve_images(homes: Homes, gate: AdminGate, progress: Progress) -> None:
+def serve_images(homes: Homes, gate: AdminGate, books: Books) -> None:
     async def take_stock(peer: Identity, stock: Stock) -> list[StageOrder]:
         require_hosts(peer, frozenset(report.host for report in stock.hosts))
         require_leader(homes)
         if any(_news(homes.local, stock)):
-            await homes.write_now(partial(_record, progress, stock))
+            await homes.write_now(partial(_record, books, stock))
         return _orders(homes.local, {report.host for report in stock.hosts})
 
     homes.rpc.serve(STOCK, take_stock, is_agent_of(homes.site))
@@ -157,10 +158,10 @@ def _news(reader: Reader, stock: Stock) -> Iterator[HostImages | Server]:
                 yield replace(server, task=AWAITING_IMAGE)
 
 
-def _record(progress: Progress, stock: Stock, tx: Transaction) -> None:
+def _record(books: Books, stock: Stock, tx: Transaction) -> None:
     for record in tx.while_room(_news(tx, stock)):
         if isinstance(record, Server):
-            progress.save(tx, record)
+            engine.save(tx, books, record)
         else:
             tx.put(record)
 

@@ -7,12 +7,12 @@ import msgspec
 from skerry.compute import addresses, affinity, keys
 from skerry.compute.claims import host_named
 from skerry.compute.drivers import RunsOn
-from skerry.compute.lifecycle import STEPS
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.placement import Need, Scheduler
 from skerry.compute.settings import reconciled_settings
-from skerry.compute.stages import guest_of, hold_for
+from skerry.compute.steps.boot import CREATING
+from skerry.compute.steps.stage import guest_of, hold_for
 from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Transaction
@@ -220,7 +220,7 @@ class Launches:
                 flavor=launch.flavor,
                 image_id=order.image_id,
                 status="BUILD",
-                task=STEPS["create"].task,
+                task=CREATING.task,
                 generation=1,
                 created_at=now_ms,
                 updated_at=now_ms,
@@ -244,7 +244,7 @@ class Launches:
                 image_minimum=launch.image_minimum,
             )
         )
-        hold_for(tx, host, server, server.flavor, guest_of(server, "running"))
+        hold_for(tx, host, server, server.flavor, guest_of(server, CREATING.operation, "running"))
         if address is not None:
             tx.add(Address(address=address, server_id=server.id))
         if has_setup:

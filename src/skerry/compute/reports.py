@@ -10,8 +10,9 @@ from collections import deque
 from collections.abc import Callable, Container
 from functools import partial
 
-from skerry.compute.progress import Progress
 from skerry.compute.protocol import Report
+from skerry.compute.steps import engine
+from skerry.compute.steps.books import Books
 from skerry.mapper import UNCONFIRMED, Homes, Transaction
 from skerry.runtime.errors import SkerryError, TooLarge
 
@@ -30,10 +31,10 @@ class _Batch:
 
 class Reports:
     def __init__(
-        self, homes: Homes, progress: Progress, live: Container[int], end: Callable[[int], None]
+        self, homes: Homes, books: Books, live: Container[int], end: Callable[[int], None]
     ) -> None:
         """`live` holds the sessions whose reports count, and `end` ends one of them."""
-        self._homes, self._progress, self._live, self._end = homes, progress, live, end
+        self._homes, self._books, self._live, self._end = homes, books, live, end
         self._open = _Batch()
 
     def add(self, session: int, reports: list[Report]) -> None:
@@ -57,11 +58,11 @@ class Reports:
 
     def _take(self, batch: _Batch, tx: Transaction) -> object:
         self._close(batch)
-        untaken, live, take_report = batch.untaken, self._live, self._progress.take_report
+        untaken, live, books = batch.untaken, self._live, self._books
         for _ in tx.while_room(range(len(untaken))):
             session, report = untaken.popleft()
             if session in live:
-                take_report(tx, report)
+                engine.take_report(tx, books, report)
         return UNCONFIRMED
 
     def _carry_on(self, batch: _Batch, taken: asyncio.Future[object]) -> None:

@@ -1,0 +1,49 @@
+"""What steps draw on at their site: quota, and room on hosts."""
+
+from skerry.compute import claims
+from skerry.compute.placement import Need, Scheduler
+from skerry.compute.strays import Strays
+from skerry.mapper import Transaction
+from skerry.models.hosts import Host
+from skerry.models.servers import Server, ServerFlavor, Shape
+from skerry.quota import SiteQuota
+from skerry.runtime.errors import Conflict, NoCapacity
+
+MAX_HOSTS_TRIED = 3
+
+
+class Books:
+    def __init__(self, quota: SiteQuota, scheduler: Scheduler) -> None:
+        self.quota, self.scheduler, self.strays = quota, scheduler, Strays(quota)
+
+    def next_host(self, tx: Transaction, server: Server, need: Need) -> Host | None:
+        """After a host has failed it."""
+        if server.host_was_named or len(server.failed_hosts) >= MAX_HOSTS_TRIED:
+            return None
+        try:
+            return self.scheduler.choose(tx, need)
+        except NoCapacity:
+            return None
+
+    def require_means(self, tx: Transaction, server: Server, flavor: ServerFlavor) -> None:
+        """Before an instruction with that flavor, which may boot a guest or make one larger.
+
+        After a restore, neither the server's charge nor its claim proves that it still has them.
+        """
+        if server.host is None:
+            return self.quota.require_covered(tx, server.project_id)
+        held = Shape() if server.power == "absent" else server.found_shape or server.flavor.shape
+        claim, host = (
+            claims.claim_on(tx, server.host, server.id),
+            claims.host_named(tx, server.host),
+        )
+        grows = not held.covers(flavor.shape)
+        is_own_shrink = flavor != server.flavor and claim.instructed_at >= tx.restored_at
+        if claims.is_unheard(tx, host.name) or (grows and not is_own_shrink):
+            self.quota.require_covered(tx, server.project_id, grows and server.power != "absent")
+        has_room = (host.free + claim.reserved).at_least(held).covers(flavor.shape)
+        if grows and not (has_room or host.fenced):
+            raise Conflict(
+                f"Other guests have the room that instance {server.id} would grow into. Nothing "
+                "was done. Delete it, or ask an admin to make room on its host."
+            )

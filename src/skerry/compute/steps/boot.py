@@ -1,0 +1,104 @@
+"""Building a guest on a host that has none, for a launch or an evacuation.
+
+If that host fails, another is tried. A member of an affinity group first waits, with no claim,
+while the host is still building others. If they fail too, the group is free to move together.
+"""
+
+from collections.abc import Iterator
+
+from skerry.compute import addresses, claims, drivers
+from skerry.compute.placement import Need
+from skerry.compute.steps import power
+from skerry.compute.steps.books import Books
+from skerry.compute.steps.stage import (
+    Answer,
+    Table,
+    guest_of,
+    hold_for,
+    in_error,
+    kept_power,
+    only_stage,
+)
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models import operations
+from skerry.models.hosts import Claim, Host, Stranded
+from skerry.models.servers import Server, WaitingBoot
+
+CREATING = only_stage("create", operations.CREATE)
+RECREATING = only_stage("evacuate", operations.RECREATE)
+
+
+def need_of(tx: Transaction, server: Server, named_host: str | None = None) -> Need:
+    runs_on = drivers.for_boot(tx, server)
+    return Need(server.flavor, server.group, named_host, server.id, server.failed_hosts, runs_on)
+
+
+def boot_on(tx: Transaction, server: Server, host: Host) -> Server:
+    stage = RECREATING if server.task == RECREATING.task else CREATING
+    generation = claims.next_generation(tx, server.generation)
+    server = replace(server, host=host.name, generation=generation)
+    hold_for(tx, host, server, server.flavor, guest_of(server, stage.operation, kept_power(server)))
+    return server
+
+
+def is_being_built(server: Server) -> bool:
+    """On a host that it has never run on."""
+    return server.status == "BUILD" or server.task == RECREATING.task
+
+
+def resumed(tx: Transaction, books: Books, group_id: str) -> Iterator[Server]:
+    """One batch of the members that wait. Each must be saved before the next is asked for."""
+    for waiting in tx.while_room(tx.query(WaitingBoot).where(group_id=group_id).all()):
+        server = tx.get(Server, waiting.server_id)
+        if server is None or server.host is not None:
+            tx.delete(waiting)
+        elif waiting.revision < tx.restored_at:
+            tx.delete(waiting)
+            yield _not_booted(tx, server, waiting.error)
+        elif _must_wait(tx, server):
+            return
+        else:
+            tx.delete(waiting)
+            yield _boot_on_next(tx, books, server, waiting.error)
+
+
+def _boot_elsewhere(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+    if answer.power != "absent":
+        return power.fail(tx, books, server, answer)
+    claims.release(tx, answer.claim)
+    server = replace(server, host=None, failed_hosts=(*server.failed_hosts, answer.claim.host))
+    if server.group and not server.host_was_named and _must_wait(tx, server):
+        tx.put(WaitingBoot(group_id=server.group.id, server_id=server.id, error=answer.error))
+        return server
+    return _boot_on_next(tx, books, server, answer.error)
+
+
+def _must_wait(reader: Reader, server: Server) -> bool:
+    rule = server.group
+    if rule is None or rule.policy != "affinity":
+        return False
+    beside = reader.query(Claim).where(group_id=rule.id, host=server.failed_hosts[-1])
+    are_new = [is_being_built(other) for _, other in beside.join("server_id", Server)]
+    return bool(are_new) and all(are_new)
+
+
+def _boot_on_next(tx: Transaction, books: Books, server: Server, error: str) -> Server:
+    if host := books.next_host(tx, server, need_of(tx, server)):
+        return boot_on(tx, server, host)
+    return _not_booted(tx, server, error)
+
+
+def _not_booted(tx: Transaction, server: Server, error: str) -> Server:
+    if server.task == RECREATING.task:
+        tx.put(Stranded(server_id=server.id, was_stopped=server.power == "stopped"))
+    else:
+        addresses.release(tx, server.address, server.id)
+        server = replace(server, address=None)
+    message = f"No valid host was found: tried {len(server.failed_hosts)}. Last error: {error}"
+    return in_error(tx, replace(server, power="absent"), message)
+
+
+NEXT: Table = {
+    CREATING: {"done": power.rest, "failed": _boot_elsewhere},
+    RECREATING: {"done": power.rest, "failed": _boot_elsewhere},
+}

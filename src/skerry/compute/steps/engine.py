@@ -1,0 +1,118 @@
+"""Carrying steps on: a report or a fence is an event, and the stage's table says what follows."""
+
+from skerry.compute import claims, left_copies
+from skerry.compute.lifecycle import AWAITING_IMAGE
+from skerry.compute.protocol import Report
+from skerry.compute.steps import boot, confirm, delete, found, move, power, rebuild, revert, upgrade
+from skerry.compute.steps.books import Books
+from skerry.compute.steps.stage import Answer, Event, Follow, Stage, in_error, is_awaited
+from skerry.mapper import Transaction, replace
+from skerry.models import operations
+from skerry.models.hosts import Claim, Host
+from skerry.models.servers import Server
+
+_KINDS = (boot, power, rebuild, move, confirm, revert, delete, upgrade)
+STAGES = {stage.name: stage for kind in _KINDS for stage in kind.NEXT}
+NEXT: dict[tuple[str, Event], Follow] = {
+    (stage.name, event): follow
+    for kind in _KINDS
+    for stage, row in kind.NEXT.items()
+    for event, follow in row.items()
+}
+assert len(STAGES) == sum(len(kind.NEXT) for kind in _KINDS), "two stages have one name"
+
+_FENCED = "Its host was fenced."
+_BRING_A_GUEST = (operations.CREATE, operations.RECREATE, operations.ARRIVE)
+
+
+def save(tx: Transaction, books: Books, server: Server) -> Server:
+    """Write the server, once every instruction to a fenced host has been answered for it."""
+    while server.task is not None and (claim := _stuck_on_fence(tx, server)):
+        server = _answer_for_fenced(tx, books, server, claim)
+    if server.status == "DELETED":
+        return delete.erase_records(tx, books, server)
+    return tx.put(server, updated_at=tx.now_ms)
+
+
+def take_report(tx: Transaction, books: Books, report: Report) -> None:
+    claim = tx.get(Claim, report.host, report.server_id)
+    if claim is None or claim.guest is None or claim.guest.generation != report.generation:
+        return
+    if claim.is_removal and (report.error or report.power != "absent"):
+        return
+    if claim.tombstone:
+        if report.power == "absent":
+            claims.clear_tombstone(tx, claim)
+    elif claim.unknown:
+        if report.power == "absent":
+            books.strays.release(tx, claim)
+    elif (server := tx.get(Server, claim.server_id)) and is_awaited(server, claim):
+        wanted = claim.guest
+        server = rebuild.as_reported(tx, server, wanted, report)
+        image_id = report.other_image_id or wanted.image_id
+        if image_id != server.image_id and report.power != "absent":
+            server = replace(server, image_id=image_id, image_minimum=None)
+        if image_id != wanted.image_id:
+            claim = tx.put(replace(claim, guest=replace(wanted, image_id=image_id)))
+        event: Event = "done" if report.error is None else "failed"
+        if claim.is_removal:
+            event = "removed"
+        elif wanted.task == operations.ARRIVE.code and (
+            report.has_taken_effect if report.error else report.power != wanted.power
+        ):
+            event = "doubtful"
+        answer = Answer(claim, report.power, report.error or "", report.has_taken_effect)
+        save(tx, books, advance(tx, books, server, event, answer))
+        if server.group is not None and boot.is_being_built(server):
+            resume_boots(tx, books, server.group.id)
+
+
+def advance(tx: Transaction, books: Books, server: Server, event: Event, answer: Answer) -> Server:
+    server, stage = _staged(tx, server, answer.claim)
+    if event == "removed":
+        claims.release(tx, answer.claim)
+    elif event == "done":
+        # Its guest has obeyed, so it has the size that it was told, and is the copy to keep.
+        if server.found_size or server.found_shape:
+            charge, server = server.charge, replace(server, found_size=None, found_shape=None)
+            books.quota.release(tx, server.project_id, charge - server.charge)
+        if server.left_on:
+            server = left_copies.erase(tx, server)
+    return NEXT[stage.name, event](tx, books, server, answer)
+
+
+def resume_boots(tx: Transaction, books: Books, group_id: str) -> None:
+    """One batch of the members that wait. The leader's upkeep sees to any that are left."""
+    for server in boot.resumed(tx, books, group_id):
+        save(tx, books, server)
+
+
+def _staged(tx: Transaction, server: Server, awaited: Claim) -> tuple[Server, Stage]:
+    if server.move is not None:
+        server = upgrade.with_stage(tx, server)
+    elif server.task == AWAITING_IMAGE and awaited.guest is not None:
+        server = replace(server, task=awaited.guest.task)
+    return server, STAGES[server.move.stage if server.move else server.task or ""]
+
+
+def _answer_for_fenced(tx: Transaction, books: Books, server: Server, claim: Claim) -> Server:
+    server, stage = _staged(tx, server, claim)
+    if claim.instructed_at < tx.restored_at and stage is not delete.REMOVING:
+        server = found.drop_task(tx, books, server)
+        return server if server.move else in_error(tx, server, _FENCED)
+    if claim.is_removal:
+        return advance(tx, books, server, "removed", Answer(claim, "absent"))
+    if (moving := server.move) and moving.source == moving.target:
+        # Its guest may have either size, until its host says which.
+        server = replace(server, found_size=server.charge, found_shape=claim.reserved)
+    answer = Answer(claim, "absent" if stage.operation in _BRING_A_GUEST else server.power, _FENCED)
+    return advance(tx, books, server, "failed", answer)
+
+
+def _stuck_on_fence(tx: Transaction, server: Server) -> Claim | None:
+    for name in claims.hosts_of(server):
+        if (host := tx.get(Host, name)) and claims.is_declared_off(tx, host):
+            for claim in claims.claims_of(tx, server):
+                if claim.host == name and is_awaited(server, claim):
+                    return claim
+    return None

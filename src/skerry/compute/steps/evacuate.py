@@ -1,0 +1,68 @@
+"""Giving a host again to a server that is stranded, or whose host is fenced.
+
+It goes back to a disk of its own if one is within reach, and is otherwise built again.
+"""
+
+from skerry.compute import claims, left_copies
+from skerry.compute.steps import boot, found, power, rebuild, revert
+from skerry.compute.steps.books import Books
+from skerry.compute.steps.stage import settled, starting
+from skerry.mapper import Transaction, replace
+from skerry.models.hosts import Claim, Stranded
+from skerry.models.servers import Server, UnconfirmedResize
+from skerry.runtime.errors import Conflict
+
+
+def start(
+    tx: Transaction, books: Books, server: Server, named_host: str | None, starts: bool = False
+) -> Server:
+    """A refusal writes nothing."""
+    move = server.move
+    for holder in (claims.host_named(tx, name) for name in claims.hosts_of(server)):
+        if holder.fenced and not claims.is_declared_off(tx, holder):
+            raise Conflict(
+                f"Instance {server.id} still has its disk on {holder.name}, whose fence is older "
+                "than its site's restore. Nothing was done. Lift that fence, or give it again."
+            )
+    if move and not claims.host_named(tx, move.source).fenced:
+        check_named_host(server, named_host, move.source)
+        return revert.start(tx, books, server)
+    host = books.scheduler.choose(tx, boot.need_of(tx, server, named_host))
+    for claim in claims.claims_of(tx, server):
+        server = left_copies.leave(tx, server, replace(claim, evacuated_at=tx.revision))
+    if move is not None:
+        tx.delete(UnconfirmedResize(server_id=server.id))
+        server = settled(tx, books, server, move.target, move.new_flavor)
+    server = starting(_no_longer_stranded(tx, server, starts), "evacuate")
+    server = replace(server, host_was_named=named_host is not None, found_shape=None)
+    return boot.boot_on(tx, server, host)
+
+
+def take_back(
+    tx: Transaction, books: Books, server: Server, left: Claim, starts: bool = False
+) -> Server:
+    """Return a server that has no guest to the disk that it left."""
+    assert left.guest is not None
+    for claim in claims.claims_of(tx, server):
+        claims.release(tx, claim)
+    is_stopped = _no_longer_stranded(tx, server, starts).power == "stopped"
+    server = replace(server, host=None, left_on=server.left_on[1:])
+    server = found.follow(tx, books, server, left.host, left.guest)
+    server = found.note(tx, books, rebuild.end(tx, server, left.guest.generation), left.guest)
+    return power.start(tx, server, "stop" if is_stopped else "hard_reboot")
+
+
+def check_named_host(server: Server, named_host: str | None, holder: str) -> None:
+    if named_host not in (None, holder):
+        raise Conflict(
+            f"Instance {server.id} still has its disk on {holder}. Nothing was done. "
+            "Name that host or none."
+        )
+
+
+def _no_longer_stranded(tx: Transaction, server: Server, starts: bool) -> Server:
+    if stranded := tx.get(Stranded, server.id):
+        tx.delete(stranded)
+        if stranded.was_stopped and not starts:
+            return replace(server, power="stopped")
+    return server

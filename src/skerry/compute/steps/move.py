@@ -1,0 +1,134 @@
+"""Resizing and migrating. The guest stops before it starts elsewhere, so it never runs twice."""
+
+from skerry.compute import claims, drivers
+from skerry.compute.placement import Need, suitable
+from skerry.compute.steps import confirm, revert
+from skerry.compute.steps.books import Books
+from skerry.compute.steps.stage import (
+    Answer,
+    Stage,
+    Table,
+    hold_for,
+    instructed,
+    move_of,
+    starting,
+    with_fault,
+)
+from skerry.mapper import Transaction, replace
+from skerry.models import operations
+from skerry.models.directory import Image
+from skerry.models.hosts import Host
+from skerry.models.servers import Move, Server, ServerFlavor
+from skerry.runtime.errors import Conflict
+
+# On one host a move has the first of these, and between hosts the other two.
+RESIZING = Stage("resizing", "resize_migrating", operations.RESIZE)
+LEAVING = Stage("leaving", "resize_migrating", operations.RESIZE)
+ARRIVING = Stage("arriving", "resize_finish", operations.ARRIVE)
+
+
+def start(
+    tx: Transaction,
+    books: Books,
+    server: Server,
+    flavor: ServerFlavor | None,
+    named_host: str | None = None,
+    confirms_itself: bool = False,
+) -> Server:
+    """Resize, in place if there is room; or, with no flavor, migrate."""
+    assert server.host is not None
+    claim = claims.claim_on(tx, server.host, server.id)
+    target = claims.host_named(tx, server.host)
+    new = flavor or server.flavor
+    either = claim.reserved.at_least(new.shape)
+    stays = flavor and suitable(tx, new)(target) and (target.free + claim.reserved).covers(either)
+    if target.real_guests and new.disk_gb < server.flavor.disk_gb:
+        raise Conflict(f"The disk of instance {server.id} cannot shrink. Nothing was done.")
+    if not stays:
+        if obstacle := _why_it_cannot_leave(tx, target, server):
+            raise Conflict(f"Instance {server.id} cannot leave its host: {obstacle}")
+        target = books.scheduler.choose(tx, _need(server, target, new, named_host))
+    move = Move(server.host, target.name, server.flavor, new, confirms_itself)
+    moving = replace(starting(server, "resize"), move=move, host_was_named=named_host is not None)
+    if growth := moving.charge - server.charge:
+        books.quota.spend(tx, server.project_id, growth)
+    if not stays:
+        return _leave_for(tx, moving, target)
+    claims.reserve(tx, claim, either)
+    return instructed(tx, moving, RESIZING, target.name, flavor=new)
+
+
+def _leave_for(tx: Transaction, server: Server, target: Host) -> Server:
+    move = replace(move_of(server), target=target.name)
+    hold_for(tx, target, server, move.new_flavor, None)
+    return instructed(tx, replace(server, move=move), LEAVING, move.source, "stopped")
+
+
+def _arrive(tx: Transaction, _: Books, server: Server, __: Answer) -> Server:
+    move = move_of(server)
+    return instructed(tx, server, ARRIVING, move.target, flavor=move.new_flavor)
+
+
+def _moved(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+    if move_of(server).confirms_itself:
+        return confirm.erase_source(tx, books, server, answer)
+    return confirm.awaiting(tx, server)
+
+
+def _not_resized(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+    confirm.hold_only(tx, server, answer.claim.host, move_of(server).old_flavor)
+    server = replace(server, failed_hosts=(*server.failed_hosts, answer.claim.host))
+    moving = None if answer.power == "absent" else _elsewhere(tx, books, server)
+    return moving or _give_up(tx, books, server, answer)
+
+
+def _not_left(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+    claims.release(tx, claims.claim_on(tx, move_of(server).target, server.id))
+    return _give_up(tx, books, server, answer)
+
+
+def _not_arrived(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+    if answer.power == "absent":
+        claims.release(tx, answer.claim)
+        server = replace(server, failed_hosts=(*server.failed_hosts, answer.claim.host))
+        moving = _elsewhere(tx, books, server)
+        return moving or revert.restart_at_source(tx, with_fault(tx, server, answer.error))
+    new_flavor = move_of(server).new_flavor
+    server = with_fault(tx, revert.turned(server), answer.error)
+    if answer.power == "stopped":
+        return revert.start_older(tx, books, server, answer)
+    return instructed(tx, server, revert.TURNING, answer.claim.host, "stopped", new_flavor)
+
+
+def _elsewhere(tx: Transaction, books: Books, server: Server) -> Server | None:
+    move = move_of(server)
+    source = claims.host_named(tx, move.source)
+    if _why_it_cannot_leave(tx, source, server):
+        return None
+    host = books.next_host(tx, server, _need(server, source, move.new_flavor, None))
+    return _leave_for(tx, server, host) if host else None
+
+
+def _give_up(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+    server = replace(with_fault(tx, server, answer.error), power=answer.power)
+    return confirm.end_at_source(tx, books, server)
+
+
+def _need(server: Server, source: Host, flavor: ServerFlavor, named_host: str | None) -> Need:
+    runs_on = drivers.for_move(server, source)
+    return Need(flavor, server.group, named_host, server.id, server.failed_hosts, runs_on)
+
+
+def _why_it_cannot_leave(tx: Transaction, host: Host, server: Server) -> str | None:
+    if host.real_guests and not (host.hypervisor and host.hypervisor.address):
+        return "its agent cannot send disks, so a move would lose the disk. Nothing was done."
+    if not host.real_guests and (image := tx.get(Image, server.image_id)) and image.location:
+        return "the fake driver never ran its image. Nothing was done. Evacuate it instead."
+    return None
+
+
+NEXT: Table = {
+    RESIZING: {"done": _moved, "failed": _not_resized},
+    LEAVING: {"done": _arrive, "failed": _not_left},
+    ARRIVING: {"done": _moved, "failed": _not_arrived, "doubtful": confirm.doubt},
+}

@@ -1,0 +1,147 @@
+"""What steps are made of: stages, the events that end them, and the instruction that each gives."""
+
+from collections.abc import Callable
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from skerry.compute import claims, history
+from skerry.compute.lifecycle import STATUS_AT_REST, STEPS
+from skerry.compute.steps.books import Books
+from skerry.mapper import Transaction, replace
+from skerry.models.hosts import Claim, Guest, GuestOptions, Host
+from skerry.models.operations import Operation
+from skerry.models.servers import Fault, Move, Power, Server, ServerFlavor
+
+
+class Stage(NamedTuple):
+    """A server with a move stores its stage's name there. Any other stores it as its task."""
+
+    name: str
+    # What clients see, in Nova's words.
+    task: str | None
+    operation: Operation
+    # Its move has swapped its ends and flavors, to return to the host that the server left.
+    goes_back: bool = False
+
+
+class Answer(msgspec.Struct, frozen=True, gc=False):
+    """How the instruction on a claim ended, as its agent reported or as a fence implies."""
+
+    claim: Claim
+    power: Power
+    error: str = ""
+    has_taken_effect: bool = False
+
+
+# "doubtful" is an arrival whose guest may have run, and which did not end as it was told to.
+Event = Literal["done", "failed", "removed", "doubtful"]
+Follow = Callable[[Transaction, Books, Server, Answer], Server]
+Table = dict[Stage, dict[Event, Follow]]
+
+
+def only_stage(verb: str, operation: Operation) -> Stage:
+    return Stage(STEPS[verb].task, STEPS[verb].task, operation)
+
+
+def starting(server: Server, verb: str) -> Server:
+    step = STEPS[verb]
+    return replace(server, status=step.status or server.status, task=step.task, fault=None)
+
+
+def entering(server: Server, stage: Stage) -> Server:
+    move = server.move and replace(server.move, stage=stage.name, goes_back=stage.goes_back)
+    return replace(server, task=stage.task, move=move)
+
+
+def move_of(server: Server) -> Move:
+    assert server.move is not None, f"{server.id} has no move"
+    return server.move
+
+
+def guest_of(
+    server: Server, operation: Operation, power: Power, flavor: ServerFlavor | None = None
+) -> Guest:
+    """The instruction for the server's current generation."""
+    flavor, options = flavor or server.flavor, None
+    is_plain = not (flavor.extra_specs or flavor.rxtx_factor or server.config_drive)
+    if not is_plain or server.disk_config != "MANUAL":
+        specs = tuple(sorted(flavor.extra_specs.items()))
+        factor = flavor.rxtx_factor or 1.0
+        options = GuestOptions(server.config_drive, server.disk_config, factor, specs)
+    return Guest(
+        server.id,
+        server.project_id,
+        server.generation,
+        power,
+        flavor.shape,
+        server.image_id,
+        server.address,
+        operation.code,
+        server.has_setup,
+        options,
+    )
+
+
+def instructed(
+    tx: Transaction,
+    server: Server,
+    stage: Stage,
+    host: str,
+    power: Power | None = None,
+    flavor: ServerFlavor | None = None,
+) -> Server:
+    """Enter that stage, and give its instruction. With no power, only a stopped guest stays off."""
+    generation = claims.next_generation(tx, server.generation)
+    server = replace(entering(server, stage), generation=generation)
+    guest = guest_of(server, stage.operation, power or kept_power(server), flavor)
+    claims.instruct(tx, claims.claim_on(tx, host, server.id), guest)
+    return server
+
+
+def hold_for(
+    tx: Transaction, host: Host, server: Server, flavor: ServerFlavor, guest: Guest | None
+) -> None:
+    claim = Claim(
+        host=host.name,
+        server_id=server.id,
+        reserved=flavor.shape,
+        guest=guest,
+        group_id=server.group_id,
+    )
+    claims.hold(tx, host, claim)
+
+
+def is_awaited(server: Server, claim: Claim) -> bool:
+    """Whether the server is waiting for a report on this claim."""
+    if claim.guest is None or server.task is None:
+        return False
+    return claim.is_removal or claim.guest.generation == server.generation
+
+
+def kept_power(server: Server) -> Power:
+    return "stopped" if server.power == "stopped" else "running"
+
+
+def at_rest(server: Server) -> Server:
+    status = STATUS_AT_REST[server.power]
+    return replace(server, status=status, task=None, failed_hosts=(), host_was_named=False)
+
+
+def settled(
+    tx: Transaction, books: Books, server: Server, host: str, flavor: ServerFlavor
+) -> Server:
+    """At rest with no move, and charged only for that flavor."""
+    resting = at_rest(replace(server, move=None, host=host, flavor=flavor))
+    if spare := server.charge - resting.charge:
+        books.quota.release(tx, server.project_id, spare)
+    return resting
+
+
+def with_fault(tx: Transaction, server: Server, message: str) -> Server:
+    history.record_failure(tx, server, message)
+    return replace(server, fault=Fault(500, message, tx.now_ms))
+
+
+def in_error(tx: Transaction, server: Server, message: str) -> Server:
+    return replace(at_rest(with_fault(tx, server, message)), status="ERROR")
