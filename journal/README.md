@@ -61,6 +61,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Choosing a host](design/placement.md)
 - [Launches that name no site](design/launches-without-a-site.md). *Its last section is superseded by [absence at a cut site](design/absence-at-a-cut-site.md).*
 - [Keys belong to a site](design/keys-belong-to-a-site.md)
+- [A key with no site has one deciding home](design/one-home-for-a-key.md)
 - [Letting an affinity group move, and never split](design/server-groups.md)
 - [How agents follow their site](design/agent-sessions.md)
 - [Real guests](design/real-guests.md)

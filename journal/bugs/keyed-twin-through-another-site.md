@@ -1,5 +1,7 @@
 # A keyed launch that named no site made a twin through another site
 
+**Partly superseded** by [a key with no site has one deciding home](../design/one-home-for-a-key.md).
+
 **Found by** a model, reading the manual's limits.
 
 **How it showed.** The same keyed request, sent to two sites, made two servers, with no fault.

@@ -1,5 +1,7 @@
 # A keyed repeat was refused under a leader of 0.5.0
 
+**Partly superseded** by [a key with no site has one deciding home](../design/one-home-for-a-key.md).
+
 **Found by** a model, testing a rolling upgrade on real processes.
 
 **How it showed.** A keyed launch with no site was repeated through an upgraded follower of another site, whose leader was not upgraded. It got 503, "has no procedure".

@@ -1,5 +1,7 @@
 # A restored region forgot where keyed launches had gone
 
+**Partly superseded** by [a key with no site has one deciding home](../design/one-home-for-a-key.md).
+
 **Found by** a model, reading the code for writes that a region's restore loses. It showed in the simulator.
 
 **How it showed.** A keyed launch named no site, and its project's region was then restored. A repeat through another site made a second server.

@@ -1,6 +1,7 @@
 """Bugs that only the largest records, or an operator's repair, can bring out."""
 
 from simulation.planted import Bugs
+from skerry.compute.pin_recovery import PINS
 
 BUGS = Bugs("fleet")
 plant = BUGS.plant
@@ -11,9 +12,9 @@ def bound_a_batch_only_by_its_count(_while_room, _tx, items):
     return items
 
 
-@plant("compute.pin_recovery._are_in_doubt", "server groups hold")
-def trust_the_pins_of_a_restored_region(_are_in_doubt, _reader):
-    return False
+@plant("recovery.resources.Resource.is_pending", "server groups hold")
+def trust_the_pins_of_a_restored_region(is_pending, resource, reader):
+    return resource != PINS and is_pending(resource, reader)
 
 
 @plant("compute.reconcile.Reconciler._adopt", "every guest has its claim")

@@ -3,7 +3,6 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.compute import key_claims
 from skerry.models.servers import KeyClaim, UntoldKey
 from tests.compute.sites import Site, listed
 from tests.compute.test_keys import stored
@@ -97,46 +96,57 @@ def test_a_cut_site_refuses_a_repeat_that_it_once_answered_for_another(wide):
     through(wide, 5).launch(key="k").expect(503)
 
 
-def test_a_launch_at_a_cut_site_is_known_elsewhere_once_it_heals(wide):
+def test_a_cut_site_refuses_a_new_key_with_no_site_and_says_to_name_one(wide):
     wide.cut("site-004")
+    assert "availability_zone" in str(through(wide, 4).launch(key="k").expect(503).json)
+    through(wide, 4).launch(1, "site-004", key="named").expect(202)
+    wide.heal()
+    wide.world.run_for(10)
+    first = through(wide, 5).launch(key="k").expect(202).id
+    assert through(wide, 4).launch(key="k").expect(202).id == first
+    assert len(listed(wide.tenant)) == 2
+
+
+def test_a_key_that_the_last_release_left_unclaimed_is_claimed_after_the_heal(wide):
     first = through(wide, 4).launch(key="k").expect(202).id
-    wide.world.run_for(30)
+    untold = UntoldKey(project_id=wide.tenant.project_id, key="k", entry="site-004", attempt=0)
+
+    def write(group, transaction):
+        async def commit():
+            await wide.current_leader(group).program.homes.write_now(transaction)
+
+        wide.leader(group).run(commit())
+
+    wide.cut("site-004")
+    write("region-01", lambda tx: tx.delete(tx.query(KeyClaim).first()))
+    write("site-004", lambda tx: tx.put(untold))
     wide.leader("site-004").kill()
+    wide.world.run_for(30)
     wide.heal()
     wide.world.run_for(10)
     assert through(wide, 5).launch(key="k").expect(202).id == first
-    assert stored(wide, UntoldKey) == 0
+    assert wide.leader("site-004").program.homes.local.query(UntoldKey).all() == []
 
 
-def test_a_silent_region_refuses_only_new_keys_with_no_site_outside_a_reserve(wide):
+def test_a_silent_region_stops_only_keys_with_no_site_that_this_site_has_not_answered(wide):
     first = through(wide, 4).launch(key="k").expect(202).id
     launch_and_delete(wide.tenant, "site-001")
     for node in wide.nodes(wide.groups["site-004"].region):
         node.kill()
-    through(wide, 1).launch(key="new").expect(503)
     through(wide, 1).launch(1, "site-001", key="named").expect(202)
-    reserved = through(wide, 5).launch(key="new").expect(202).id
-    for number in (1, 4, 5):
-        assert through(wide, number).launch(key="k").expect(202).id == first
-        assert through(wide, number).launch(key="new").expect(202).id == reserved
+    through(wide, 5).launch().expect(202)
+    assert through(wide, 4).launch(key="k").expect(202).id == first
+    for number in (1, 5):
+        through(wide, number).launch(key="k").expect(503)
+        through(wide, number).launch(key="new").expect(503)
 
 
-def test_a_region_that_stands_at_one_cut_site_stops_no_launch(make_fleet):
+def test_a_region_that_stands_at_one_cut_site_stops_no_launch_that_names_a_site(make_fleet):
     fleet = make_fleet(sites=3, region_replicas=1)
     launch_and_delete(through(fleet, 3), "site-003")
     fleet.cut("site-001")
-    through(fleet, 3).launch(key="k").expect(202)
-
-
-def test_a_region_of_the_release_before_stops_no_launch(wide):
-    nodes = wide.nodes(wide.groups["site-004"].region)
-    for node in nodes:
-        del node.program.store._writes[key_claims.CLAIM.name]
-    first = through(wide, 1).launch(key="k").expect(202).id
-    for node in nodes:
-        key_claims.serve_key_claims(node.program.homes)
-    wide.world.run_for(3)
-    assert through(wide, 5).launch(key="k").expect(202).id == first
+    through(fleet, 3).launch(key="k").expect(503)
+    through(fleet, 3).launch(1, "site-003", key="k").expect(202)
 
 
 def test_a_refusal_leaves_no_claim_for_a_cut_to_hold_up(wide):
@@ -159,12 +169,15 @@ def test_a_claim_whose_sender_died_gives_way(wide):
     assert [site_of(wide.tenant, row["id"]) for row in listed(wide.tenant)] == ["site-005"]
 
 
-@pytest.mark.xfail(strict=True, reason="A cut site cannot tell a repeat from a new keyed launch")
-@pytest.mark.parametrize(("first", "second"), [(4, 5), (5, 4)])
-def test_a_copy_on_each_side_of_a_cut_makes_one_server(wide, first, second):
+@pytest.mark.parametrize("order", [(4, 5), (5, 4)])
+def test_a_copy_on_each_side_of_a_cut_makes_one_server(wide, order):
     wide.cut("site-004")
-    through(wide, first).launch(key="k").expect(202)
-    through(wide, second).launch(key="k").expect(503)
+    replies = {number: through(wide, number).launch(key="k") for number in order}
+    assert (replies[4].status, replies[5].status) == (503, 202)
+    wide.heal()
+    wide.world.run_for(10)
+    assert through(wide, 4).launch(key="k").expect(202).id == replies[5].id
+    assert len(listed(wide.tenant)) == 1
 
 
 def test_a_repeat_gets_its_first_answer_after_its_group_has_moved(fleet):
@@ -210,7 +223,7 @@ def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_hosts_remo
     admin.launch(**order | {"key": "new"}).expect(400)
 
 
-@pytest.mark.parametrize("trouble", [None, "launched in a cut", "region restored", "cut now"])
+@pytest.mark.parametrize("trouble", [None, "refused in a cut", "region restored", "cut now"])
 def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_host_has_moved(
     fleet, trouble
 ):
@@ -221,10 +234,12 @@ def test_a_launch_that_named_a_host_and_no_site_is_repeated_after_the_host_has_m
         path = f"/fleet/v1/quotas/{admin.project_id}/reserves/{site.name}"
         admin.put(path, {"reserve": reserve}).expect(200)
     go_back = by_restore(fleet, "region-01")
-    if trouble == "launched in a cut":
+    if trouble == "refused in a cut":
         fleet.cut(old.name)
+        admin.launch(**order).expect(503)
+        fleet.heal()
+        fleet.world.run_for(10)
     first = admin.boot(**order)
-    fleet.heal()
     if trouble == "region restored":
         go_back()
     fleet.world.run_for(15)

@@ -72,16 +72,14 @@ def test_a_refused_launch_with_no_site_leaves_its_key_free(fleet, site, entry):
     fleet.tenant.launch(16, key="k", min_count=2).expect(409)
 
 
-@pytest.mark.parametrize(("site", "most_s"), [("site-002", 0.02), (None, 3.6)])
-def test_a_keyed_launch_with_rights_in_hand_needs_no_other_site(fleet, site, most_s):
-    """With no site, it first finds out that neither its region nor another site answers."""
+def test_a_keyed_launch_at_a_named_site_with_rights_in_hand_needs_no_other_site(fleet):
     inside = fleet.tenant.at("site-002")
     earlier = inside.boot(1, "site-002")
     fleet.cut("site-002")
     remove(inside, earlier)
     began = fleet.world.now
-    inside.launch(1, site, "k").expect(202)
-    assert fleet.world.now - began < most_s
+    inside.launch(1, "site-002", "k").expect(202)
+    assert fleet.world.now - began < 0.02
     fleet.heal()
     fleet.world.run_for(10)
     assert stored(fleet, LaunchKey) == stored(fleet, LaunchKey, "site-002") == 1

@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.compute import claim_recovery
-from skerry.models.servers import KeyNote, LaunchKey
+from skerry.models.servers import LaunchKey
 from tests.compute.sites import listed
 from tests.quota.test_mistaken_vouch import vouch_after
 from tests.quota.test_restored_projects import by_restore
@@ -35,20 +35,22 @@ def test_a_repeat_is_refused_or_gets_its_first_answer(fleet, monkeypatch):
     assert len(listed(fleet.tenant)) == 7
 
 
-def test_a_cut_site_holds_up_no_new_key_and_gives_its_own_when_it_heals(fleet):
+def test_a_cut_site_holds_up_only_keys_with_no_site_and_gives_its_own_when_it_heals(fleet):
     go_back = by_restore(fleet, REGION)
     first = fleet.tenant.at("site-004").boot(key="k")
     fleet.cut("site-004")
     go_back()
     fleet.world.run_for(10)
-    fleet.tenant.at("site-005").launch(key="new").expect(202)
+    assert "site-004" in str(fleet.tenant.at("site-005").launch(key="new").expect(503).json)
+    fleet.tenant.at("site-005").launch(1, "site-005", key="named").expect(202)
     fleet.leader(REGION).kill()
     fleet.heal()
     fleet.world.run_for(15)
     assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
+    fleet.tenant.at("site-005").launch(key="new").expect(202)
 
 
-def test_a_site_of_the_release_before_gives_its_keys_once_it_is_upgraded(fleet):
+def test_a_site_gives_the_keys_that_0_5_0_stored(fleet):
     def store_as_0_5_0(tx):
         for row in tx.query(LaunchKey).all():
             tx.delete(row)
@@ -61,14 +63,8 @@ def test_a_site_of_the_release_before_gives_its_keys_once_it_is_upgraded(fleet):
     go_back, leader = by_restore(fleet, REGION), fleet.leader("site-004")
     first = fleet.tenant.at("site-004").boot(key="k")
     leader.run(write())
-    for node in fleet.nodes("site-004"):
-        del node.program.store._reads[claim_recovery._LANDED.name]
     go_back()
     fleet.world.run_for(15)
-    fleet.tenant.at("site-005").launch(key="new").expect(202)
-    for node in fleet.nodes("site-004"):
-        claim_recovery.serve_landed_keys(node.program.homes)
-    fleet.world.run_for(5)
     assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
 
 
@@ -79,10 +75,9 @@ def test_a_repeat_makes_no_second_server_while_that_site_is_still_cut(fleet):
     go_back()
     fleet.world.run_for(10)
     fleet.tenant.at("site-005").launch(key="k").expect(503)
-    fleet.tenant.at("site-005").launch(key="new").expect(202)
 
 
-def test_a_note_of_an_attempt_that_never_landed_hides_no_server(fleet):
+def test_an_attempt_that_never_landed_hides_no_server(fleet):
     go_back = by_restore(fleet, REGION)
     first = fleet.tenant.at("site-004").boot(key="k")
     assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first
@@ -101,15 +96,14 @@ def test_a_mistaken_vouch_that_loses_only_a_claim_makes_no_second_server(fleet):
     assert fleet.tenant.at("site-005").launch(key="k").expect(202).id == first[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only silent sites know of the key")
-def test_a_repeat_makes_no_second_server_while_the_site_with_its_note_is_silent_too(fleet):
+@pytest.mark.parametrize("dead", ["site-001", "site-002", "site-003"])
+def test_a_repeat_makes_no_second_server_while_another_site_is_silent_too(fleet, dead):
     go_back = by_restore(fleet, REGION)
     fleet.tenant.at("site-004").boot(key="k")
     fleet.world.run_for(2)
-    (noted,) = (s for s in fleet.sites if fleet.leader(s).program.homes.local.query(KeyNote).all())
     fleet.cut("site-004")
-    for node in fleet.nodes(noted):
+    for node in fleet.nodes(dead):
         node.kill()
     go_back()
     fleet.world.run_for(15)
-    fleet.tenant.at("site-001" if noted == "site-005" else "site-005").launch(key="k").expect(503)
+    fleet.tenant.at("site-005").launch(key="k").expect(503)

@@ -12,13 +12,13 @@ from contextlib import suppress
 
 import msgspec
 
-from skerry.compute.key_claims import KeyClaims, NobodyToAsk
+from skerry.compute.key_claims import KeyClaims
 from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch, Recall, recall_at
 from skerry.compute.orders import Launched
 from skerry.compute.search import not_taken
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.servers import KeyClaim, LaunchRoute
-from skerry.runtime.errors import OTHER_VERSION, Overloaded, Refused, SkerryError, Unavailable
+from skerry.runtime.errors import Overloaded, Refused, SkerryError, Unavailable
 
 # Another site's attempt has this long to land before it is withdrawn.
 RIVAL_PATIENCE_S = 1.0
@@ -65,7 +65,6 @@ class Attempts:
         self._homes, self._claims, self._launch, self._time_left = homes, claims, launch, time_left
         key = launch.order.idempotency_key or ""
         self._route = LaunchRoute(project_id=project_id, key=key, sent_to=homes.site, attempt=0)
-        self._is_untold = False
 
     @property
     def site(self) -> str:
@@ -83,7 +82,7 @@ class Attempts:
         """
         if (outcome := await self._make_way()) is not None:
             return outcome
-        launch = replace(self._launch, attempt=self._route.attempt, is_untold=self._is_untold)
+        launch = replace(self._launch, attempt=self._route.attempt)
         site = self.site
         try:
             return await self._homes.write(site, LAUNCH, launch, self._time_left())
@@ -124,9 +123,8 @@ class Attempts:
         """After an attempt that never lands, so that its site cannot hold the key up."""
         ended = self._claim()
         await self.advance(self._homes.site)
-        if not self._is_untold:
-            with suppress(SkerryError):
-                await self._claims.release(ended)
+        with suppress(SkerryError):
+            await self._claims.release(ended)
 
     def _claim(self) -> KeyClaim:
         route = self._route
@@ -140,21 +138,14 @@ class Attempts:
         )
 
     async def _make_way(self) -> Launched | str | None:
-        """None once no other attempt in the fleet can land, or nobody can say."""
+        """None once no other attempt in the fleet can land."""
         waited_for, ended = None, 0
-        while not self._is_untold:
-            try:
-                rival = await self._claims.claim(self._claim(), ended)
-            except NobodyToAsk:
-                self._is_untold = True
-                break
-            if rival is None:
-                break
+        while rival := await self._claims.claim(self._claim(), ended):
             if rival.entry == self._homes.site and await self._is_overtaken():
                 return DECLINED_BEFORE
             if first := await self.recall(rival.sent_to):
                 # So that a repeat through this site finds it without the region.
-                if rival.sent_to != self.site and await self._may_move_on():
+                if rival.sent_to != self.site and await self.withdraw():
                     await self.advance(rival.sent_to)
                 return first
             if replace(rival, revision=0) != waited_for:
@@ -163,15 +154,6 @@ class Attempts:
             elif await self._claims.withdraw(rival):
                 ended = rival.revision
         return None
-
-    async def _may_move_on(self) -> bool:
-        """A leader of 0.5.0 cannot withdraw an attempt, but a route ends the first there too."""
-        try:
-            return await self.withdraw()
-        except Unavailable as error:
-            if self._route.attempt or OTHER_VERSION not in error.message:
-                raise
-            return True
 
     async def _is_overtaken(self) -> bool:
         route = self._route

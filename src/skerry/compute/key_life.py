@@ -14,8 +14,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
+from skerry.compute.settings import require_all_known
 from skerry.mapper import Homes, Procedure, Reader, Record, Transaction
-from skerry.models.servers import KeyClaim, KeyNote, KeyReminder, LaunchKey, LaunchRoute, Server
+from skerry.models.servers import KeyClaim, KeyReminder, LaunchKey, LaunchRoute, Server
 from skerry.net.rpc import any_node
 from skerry.runtime.errors import SkerryError
 
@@ -26,7 +27,7 @@ SWEEPS_A_LIFE = 3
 # A step takes about a millisecond, so a busy leader's sweep has a few percent of its core.
 ROWS_A_STEP, REST_S = 300, 0.03
 
-Row = LaunchKey | LaunchRoute | KeyClaim | KeyNote
+Row = LaunchKey | LaunchRoute | KeyClaim
 Named = tuple[str, str]
 
 # For each project and key, whether this site remembers a launch with it.
@@ -40,13 +41,12 @@ class KeyLife:
         self._homes, self._clock = homes, homes.runtime.clock
         if homes.rpc.identity.role == "region":
             homes.while_leading(partial(self._sweep_for_ever, KeyClaim))
-            _clear_away(homes, LaunchKey)
+            clear_away(homes, LaunchKey)
             return
-        homes.serve_read(KEYS_HELD, _keys_held, any_node)
+        homes.serve_read(KEYS_HELD, partial(_keys_held, homes.site), any_node)
         homes.while_leading(partial(self._sweep_for_ever, LaunchKey))
         homes.while_leading(partial(self._sweep_for_ever, LaunchRoute))
-        homes.while_leading(partial(self._sweep_for_ever, KeyNote))
-        _clear_away(homes, KeyReminder)
+        clear_away(homes, KeyReminder)
 
     async def _sweep_for_ever(self, kind: type[Row]) -> None:
         idle_since: dict[int, float] = {}
@@ -88,8 +88,8 @@ class KeyLife:
             silent.add(home)
 
 
-def _clear_away(homes: Homes, kind: type[Record]) -> None:
-    """Delete the rows that 0.4.0 kept in this group, and that nothing reads any more."""
+def clear_away(homes: Homes, kind: type[Record]) -> None:
+    """Delete the rows that an earlier release kept in this group, and that nothing reads."""
 
     def drop_some(tx: Transaction) -> None:
         for row in tx.query(kind).limit(ROWS_A_STEP).all():
@@ -108,7 +108,8 @@ def _has_servers(reader: Reader, row: Row) -> bool:
     return isinstance(row, LaunchKey) and any(reader.row(Server, i) for i in row.server_ids)
 
 
-def _keys_held(reader: Reader, named: list[Named]) -> list[bool]:
+def _keys_held(site: str, reader: Reader, named: list[Named]) -> list[bool]:
+    require_all_known(reader, site)
     found = (reader.get(LaunchKey, project_id, key) for project_id, key in named)
     return [bool(seen and seen.server_ids) for seen in found]
 

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable
 from contextlib import suppress
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 from skerry.compute import actions, demands, drivers, keys
 from skerry.compute.actions import About, Act, Actions, no_such_server
@@ -14,7 +14,7 @@ from skerry.compute.blueprints import serve_blueprints
 from skerry.compute.consoles import CONSOLE, Consoles
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.images import serve_images
-from skerry.compute.key_claims import KeyClaims, NobodyToAsk
+from skerry.compute.key_claims import KeyClaims
 from skerry.compute.key_life import KeyLife
 from skerry.compute.key_passwords import KeyPasswords
 from skerry.compute.launch import Launch, Launches, Recall, recall_at
@@ -59,16 +59,6 @@ T = TypeVar("T")
 SHOW_TIMEOUT_S = 4.0
 
 
-class Claimed(NamedTuple):
-    """The claim of a keyed launch whose site was taken from its host."""
-
-    fingerprint: bytes = b""
-    is_untold: bool = False
-
-
-UNCLAIMED = Claimed()
-
-
 class Compute:
     def __init__(
         self,
@@ -104,8 +94,9 @@ class Compute:
         serve_aggregates(gate, homes.topology.group(homes.site))
 
     async def launch(
-        self, caller: Caller, order: LaunchOrder, request_id: str, claimed: Claimed = UNCLAIMED
+        self, caller: Caller, order: LaunchOrder, request_id: str, claimed_as: bytes = b""
     ) -> Launched:
+        """`claimed_as` is the fingerprint of its claim, if its site was taken from its host."""
         caller.require("member" if order.host is None else "admin")
         check_order(order)
         try:
@@ -113,7 +104,7 @@ class Compute:
                 launch = await self._resolve(caller, order, request_id)
                 launched = await self._send(caller, launch)
             else:
-                launched = await self._launch_keyed(caller, order, request_id, claimed)
+                launched = await self._launch_keyed(caller, order, request_id, claimed_as)
         except TooLarge:
             raise Invalid(
                 "Each server stores its flavor's specs and its key too, so that many are too "
@@ -141,15 +132,12 @@ class Compute:
             sent_to=site,
             attempt=0,
         )
-        claimed, ended = Claimed(claim.fingerprint), 0
-        try:
-            while (rival := await self._key_claims.claim(claim, ended)) and rival.sent_to != site:
-                if first := await self.first_answer(caller, replace(order, site=rival.sent_to)):
-                    return first
-                ended = rival.revision  # Nothing can land on a host that has left.
-        except NobodyToAsk:
-            claimed = Claimed(claim.fingerprint, is_untold=True)
-        return await self.launch(caller, here, request_id, claimed)
+        ended = 0
+        while (rival := await self._key_claims.claim(claim, ended)) and rival.sent_to != site:
+            if first := await self.first_answer(caller, replace(order, site=rival.sent_to)):
+                return first
+            ended = rival.revision  # Nothing can land on a host that has left.
+        return await self.launch(caller, here, request_id, claim.fingerprint)
 
     def _noted(self, caller: Caller, launched: Launched) -> Launched:
         self._listing.note_launch(caller.project_id, launched.server_ids, launched.rows())
@@ -277,7 +265,7 @@ class Compute:
             self._listing.forwarded.add_lost(caller.project_id)
 
     async def _launch_keyed(
-        self, caller: Caller, order: LaunchOrder, request_id: str, claimed: Claimed
+        self, caller: Caller, order: LaunchOrder, request_id: str, claimed_as: bytes
     ) -> Launched:
         """A repeat gets its first answer, even if the order could not be accepted today."""
         may_wait = order.site is None or self._may_lead_elsewhere(order.group_id)
@@ -289,7 +277,7 @@ class Compute:
             if first := await self.first_answer(caller, order):
                 return first
             raise
-        launch = replace(launch, claimed_as=claimed.fingerprint, is_untold=claimed.is_untold)
+        launch = replace(launch, claimed_as=claimed_as)
         return await self._send(caller, launch)
 
     def _may_lead_elsewhere(self, group_id: str | None) -> bool:

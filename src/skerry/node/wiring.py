@@ -15,7 +15,6 @@ from skerry.api.routing import Routes
 from skerry.api.services import Services
 from skerry.compute.affinity import serve_pins
 from skerry.compute.canvass import serve_region_room
-from skerry.compute.claim_recovery import ClaimRecovery
 from skerry.compute.key_claims import serve_key_claims
 from skerry.compute.key_life import KeyLife
 from skerry.compute.outlines import serve_outlines
@@ -105,7 +104,6 @@ async def start_node(
         serve_pins(homes, tokens)
         serve_region_room(homes)
         serve_key_claims(homes)
-        ClaimRecovery(homes)
         KeyLife(homes)
         serve_outlines(homes, tokens)
         node = RegionNode(*shared, RegionQuota(homes, tokens), index)

@@ -26,8 +26,6 @@ RIGHTS = {
     "compute.claim_key": SITES,
     "compute.release_key": SITES,
     "compute.landed_keys": REGIONS,
-    "compute.note_key": PEER | SITES,
-    "compute.noted_keys": REGIONS,
     "compute.find_key": SITES,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "compute.tell_revision": SITES,
