@@ -7,7 +7,7 @@ SIMULATED := $(addprefix tests/,api compute directory listing quota simulation)
 QUICK := $(BIN)/pytest -n $(CORES) --maxprocesses 12 --dist worksteal
 SLOW := $(BIN)/pytest -n $(CORES) --dist worksteal -m slow --durations 10
 
-.PHONY: setup demo test test-fleets test-slow test-slow-real test-slow-simulated test-waits lint
+.PHONY: setup demo check test test-fleets test-slow test-slow-real test-slow-simulated test-waits lint
 
 setup: .venv/installed
 
@@ -20,6 +20,10 @@ setup: .venv/installed
 
 demo: setup
 	$(BIN)/skerry demo
+
+# What to run before a merge. With PACKAGE=compute, it runs only the tests in tests/compute.
+check: lint
+	$(QUICK) -m "not slow" $(addprefix tests/,$(PACKAGE))
 
 test: setup
 	$(QUICK) -m "not slow and not fleets"
