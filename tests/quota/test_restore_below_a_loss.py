@@ -7,10 +7,9 @@ from tests.quota.probes import fill, settle_at
 from tests.quota.test_repair import back_up, restore
 
 SITE, OTHER = "site-002", "site-003"
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/restore-below-a-shown-loss.md")
 
 
-@pytest.mark.parametrize("skew_s", [0, pytest.param(DAY_S, marks=OPEN)])
+@pytest.mark.parametrize("skew_s", [0, DAY_S])
 def test_the_whole_quota_can_be_launched_whatever_the_clocks_showed_at_the_loss(make_fleet, skew_s):
     fleet = make_fleet(sites=4, regions=1, hosts=2, host_vcpus=32)
     tenant, nodes = fleet.new_tenant("web", cores=12), fleet.nodes(SITE)

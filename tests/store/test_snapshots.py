@@ -202,9 +202,6 @@ def test_a_snapshot_that_is_gathered_during_writes_holds_exactly_its_own_state(
     assert all(each.values == states[each.head.base.index] for each in snapshots)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a snapshot hides that its last entry wrote nothing"
-)
 def test_a_replica_that_was_sent_a_snapshot_agrees_on_the_last_write(group):
     old, _, behind = group.roles()
     behind.kill()

@@ -12,7 +12,7 @@ from skerry.compute.settings import awaited_host, region_doubt, settings_of
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.hosts import KnownRevision
 from skerry.net.topology import Identity
-from skerry.runtime.errors import OTHER_VERSION, SkerryError
+from skerry.runtime.errors import SkerryError
 
 TELL_GAP_S, ASK_GAP_S, TIMEOUT_S = 2.0, 0.5, 2.0
 
@@ -42,14 +42,21 @@ def _known(reader: Reader, _: None) -> int:
 async def keep_region_told(homes: Homes) -> None:
     """For a site's leader."""
     told = 0
+    # Its restore may have begun below a loss that it once noticed under a fast clock.
+    may_be_behind = bool(homes.local.restored_at)
     while True:
         region, revision = homes.topology.group(homes.site).region, homes.replica.last_written
         doubted_at = region_doubt(homes.local, homes.site)
         with suppress(SkerryError):
-            if doubted_at:
-                if await _ask(homes, region) >= doubted_at:
-                    return homes.replica.admit_loss(f"{region} has seen revision {doubted_at}")
-                await homes.write_now(partial(_end_doubt, homes.site))
+            if doubted_at or may_be_behind:
+                seen = await _ask(homes, region)
+                # A later leader may have told it that much.
+                local = await homes.sync(TIMEOUT_S)
+                if seen >= (region_doubt(local, homes.site) or local.revision + 1):
+                    return homes.replica.admit_loss(f"{region} has seen revision {seen}", seen)
+                if doubted_at:
+                    await homes.write_now(partial(_end_doubt, homes.site))
+                may_be_behind = False
             elif revision != told:
                 await homes.write(region, _TELL, revision, TIMEOUT_S)
                 told = revision
@@ -57,12 +64,7 @@ async def keep_region_told(homes: Homes) -> None:
 
 
 async def _ask(homes: Homes, region: str) -> int:
-    try:
-        return await homes.read(region, _ASK, None, TIMEOUT_S)
-    except SkerryError as error:
-        if OTHER_VERSION in error.message:
-            return 0
-        raise
+    return await homes.read(region, _ASK, None, TIMEOUT_S)
 
 
 def _end_doubt(site: str, tx: Transaction) -> None:

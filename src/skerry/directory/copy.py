@@ -7,7 +7,7 @@ While the copy is not level with its group's, a look-up is made at a node where 
 """
 
 import asyncio
-from collections.abc import Set
+from collections.abc import AsyncIterator, Set
 from typing import TypeVar
 
 from skerry.directory import log, set_aside
@@ -15,11 +15,12 @@ from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, APPLY_AFTER_GAP, CLAIMANT, READ_LOG, Address
-from skerry.directory.standing import Standing
-from skerry.mapper import Homes, Transaction, decode_record, encode_record
+from skerry.directory.standing import DIRECTORY, Standing
+from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, DuePurge, LogEntry, Project, User
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
+from skerry.recovery import recover
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 R = TypeVar("R", bound=DirectoryRecord)
@@ -43,6 +44,16 @@ class Copy:
         self.standing = Standing(homes)
         self.standing.serve(_FIND, self._find_for)
         self.standing.serve(_FIND_NAMED, self._find_named_for)
+        if self._group.kind == "site":
+            recover(homes, DIRECTORY, self._homes_of_records, self._take_back)
+
+    def _homes_of_records(self, _: Reader) -> list[str]:
+        return [region.name for region in self._homes.topology.regions() if region.founding]
+
+    async def _take_back(self, region: str) -> AsyncIterator[list[None]]:
+        """Catching up stores what it reads."""
+        await self.catch_up(self._homes.topology.group(region))
+        yield []
 
     async def find(self, kind: type[R], *key: str) -> R | None:
         """The record; None only if its home says that there is none."""

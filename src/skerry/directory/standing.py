@@ -16,6 +16,7 @@ from functools import partial
 from typing import TypeVar
 
 from skerry.directory import log
+from skerry.directory.acceptance import Acceptance
 from skerry.directory.nearby import (
     LOOK_TIMEOUT_S,
     NEXT_AFTER_S,
@@ -23,10 +24,13 @@ from skerry.directory.nearby import (
     first_answer,
     other_regions,
 )
-from skerry.mapper import Homes, Procedure, Reader, Transaction
-from skerry.models.directory import Rollback
+from skerry.directory.placement import home_of
+from skerry.mapper import Homes, Reader
+from skerry.models.directory import User
+from skerry.models.recovery import Recovery
 from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
 from skerry.net.topology import Identity
+from skerry.recovery import Resource
 from skerry.runtime.errands import deadline_within, errand, time_left
 from skerry.runtime.errors import SkerryError, Unavailable
 
@@ -42,9 +46,10 @@ NO_HEADWAY_S = 5.0
 BACKLOG_AFTER_S = 3.0
 """How long a look waits for every entry, before previews will do."""
 POLL_S = 0.02
-RETRY_S = 1.0
 
-_CAUGHT_UP = Procedure[int, None]("directory.caught_up", int, None)
+# The name that the operator's directory gives to the admin that it makes.
+ADMIN = "admin"
+DIRECTORY = Resource("directory's changes")
 
 
 class Standing:
@@ -53,15 +58,14 @@ class Standing:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._replica, self._now = homes, homes.replica, homes.runtime.clock.monotonic
         self._confirmed_from = self._looked_from = -math.inf
+        self._looked_in_epoch = 0
         self._is_renewing = False
         self._must_look = asyncio.Event()
         if not homes.is_worker:
             self._replica.on_resuming(self._must_look.set)
-            homes.watch(Rollback, self._look_afresh)
+            homes.watch(Recovery, self._look_afresh)
             homes.runtime.spawn(self._look_when_due(), "catch up with the regions")
-        if homes.rpc.identity.role == "site":
-            homes.before_leading(_note_rollback)
-            homes.serve_write(_CAUGHT_UP, _end_rollback, homes.rpc.own_group)
+        self.acceptance = Acceptance(homes)
 
     def is_level(self) -> bool:
         return self._homes.is_worker or (self._age_s() <= TRUST_S and self._has_looked())
@@ -94,6 +98,23 @@ class Standing:
                     "write to its disks. Nothing was done. Try again, or use another site."
                 )
             await asyncio.sleep(POLL_S)
+
+    def require_remembered(self, user_id: str, project_id: str | None) -> None:
+        """Before a login. A restored site may have forgotten that this access was ended.
+
+        The fleet's first admin is let in, or nobody could use a site that was restored in a cut.
+        """
+        homes, local = self._homes, self._homes.local
+        if not is_rolled_back(local) or ((user := local.get(User, user_id)) and user.name == ADMIN):
+            return
+        state = DIRECTORY.state(local)
+        for record_id in filter(None, (user_id, project_id)):
+            home = home_of(homes.topology, record_id).name
+            if state is None or home in state.awaited:
+                raise Unavailable(
+                    f"{homes.group} was restored from a backup and has not reached {home} since, "
+                    "so it cannot tell whether this access was ended. Log in at another site."
+                )
 
     def serve(
         self,
@@ -132,22 +153,21 @@ class Standing:
             self._confirmed_from = max(self._confirmed_from, asked_at)
 
     def _look_afresh(self, _changes: object) -> None:
-        if is_rolled_back(self._homes.local):
+        local = self._homes.local
+        if local.restored_at != self._looked_in_epoch and is_rolled_back(local):
             self._looked_from = -math.inf
             self._must_look.set()
 
     async def _look_when_due(self) -> None:
-        homes = self._homes
+        local = self._homes.local
         while await self._must_look.wait():
             self._must_look.clear()
-            began_at, restored_at = self._now(), homes.local.restored_at
-            if await self._await_feed() and is_rolled_back(homes.local):
-                with suppress(SkerryError):
-                    await homes.write(homes.group, _CAUGHT_UP, restored_at, LOOK_TIMEOUT_S)
-                    await homes.sync(LOOK_TIMEOUT_S)
+            began_at, self._looked_in_epoch = self._now(), local.restored_at
+            if await self._await_feed():
+                patient_until = self._now() + LOOK_TIMEOUT_S
+                while is_rolled_back(local) and self._now() < patient_until:
+                    await asyncio.sleep(POLL_S)
             self._looked_from = began_at
-            if is_rolled_back(homes.local):
-                asyncio.get_running_loop().call_later(RETRY_S, self._must_look.set)
 
     async def _await_feed(self) -> bool:
         """Wait for all that any region in reach has now. False if more may exist, as in a cut."""
@@ -172,22 +192,9 @@ class Standing:
 
 def is_rolled_back(reader: Reader) -> bool:
     """At a site: whether a restore may have taken from its copy what no region has given back."""
-    rollback = reader.get(Rollback, reader.restored_at) if reader.restored_at else None
-    return rollback is not None and not rollback.has_caught_up
+    return bool(reader.restored_at) and reader.peer.role == "site" and DIRECTORY.is_pending(reader)
 
 
 def _has_forgotten(homes: Homes) -> bool:
     is_region = homes.rpc.identity.role == "region"
-    return is_region and log.is_restoring(homes.local)
-
-
-def _note_rollback(tx: Transaction) -> None:
-    if tx.restored_at and tx.get(Rollback, tx.restored_at) is None:
-        for earlier in tx.query(Rollback).all():
-            tx.delete(earlier)
-        tx.put(Rollback(restored_at=tx.restored_at))
-
-
-def _end_rollback(tx: Transaction, restored_at: int) -> None:
-    if restored_at == tx.restored_at and is_rolled_back(tx):
-        tx.put(Rollback(restored_at=restored_at, has_caught_up=True))
+    return log.is_restoring(homes.local) if is_region else is_rolled_back(homes.local)

@@ -4,12 +4,10 @@ import asyncio
 from collections.abc import AsyncIterable, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from typing import Generic, TypeVar
 
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.recovery.resources import Resource
-from skerry.recovery.upgrade import convert_mark
 from skerry.runtime.errors import SkerryError
 
 Item = TypeVar("Item")
@@ -37,7 +35,6 @@ def recover(
     Nobody is asked for `quiet_s`, which outwaits the requests that may still be acting on something
     that the group has forgotten deciding.
     """
-    homes.before_leading(partial(convert_mark, resource))
     homes.while_leading(_Rounds(homes, resource, holders, collect, merge, quiet_s).run)
 
 
@@ -52,14 +49,13 @@ class _Rounds(Generic[Item]):
 
     async def run(self) -> None:
         homes, resource = self.homes, self.resource
-        if not resource.is_pending(homes.local):
+        if not homes.local.restored_at:
             return
         state, turns = resource.state(homes.local), asyncio.Semaphore(HOLDERS_AT_ONCE)
         heard = set(state.heard if state else ())
 
         def note(tx: Transaction) -> None:
-            if resource.is_pending(tx):
-                resource.note(tx, self.holders(tx), heard)
+            resource.note(tx, self.holders(tx) if resource.is_pending(tx) else (), heard)
 
         async def hear(holder: str) -> None:
             with suppress(SkerryError):
@@ -67,6 +63,11 @@ class _Rounds(Generic[Item]):
                     await self._take_share(holder)
                 heard.add(holder)
 
+        if not resource.is_pending(homes.local):
+            # An earlier release may have ended it, and its mark is slow to read.
+            with suppress(SkerryError):
+                await homes.write_now(note)
+            return
         # With no holder yet, one may still come of such a request.
         if self.quiet_s and any(self.holders(homes.local)):
             with suppress(SkerryError):

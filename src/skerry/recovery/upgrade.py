@@ -5,10 +5,10 @@ Without these, a group that was restored long ago would wait for every holder ag
 
 from collections.abc import Callable
 
-from skerry.mapper import Reader, Transaction
+from skerry.mapper import Reader
+from skerry.models.directory import Rollback
 from skerry.models.hosts import SiteSettings
 from skerry.models.servers import ConfirmedPins, RecoveredClaims, RecoveredPins
-from skerry.recovery.resources import Resource
 
 _IS_MARKED: dict[str, Callable[[Reader, int], bool]] = {
     "affinity pins": lambda reader, epoch: reader.row(RecoveredPins, epoch) is not None,
@@ -18,13 +18,15 @@ _IS_MARKED: dict[str, Callable[[Reader, int], bool]] = {
     "affinity members": lambda reader, epoch: any(
         row.restored_at == epoch for row in reader.query(ConfirmedPins)
     ),
+    "directory's changes": lambda reader, epoch: any(
+        row.restored_at == epoch and row.has_caught_up for row in reader.query(Rollback)
+    ),
     "servers": lambda reader, epoch: any(
         row.reconciled_restore == epoch for row in reader.query(SiteSettings)
     ),
 }
 
 
-def convert_mark(resource: Resource, tx: Transaction) -> None:
-    is_marked = _IS_MARKED.get(resource.name)
-    if is_marked and resource.is_pending(tx) and is_marked(tx, tx.restored_at):
-        resource.note(tx, ())
+def has_ended(resource: str, reader: Reader) -> bool:
+    is_marked = _IS_MARKED.get(resource)
+    return is_marked is not None and is_marked(reader, reader.restored_at)

@@ -103,8 +103,8 @@ class Compaction:
             else:
                 values[key] = value
         floor_ms = max([head.stamp_floor_ms, *(effect.stamp_ms for effect in effects)])
-        base = log.base_at(log.last)
-        return Snapshot(replace(head, base=base, stamp_floor_ms=floor_ms, keys=len(values)), values)
+        head = replace(head, base=log.base_at(log.last), stamp_floor_ms=floor_ms, unwritten=0)
+        return Snapshot(replace(head, keys=len(values)), values)
 
     def _head(self) -> SnapshotHead:
         return SnapshotHead(
@@ -113,6 +113,7 @@ class Compaction:
             self._raft.state.term,
             self._machine.outcomes.highest_ms,
             len(self._machine.tables.values),
+            self._machine.applied - self._machine.written,
         )
 
     def _start(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:

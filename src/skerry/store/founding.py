@@ -70,6 +70,7 @@ async def restore_replica(
     values[RESTORED_AT] = b"%d" % revision
     values.pop(REVISION_LEAD, None)
     head = replace(head, base=base, term=revision, stamp_floor_ms=floor_ms, keys=len(values))
+    head = replace(head, unwritten=0)
     await files.prepare(Snapshot(head, values).pieces(files.new_salt()))
     await files.append(Write(HardState(term=revision), revision, [], revision, base))
     boot_memory.write(b"")

@@ -186,8 +186,9 @@ class LocalReplica(Protocol):
     def last_written(self) -> int:
         """For `before_leading`: the last transaction's revision. Elections take revisions too."""
 
-    def admit_loss(self, evidence: str) -> None:
-        """At the leader: the group has lost writes. The next one begins as after a restore."""
+    def admit_loss(self, evidence: str, seen: int = 0) -> None:
+        """At the leader: the group has lost writes. The next one begins as after a restore, past
+        any revision that somebody has `seen`."""
 
     @property
     def is_stuck(self) -> bool:

@@ -31,6 +31,8 @@ class Machine:
         self.feeds = Feeds()
         # The index of the last entry that is applied.
         self.applied = 0
+        # And that of the last which was a transaction.
+        self.written = 0
         self.tables, self.outcomes = Tables({}, 0), Outcomes(0, now)
         # When this replica learnt of its group's latest loss or restore.
         self._went_back_at = -math.inf
@@ -39,6 +41,7 @@ class Machine:
 
     def load(self, snapshot: Snapshot, now: float) -> None:
         self.applied = snapshot.head.base.index
+        self.written = self.applied - snapshot.head.unwritten
         self._load_tables(snapshot.values, now)
         self.outcomes = Outcomes(snapshot.head.stamp_floor_ms, now)
         self.feeds.restart(self.tables.revision)

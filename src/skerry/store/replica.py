@@ -127,14 +127,11 @@ class Replica:
 
     @property
     def last_written(self) -> int:
-        log, index = self.raft.log, self.machine.applied
-        while index > log.base.index and not log.entry(index).data:
-            index -= 1
-        return index + self.machine.tables.revision_lead
+        return self.machine.written + self.machine.tables.revision_lead
 
-    def admit_loss(self, evidence: str) -> None:
+    def admit_loss(self, evidence: str, seen: int = 0) -> None:
         logger.error("the group has lost writes, and begins as after a restore: %s", evidence)
-        revision = leap(self._runtime.clock.wall(), self.view.revision)
+        revision = leap(self._runtime.clock.wall(), max(self.view.revision, seen))
         self.raft.admit_loss(revision, self._now())
         self._advance(self._now())
 
@@ -386,6 +383,10 @@ class Replica:
         effects = transactions.committed(machine.applied, entries) if transactions else []
         effects += [decode_effect(e.data) if e.data else NO_EFFECT for e in entries[len(effects) :]]
         machine.apply(effects, now)
+        for back, entry in enumerate(reversed(entries)):
+            if entry.data:
+                machine.written = machine.applied - back
+                break
 
     def _review(self, now: float) -> None:
         raft, timing = self.raft, self.raft.timing

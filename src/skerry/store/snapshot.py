@@ -20,6 +20,8 @@ class SnapshotHead(msgspec.Struct, frozen=True):
     # Request outcomes are left out, so whoever loads it runs no request stamped at or below this.
     stamp_floor_ms: int
     keys: Count
+    # How many entries at its end were of no transaction, such as those of elections.
+    unwritten: Count = 0
 
 
 _HEAD = msgspec.msgpack.Decoder(SnapshotHead)

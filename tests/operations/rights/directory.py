@@ -8,7 +8,7 @@ RIGHTS = {
     "directory.apply": PEER,
     "directory.apply_after_gap": PEER,
     "directory.read_for_leader": PEER,
-    "directory.caught_up": PEER,
+    "directory.host_heard_ago": PEER,
     # For an admin.
     "directory.claim": NODES | OPERATOR | ADMIN,
     "directory.challenge": NODES | OPERATOR | ADMIN,
