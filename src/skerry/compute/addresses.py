@@ -1,141 +1,15 @@
-"""A site's flat network. An address is claimed by writing its row, so it is never shared."""
+"""The names by which callers still reach `attachments`. It goes once they call it themselves."""
 
-import socket
-from collections.abc import Iterator
-from functools import lru_cache
-from ipaddress import IPv4Address, IPv4Network
-from itertools import chain, repeat
-from typing import NamedTuple
+from skerry.compute.attachments.addresses import free as release
+from skerry.compute.attachments.addresses import is_held_for, is_on_a_spare
+from skerry.compute.attachments.addresses.network import Network, change_network, network_of, usable
 
-from skerry.mapper import Reader, Transaction
-from skerry.models.hosts import Address, Claim, SiteSettings, SpareAddress
-from skerry.runtime.errors import Conflict, Invalid
-
-# Drawn at random, so that there is no cursor to write and a freed address is rarely reused soon.
-RANDOM_DRAWS = 16
-# A full network's blocks are all counted in one transaction, which bounds its size.
-BLOCK = 256
-SHORTEST_PREFIX = 16
-LONGEST_PREFIX = 29
-
-
-class Network(NamedTuple):
-    cidr: str
-    gateway: str
-
-
-def default_network(site_number: int) -> str:
-    """The first 1,024 sites each get a /18 of their own."""
-    block = site_number % 1024
-    return f"10.{block // 4}.{block % 4 * 64}.0/18"
-
-
-@lru_cache(maxsize=64)
-def usable(network: str) -> range:
-    """Every address but the network's own, the gateway (the first) and the broadcast."""
-    try:
-        parsed = IPv4Network(network)
-    except ValueError as error:
-        raise Invalid(f"{network[:50]!r} is not an IPv4 network: {error}") from None
-    if not SHORTEST_PREFIX <= parsed.prefixlen <= LONGEST_PREFIX:
-        raise Invalid(f"A site's network is from /{SHORTEST_PREFIX} to /{LONGEST_PREFIX}.")
-    return range(int(parsed.network_address) + 2, int(parsed.broadcast_address))
-
-
-def network_of(settings: SiteSettings, site_number: int) -> Network:
-    cidr = settings.network or default_network(site_number)
-    return Network(cidr, settings.gateway or _text(usable(cidr)[0] - 1))
-
-
-def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
-    """Returns the gateway, which stays where it was if the new network has that address.
-
-    While addresses are in use, the network can only grow. Running guests keep their old mask, so
-    the addresses that it makes special are claimed, for no server, and so is the gateway.
-    """
-    numbers, narrow = usable(cidr), IPv4Network(old.cidr)
-    gateway = old.gateway if int(IPv4Address(old.gateway)) in numbers else None
-    special = [gateway] if gateway else []
-    if tx.query(Address).keep(lambda held: bool(held.server_id)).first() is None:
-        for reserved in tx.query(Address).all():
-            tx.delete(reserved)
-    elif narrow.subnet_of(IPv4Network(cidr)):
-        special += str(narrow[0]), str(narrow[-1])
-    else:
-        raise Conflict(
-            f"Addresses of {old.cidr} are in use, so the network can only grow to one that "
-            f"contains it, such as {narrow.supernet()}. Nothing was done."
-        )
-    for address in special:
-        if tx.get(Address, address) is None:
-            tx.put(Address(address=address, server_id=""))
-    return gateway
-
-
-def count_free(reader: Reader, network: str) -> int:
-    numbers = usable(network)
-    special = (numbers.start - 2, numbers.start - 1, numbers.stop)
-    beside = sum(reader.get(Address, _text(number)) is not None for number in special)
-    return len(numbers) - reader.query(Address).count() + beside
-
-
-def find_free(tx: Transaction, network: str, count: int) -> list[str]:
-    """Up to `count` free addresses."""
-    numbers = usable(network)
-    first = _text(numbers[int(tx.random.random() * len(numbers))])
-    if count == 1 and tx.row(Address, first) is None:
-        return [first]  # The usual case, without the cost of the rest.
-    found: dict[str, None] = {}
-    draws = map(tx.random.choice, repeat(numbers, RANDOM_DRAWS + count))
-    for address in map(_text, chain(draws, _in_blocks_with_room(tx, numbers))):
-        if tx.row(Address, address) is None:
-            found[address] = None
-            if len(found) == count:
-                break
-    return list(found)
-
-
-def _in_blocks_with_room(tx: Transaction, numbers: range) -> Iterator[int]:
-    """The addresses of each /24 that may have a free one. A full one is counted, and not read."""
-    blocks = list(range(numbers[0] & -BLOCK, numbers.stop, BLOCK))
-    tx.random.shuffle(blocks)
-    for first in blocks:
-        if tx.count_starting(Address, _text(first).removesuffix("0")) < BLOCK:
-            inside = range(max(first, numbers.start), min(first + BLOCK, numbers.stop))
-            start = tx.random.randrange(len(inside))
-            yield from chain(inside[start:], inside[:start])
-
-
-def _text(number: int) -> str:
-    return socket.inet_ntoa(number.to_bytes(4))
-
-
-def check_free(tx: Transaction, network: str, address: str) -> str:
-    try:
-        number = int(IPv4Address(address))
-    except ValueError:
-        raise Invalid(f"{address[:50]!r} is not an IPv4 address.") from None
-    if number not in usable(network):
-        raise Invalid(f"{address} is not a usable address of this site's network, {network}.")
-    if tx.get(Address, address) is not None:
-        raise Conflict(f"The address {address} is in use. Nothing was created.")
-    return address
-
-
-def is_held_for(reader: Reader, address: str, server_id: str) -> bool:
-    held = reader.get(Address, address)
-    return held is not None and held.server_id == server_id
-
-
-def is_on_a_spare(reader: Reader, address: str, server_id: str) -> bool:
-    """A leader of 0.5.0 removes such a copy, and leaves its row."""
-    spares = reader.query(SpareAddress).where(server_id=server_id)
-    held = (reader.get(Claim, each.host, server_id) for each in spares if each.address == address)
-    return any(claim and claim.unknown for claim in held)
-
-
-def release(tx: Transaction, address: str | None, server_id: str) -> None:
-    """Unless a spare copy of the server still has it."""
-    held = tx.get(Address, address) if address else None
-    if held and held.server_id == server_id and not is_on_a_spare(tx, held.address, server_id):
-        tx.delete(held)
+__all__ = [
+    "Network",
+    "change_network",
+    "is_held_for",
+    "is_on_a_spare",
+    "network_of",
+    "release",
+    "usable",
+]

@@ -4,7 +4,8 @@ from functools import partial
 
 import msgspec
 
-from skerry.compute import addresses, affinity, keys
+from skerry.compute import affinity, attachments, keys
+from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.claims import host_named
 from skerry.compute.drivers import RunsOn
 from skerry.compute.limits import check_order
@@ -17,7 +18,7 @@ from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.schema import encode_record
-from skerry.models.hosts import Address, Host
+from skerry.models.hosts import Host
 from skerry.models.servers import (
     GroupRule,
     GuestSetup,
@@ -96,7 +97,6 @@ class Launches:
         self._tokens, self._quota, self._scheduler = tokens, quota, scheduler
         self._site = homes.site
         self._site_number = homes.topology.group(homes.site).number
-        self._default_network = addresses.default_network(self._site_number)
         homes.serve_write(LAUNCH, self._launch_once, any_node)
         homes.serve_write(RECALL, self._recall, any_node)
 
@@ -166,28 +166,31 @@ class Launches:
     ) -> Launched:
         """Room comes before quota, so that a full site never makes a launch wait for rights."""
         order, size = launch.order, launch.flavor.size
-        network = reconciled_settings(tx, self._site).network or self._default_network
+        site = SiteFacts(self._site_number, reconciled_settings(tx, self._site))
         if launch.group is not None and launch.group.policy == "affinity":
             affinity.check_turn(tx, self._site, launch.group.id, launch.turn)
         need = Need(launch.flavor, launch.group, order.host, None, (), launch.runs_on)
         if order.max_count > MAX_LIGHT_COUNT:
             tx.take_long_turn(caller.project_id)
-        create = partial(self._create, tx, caller, launch, sealed)
         if order.max_count == 1:
             host = self._scheduler.choose(tx, need)
-            (address,) = _free_addresses(tx, network, order, 1)
+            offers = attachments.offer(tx, site, order, launch.flavor, [host.name])
             self._quota.spend(tx, caller.project_id, size)
             server_id = new_id(self._site_number, tx.now_ms, tx.random)
-            servers = [create(server_id, host, address, 0, order.name)]
+            servers = [
+                self._create(tx, caller, launch, sealed, server_id, host, offers, 0, order.name)
+            ]
         else:
             hosts = self._scheduler.plan(tx, need, order.min_count, order.max_count)
-            free = _free_addresses(tx, network, order, len(hosts))
-            count = self._quota.spend_up_to(tx, caller.project_id, size, order.min_count, len(free))
+            offers = attachments.offer(tx, site, order, launch.flavor, hosts)
+            most = min((len(offered) for _, offered in offers), default=len(hosts))
+            count = self._quota.spend_up_to(tx, caller.project_id, size, order.min_count, most)
             names = [f"{order.name}-{i + 1}" for i in range(count)] if count > 1 else [order.name]
             # Listings break ties by id, and these share their millisecond.
             in_order = sorted(new_id(self._site_number, tx.now_ms, tx.random) for _ in names)
+            create = partial(self._create, tx, caller, launch, sealed)
             servers = [
-                create(in_order[i], host_named(tx, hosts[i]), free[i], i, name)
+                create(in_order[i], host_named(tx, hosts[i]), offers, i, name)
                 for i, name in enumerate(names)
             ]
         ids = tuple([server.id for server in servers])
@@ -204,63 +207,46 @@ class Launches:
         sealed: Sealed | None,
         server_id: str,
         host: Host,
-        address: str | None,
+        offers: attachments.Offers,
         index: int,
         name: str,
     ) -> Server:
         order, now_ms = launch.order, tx.now_ms
         has_setup = not (order.user_data is None and launch.public_key is None and sealed is None)
-        server = tx.add(
-            Server(
-                id=server_id,
-                project_id=caller.project_id,
-                user_id=caller.user_id,
-                name=name,
-                site=self._site,
-                flavor=launch.flavor,
-                image_id=order.image_id,
-                status="BUILD",
-                task=CREATING.task,
-                generation=1,
-                created_at=now_ms,
-                updated_at=now_ms,
-                request_id=launch.request_id,
-                host=host.name,
-                host_was_named=order.host is not None,
-                address=address,
-                group=launch.group,
-                launch_index=index,
-                key_name=order.key_name,
-                description=order.description,
-                metadata=order.metadata,
-                tags=order.tags and tuple(dict.fromkeys(order.tags)),
-                security_groups=order.security_groups,
-                access_ipv4=order.access_ipv4,
-                access_ipv6=order.access_ipv6,
-                disk_config=order.disk_config,
-                config_drive=order.config_drive,
-                has_user_data=order.user_data is not None,
-                has_setup=has_setup,
-                image_minimum=launch.image_minimum,
-            )
+        server = Server(
+            id=server_id,
+            project_id=caller.project_id,
+            user_id=caller.user_id,
+            name=name,
+            site=self._site,
+            flavor=launch.flavor,
+            image_id=order.image_id,
+            status="BUILD",
+            task=CREATING.task,
+            generation=1,
+            created_at=now_ms,
+            updated_at=now_ms,
+            request_id=launch.request_id,
+            host=host.name,
+            host_was_named=order.host is not None,
+            group=launch.group,
+            launch_index=index,
+            key_name=order.key_name,
+            description=order.description,
+            metadata=order.metadata,
+            tags=order.tags and tuple(dict.fromkeys(order.tags)),
+            security_groups=order.security_groups,
+            access_ipv4=order.access_ipv4,
+            access_ipv6=order.access_ipv6,
+            disk_config=order.disk_config,
+            config_drive=order.config_drive,
+            has_user_data=order.user_data is not None,
+            has_setup=has_setup,
+            image_minimum=launch.image_minimum,
         )
+        server = tx.add(attachments.reserve(tx, server, offers))
         hold_for(tx, host, server, server.flavor, guest_of(server, CREATING.operation, "running"))
-        if address is not None:
-            tx.add(Address(address=address, server_id=server.id))
         if has_setup:
             setup = GuestSetup(server_id=server.id, user_data=order.user_data)
             tx.put(setup, public_key=launch.public_key, sealed_password=sealed)
         return server
-
-
-def _free_addresses(
-    tx: Transaction, network: str, order: LaunchOrder, count: int
-) -> list[str | None]:
-    if order.fixed_address is not None:
-        return [addresses.check_free(tx, network, order.fixed_address)]
-    if not order.wants_address:
-        return [None] * count
-    free = addresses.find_free(tx, network, count)
-    if len(free) < order.min_count:
-        raise NoCapacity(f"The network {network} has {len(free)} free addresses. Nothing was done.")
-    return list(free)

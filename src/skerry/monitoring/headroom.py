@@ -9,7 +9,8 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from skerry.compute import addresses, images
+from skerry.compute import images
+from skerry.compute.attachments.addresses.network import count_free, network_of
 from skerry.compute.demands import image_fits, minimum_of, promised
 from skerry.compute.placement import room_for
 from skerry.compute.settings import settings_of, unheard_host
@@ -100,8 +101,8 @@ class _Forecaster:
         self._room: dict[str, int] = {}
         self._awaits_a_host = unheard_host(reader, site.name) is not None
         self._has_real_guests = any(host.real_guests for host in self._hosts)
-        network = addresses.network_of(settings_of(reader, site.name), site.number)
-        self._addresses = addresses.count_free(reader, network.cidr)
+        network = network_of(settings_of(reader, site.name), site.number)
+        self._addresses = count_free(reader, network.cidr)
         self._images: list[Image] | None = None
         if any(map(images.as_neighbour, self._hosts)):
             held = (reader.get(Image, row.id) for row in images.at_site(reader) if row.hosts)

@@ -6,7 +6,7 @@ while the host is still building others. If they fail too, the group is free to 
 
 from collections.abc import Iterator
 
-from skerry.compute import addresses, claims, drivers
+from skerry.compute import attachments, claims, drivers
 from skerry.compute.placement import Need
 from skerry.compute.steps import power
 from skerry.compute.steps.books import Books
@@ -92,8 +92,7 @@ def _not_booted(tx: Transaction, server: Server, error: str) -> Server:
     if server.task == RECREATING.task:
         tx.put(Stranded(server_id=server.id, was_stopped=server.power == "stopped"))
     else:
-        addresses.release(tx, server.address, server.id)
-        server = replace(server, address=None)
+        server = attachments.release(tx, server)
     message = f"No valid host was found: tried {len(server.failed_hosts)}. Last error: {error}"
     return in_error(tx, replace(server, power="absent"), message)
 

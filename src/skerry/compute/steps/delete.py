@@ -1,6 +1,6 @@
 """Deleting: it interrupts any step, and ends when every copy of the guest is gone."""
 
-from skerry.compute import addresses, claims, history, left_copies
+from skerry.compute import attachments, claims, history, left_copies
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, Table, entering, guest_of, only_stage
 from skerry.listing import deletions
@@ -36,7 +36,7 @@ def start(tx: Transaction, server: Server) -> Server:
 def erase_records(tx: Transaction, books: Books, server: Server) -> Server:
     server = replace(server, revision=tx.revision, updated_at=tx.now_ms)
     books.quota.release(tx, server.project_id, server.charge)
-    addresses.release(tx, server.address, server.id)
+    attachments.release(tx, server)
     history.forget(tx, server)
     if before := tx.get(BeforeRebuild, server.id):
         tx.delete(before)

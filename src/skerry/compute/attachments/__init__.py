@@ -1,0 +1,55 @@
+"""What a server holds at its site beside its room and its quota. Each kind has a folder here."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from skerry.compute.attachments import addresses
+from skerry.compute.attachments.interface import Attachment, Evict, SiteFacts
+from skerry.compute.orders import Finding, LaunchOrder
+from skerry.compute.protocol import Blueprint
+from skerry.mapper import Reader, Transaction
+from skerry.models.hosts import Guest
+from skerry.models.servers import Server, ServerFlavor
+
+KINDS: list[Attachment] = [addresses]
+
+# Each kind that a launch asks for, and what it would give to each server.
+Offers = list[tuple[Attachment, Sequence[Any]]]
+
+
+def offer(
+    tx: Transaction, site: SiteFacts, order: LaunchOrder, flavor: ServerFlavor, hosts: list[str]
+) -> Offers:
+    offers = []
+    for kind in KINDS:
+        if (offered := kind.offer(tx, site, order, flavor, hosts)) is not None:
+            offers.append((kind, offered))
+    return offers
+
+
+def reserve(tx: Transaction, server: Server, offers: Offers) -> Server:
+    for kind, offered in offers:
+        server = kind.reserve(tx, server, offered[server.launch_index])
+    return server
+
+
+def release(tx: Transaction, server: Server) -> Server:
+    for kind in KINDS:
+        server = kind.release(tx, server)
+    return server
+
+
+def describe(reader: Reader, site: SiteFacts, server: Server, blueprint: Blueprint) -> Blueprint:
+    for kind in KINDS:
+        blueprint = kind.describe(reader, site, server, blueprint)
+    return blueprint
+
+
+def check(reader: Reader) -> Iterator[Finding | None]:
+    for kind in KINDS:
+        yield from kind.check(reader)
+
+
+def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
+    """If one kind refuses, the guest must be stopped. It keeps what the others gave it."""
+    return all([kind.recover(tx, guest, evict) for kind in KINDS])

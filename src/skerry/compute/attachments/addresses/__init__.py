@@ -1,0 +1,109 @@
+"""A server's address on its site's flat network. A row claims it, so it is never shared."""
+
+from collections.abc import Iterator
+
+from skerry.compute.attachments.addresses.network import (
+    check_free,
+    default_network,
+    find_free,
+    network_of,
+)
+from skerry.compute.attachments.interface import Evict, SiteFacts
+from skerry.compute.orders import Finding, LaunchOrder
+from skerry.compute.protocol import Blueprint
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.hosts import Address, Claim, Guest, SpareAddress
+from skerry.models.servers import Server, ServerFlavor
+from skerry.runtime.errors import NoCapacity
+
+
+def offer(
+    tx: Transaction, site: SiteFacts, order: LaunchOrder, flavor: ServerFlavor, hosts: list[str]
+) -> list[str] | None:
+    if order.fixed_address is None and not order.wants_address:
+        return None
+    network = site.settings.network or default_network(site.number)
+    if order.fixed_address is not None:
+        return [check_free(tx, network, order.fixed_address)]
+    free = find_free(tx, network, len(hosts))
+    if len(free) < order.min_count:
+        raise NoCapacity(f"The network {network} has {len(free)} free addresses. Nothing was done.")
+    return free
+
+
+def reserve(tx: Transaction, server: Server, offered: str) -> Server:
+    tx.add(Address(address=offered, server_id=server.id))
+    return replace(server, address=offered)
+
+
+def release(tx: Transaction, server: Server) -> Server:
+    free(tx, server.address, server.id)
+    return replace(server, address=None)
+
+
+def describe(reader: Reader, site: SiteFacts, server: Server, blueprint: Blueprint) -> Blueprint:
+    network = network_of(site.settings, site.number)
+    return replace(blueprint, network=network.cidr, gateway=network.gateway)
+
+
+def check(reader: Reader) -> Iterator[Finding | None]:
+    of_unknown_guests = set()
+    for claim in reader.query(Claim):
+        address = claim.guest.address if claim.unknown and claim.guest else None
+        if address:
+            of_unknown_guests.add((address, claim.server_id))
+        yield _unclaimed(reader, address, claim.server_id)
+    for server in reader.query(Server):
+        yield _unclaimed(reader, server.address, server.id)
+    for held in reader.query(Address):
+        address, server_id = held.address, held.server_id
+        holder = reader.get(Server, server_id)
+        is_used = holder and holder.address == address
+        is_used = is_used or is_on_a_spare(reader, address, server_id)
+        if server_id and not (is_used or (address, server_id) in of_unknown_guests):
+            yield Finding("leaked_address", address, f"It is held for {server_id}, which lacks it.")
+        yield None
+
+
+def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
+    """Of two guests with one address, the younger got it after the older was deleted.
+
+    But a server that has been used since the restore keeps it.
+    """
+    if guest.address is None:
+        return True
+    held = tx.get(Address, guest.address)
+    if held and held.server_id not in ("", guest.server_id):
+        holder = tx.get(Server, held.server_id)
+        is_idle = holder is not None and holder.power == "absent" and holder.task is None
+        is_used = holder is not None and max(holder.generation, held.revision) >= tx.restored_at
+        if not is_idle and (is_used or held.server_id > guest.server_id):
+            return False
+        evict(held.server_id, holder and replace(holder, address=None))
+    tx.put(Address(address=guest.address, server_id=guest.server_id))
+    return True
+
+
+def is_held_for(reader: Reader, address: str, server_id: str) -> bool:
+    held = reader.get(Address, address)
+    return held is not None and held.server_id == server_id
+
+
+def free(tx: Transaction, address: str | None, server_id: str) -> None:
+    """Unless a spare copy of the server still has it."""
+    held = tx.get(Address, address) if address else None
+    if held and held.server_id == server_id and not is_on_a_spare(tx, held.address, server_id):
+        tx.delete(held)
+
+
+def is_on_a_spare(reader: Reader, address: str, server_id: str) -> bool:
+    """A leader of 0.5.0 may have removed such a copy, and left its row."""
+    spares = reader.query(SpareAddress).where(server_id=server_id)
+    held = (reader.get(Claim, each.host, server_id) for each in spares if each.address == address)
+    return any(claim and claim.unknown for claim in held)
+
+
+def _unclaimed(reader: Reader, address: str | None, server_id: str) -> Finding | None:
+    if address is None or is_held_for(reader, address, server_id):
+        return None
+    return Finding("unclaimed_address", address, f"{server_id} has it without a claim.")
