@@ -243,6 +243,7 @@ class Launches:
             has_user_data=order.user_data is not None,
             has_setup=has_setup,
             image_minimum=launch.image_minimum,
+            launch_key=order.idempotency_key,
         )
         server = tx.add(attachments.reserve(tx, server, offers))
         hold_for(tx, host, server, server.flavor, guest_of(server, CREATING.operation, "running"))
