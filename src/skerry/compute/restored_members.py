@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator
 
 from skerry.compute import claims, groups
 from skerry.compute.pin_recovery import CONFIRM, PROVEN, Proof
+from skerry.compute.settings import SERVERS, require_all_known
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.hosts import Claim
 from skerry.models.servers import AffinityExit, AffinityPin, Server
@@ -40,16 +41,20 @@ class RestoredMembers:
         recover(homes, MEMBERS, self._regions, self._groups_that_left, _take_out_of_group, QUIET_S)
 
     def _proof(self, reader: Reader, _: None) -> Proof:
+        require_all_known(reader, self._homes.site)
         return self._pins(reader), not MEMBERS.is_pending(reader)
 
     def _region_of(self, pin: AffinityPin) -> str:
         return self._homes.topology.region_for_name(pin.group_id).name
 
     def _regions(self, reader: Reader) -> list[str]:
-        return [self._region_of(pin) for pin in self._pins(reader)]
+        """Its own stands in for those of the members that its hosts have yet to bring back."""
+        own = self._homes.topology.group(self._homes.site).region
+        return [*map(self._region_of, self._pins(reader)), *[own] * SERVERS.is_pending(reader)]
 
     async def _groups_that_left(self, region: str) -> AsyncIterator[list[str]]:
         homes = self._homes
+        SERVERS.require(homes.local)
         pins = [pin for pin in self._pins(homes.local) if self._region_of(pin) == region]
         for first in range(0, len(pins), GROUPS_AT_ONCE):
             asked = pins[first : first + GROUPS_AT_ONCE]
