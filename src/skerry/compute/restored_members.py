@@ -38,7 +38,9 @@ class RestoredMembers:
     def __init__(self, homes: Homes) -> None:
         self._homes = homes
         homes.serve_read(PROVEN, self._proof, lambda peer: peer.role == "region")
-        recover(homes, MEMBERS, self._regions, self._groups_that_left, _take_out_of_group, QUIET_S)
+        asking = self._regions, self._groups_that_left, _take_out_of_group
+        # Its hosts may bring back members that the backup lacks.
+        recover(homes, MEMBERS, *asking, QUIET_S, after=SERVERS)
 
     def _proof(self, reader: Reader, _: None) -> Proof:
         require_all_known(reader, self._homes.site)
@@ -48,13 +50,10 @@ class RestoredMembers:
         return self._homes.topology.region_for_name(pin.group_id).name
 
     def _regions(self, reader: Reader) -> list[str]:
-        """Its own stands in for those of the members that its hosts have yet to bring back."""
-        own = self._homes.topology.group(self._homes.site).region
-        return [*map(self._region_of, self._pins(reader)), *[own] * SERVERS.is_pending(reader)]
+        return [self._region_of(pin) for pin in self._pins(reader)]
 
     async def _groups_that_left(self, region: str) -> AsyncIterator[list[str]]:
         homes = self._homes
-        SERVERS.require(homes.local)
         pins = [pin for pin in self._pins(homes.local) if self._region_of(pin) == region]
         for first in range(0, len(pins), GROUPS_AT_ONCE):
             asked = pins[first : first + GROUPS_AT_ONCE]

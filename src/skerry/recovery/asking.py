@@ -24,6 +24,7 @@ def recover(
     collect: Callable[[str], AsyncIterable[Sequence[Item]]] | None = None,
     merge: Callable[[Transaction, str, Item], bool | None] | None = None,
     quiet_s: float = 0.0,
+    after: Resource | None = None,
 ) -> None:
     """Have this node recover the resource whenever it leads a group that has gone back.
 
@@ -33,9 +34,9 @@ def recover(
     are awaited for as long as `holders` names them.
 
     Nobody is asked for `quiet_s`, which outwaits the requests that may still be acting on something
-    that the group has forgotten deciding.
+    that the group has forgotten deciding, nor until the resource `after` has been recovered.
     """
-    homes.while_leading(_Rounds(homes, resource, holders, collect, merge, quiet_s).run)
+    homes.while_leading(_Rounds(homes, resource, holders, collect, merge, quiet_s, after).run)
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,7 @@ class _Rounds(Generic[Item]):
     collect: Callable[[str], AsyncIterable[Sequence[Item]]] | None
     merge: Callable[[Transaction, str, Item], bool | None] | None
     quiet_s: float
+    after: Resource | None
 
     async def run(self) -> None:
         homes, resource = self.homes, self.resource
@@ -69,10 +71,12 @@ class _Rounds(Generic[Item]):
                 await homes.write_now(note)
             return
         # With no holder yet, one may still come of such a request.
-        if self.quiet_s and any(self.holders(homes.local)):
+        if self.quiet_s and not self.after and any(self.holders(homes.local)):
             with suppress(SkerryError):
                 await homes.write_now(note)
         await asyncio.sleep(self.quiet_s)
+        while self.after and self.after.is_pending(homes.local):
+            await asyncio.sleep(RETRY_S)
         while True:
             if self.collect:
                 await asyncio.gather(*map(hear, sorted({*self.holders(homes.local)} - heard)))
