@@ -140,3 +140,32 @@ def test_a_role_that_a_cut_site_cannot_remove_fails_the_command(lab, openstack):
     with lab.cut("site-003"):
         assert re.search("skerry:50[34]", admin(f"role remove {who} reader", fails=True))
     assert "400" in admin("role add --domain default --user demo member", fails=True)
+
+
+def test_a_new_project_gets_the_default_limits_and_is_cleaned_up(openstack):
+    admin = partial(openstack, cloud="admin@site-001")
+    admin("quota set --default --instances 1")
+    try:
+        admin("project create trial")
+    finally:
+        admin("quota set --default --instances 1000")
+    admin("role add --project trial --user demo member")
+    trial = "--os-project-name trial"
+    server = openstack(f"{trial} {CREATE} first -f json")
+    assert "uota" in openstack(f"{trial} {CREATE} second", fails=True)
+
+    assert server["id"] in openstack(f"{trial} project cleanup --auth-project --dry-run")
+    assert openstack(f"{trial} server show first -f json")["status"] == "ACTIVE"
+    openstack(f"{trial} project cleanup --auth-project --auto-approve")
+    assert openstack(f"{trial} server list -f json") == []
+    admin("project delete trial")
+
+
+def test_a_missing_feature_is_named(openstack, tmp_path):
+    (tmp_path / "disk.raw").write_bytes(bytes(3 << 20))
+    for line, cause in (
+        (f"{CREATE} --boot-from-volume 10 web", "no volumes"),
+        (f"{CREATE} --hint different_host=any web", "scheduler hint 'different_host'"),
+        (f"image create --file {tmp_path}/disk.raw own", "no image data"),
+    ):
+        assert cause in openstack(line, fails=True)

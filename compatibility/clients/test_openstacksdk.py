@@ -67,3 +67,15 @@ def test_services_with_a_limit_are_each_listed_once(lab):
     compute = lab.connect("admin", "site-001").compute
     whole = [each.id for each in compute.services()]
     assert [each.id for each in compute.services(limit=2)] == whole != []
+
+
+def test_a_servers_interface_leads_to_its_port_and_its_host_to_a_provider(lab):
+    cloud = lab.connect("admin", "site-001")
+    server = cloud.create_server("wired", "cirros", "c1", network="site-003", wait=True)
+    (nic,) = cloud.compute.server_interfaces(server)
+    (port,) = cloud.network.ports(fixed_ips=f"ip_address={server.private_v4}")
+    assert (nic.port_id, nic.mac_addr) == (port.id, port.mac_address)
+    provider = cloud.placement.find_resource_provider(server.compute_host, ignore_missing=False)
+    inventories = cloud.placement.resource_provider_inventories(provider)
+    assert {each.resource_class for each in inventories} == {"VCPU", "MEMORY_MB", "DISK_GB"}
+    cloud.delete_server(server.id, wait=True)

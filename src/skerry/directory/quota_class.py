@@ -10,6 +10,8 @@ import msgspec
 
 from skerry.directory.caller import Caller
 from skerry.directory.editor import Editor
+from skerry.directory.log import may_return
+from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Reader, decode_record
 from skerry.models.directory import LogEntry, QuotaClass
 from skerry.models.quota import DEFAULT_LIMIT
@@ -17,6 +19,11 @@ from skerry.models.size import Size
 from skerry.runtime.errors import Invalid, Unavailable
 
 NAME = "default"
+
+
+def copied_limit(reader: Reader) -> Size | None:
+    held = reader.get(QuotaClass, NAME)
+    return held.limit if held else None
 
 
 def logged_limit(reader: Reader) -> Size:
@@ -31,8 +38,7 @@ class DefaultLimit:
 
     @property
     def copied(self) -> Size | None:
-        held = self._homes.local.get(QuotaClass, NAME)
-        return held.limit if held else None
+        return copied_limit(self._homes.local)
 
     async def get(self) -> Size:
         """From this site's copy, or if that has none, from the home."""
@@ -50,6 +56,11 @@ class DefaultLimit:
         """`change` sets those units, and may run again."""
 
         def edit(old: QuotaClass | None) -> QuotaClass:
+            if old is None and len(units) < len(Size.__struct_fields__) and self._may_return():
+                raise Unavailable(
+                    "The region that keeps the default quota class was restored, and a site may "
+                    "yet give back a class that it lost. Nothing was done. Set all three limits."
+                )
             return QuotaClass(id=NAME, limit=change(old.limit if old else DEFAULT_LIMIT))
 
         sets = tuple(f"limit.{unit}" for unit in units)
@@ -62,3 +73,7 @@ class DefaultLimit:
             ) from None
         assert stored is not None
         return stored.limit
+
+    def _may_return(self) -> bool:
+        home = home_of(self._homes.topology, NAME)
+        return may_return(self._homes.local, home.number, QuotaClass, (NAME,))

@@ -12,6 +12,7 @@ from skerry.directory import Tokens, log, project_region, stamps
 from skerry.directory.home import require_restored
 from skerry.directory.merging import merged
 from skerry.directory.procedures import SET_QUOTA_AGAIN
+from skerry.directory.quota_class import logged_limit
 from skerry.directory.stamps import Version
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
@@ -48,6 +49,8 @@ class LimitChange(msgspec.Struct, frozen=True, array_like=True):
     instances: int | None = None
     cores: int | None = None
     ram_mb: int | None = None
+    takes_default: bool = False
+    """The region's default quota class counts instead, as the site that asks has no copy of it."""
 
     def applied_to(self, limit: Size) -> Size:
         asked = {"instances": self.instances, "cores": self.cores, "ram": self.ram_mb}
@@ -147,7 +150,8 @@ class RegionQuota:
         self._tokens.check(change.token).require("admin")
 
         def edit(books: Books) -> None:
-            books.set_limit(change.applied_to(books.ledger.limit))
+            asked = change.applied_to(books.ledger.limit)
+            books.set_limit(logged_limit(tx) if change.takes_default else asked)
 
         units = (unit for unit in Size.__struct_fields__ if getattr(change, unit) is not None)
         sets = [f"limit.{unit}" for unit in units]

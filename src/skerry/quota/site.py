@@ -5,9 +5,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import asdict
+
 from skerry.directory import Caller, Tokens, project_region
 from skerry.directory.nearby import abandon
 from skerry.directory.opening import is_open
+from skerry.directory.quota_class import copied_limit
 from skerry.mapper import Homes, Parked, Reader, Transaction
 from skerry.models.directory import Project
 from skerry.models.quota import DEFAULT_LIMIT, Keeps, ReserveHolder, Rights
@@ -27,6 +30,7 @@ from skerry.quota.usage import (
     SITE_TIMEOUT_S,
     Inquirer,
     Limits,
+    shown,
     site_view,
     watch,
 )
@@ -133,9 +137,22 @@ class SiteQuota:
 
         After OutcomeUnknown the change may be pending, and then takes effect by itself.
         """
-        caller.require("admin")
         change = LimitChange(caller.token, project_id, instances, cores, ram_mb)
+        return await self._change_limits(caller, change)
+
+    async def reset_limits(self, caller: Caller, project_id: str) -> Limits:
+        """Like `set_limits`, to those of the default quota class."""
+        copied = copied_limit(self._homes.local)
+        limit = shown(DEFAULT_LIMIT if copied is None else copied)
+        change = LimitChange(
+            caller.token, project_id, **asdict(limit), takes_default=copied is None
+        )
+        return await self._change_limits(caller, change)
+
+    async def _change_limits(self, caller: Caller, change: LimitChange) -> Limits:
+        caller.require("admin")
         change.applied_to(DEFAULT_LIMIT)
+        project_id = change.project_id
         inquirer = self.inquirer(caller, project_id)
         recorded = await self._homes.write(inquirer.region, SET_LIMITS, change)
         # Side by side, as a silent site may use up nearly all of the time.

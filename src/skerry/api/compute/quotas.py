@@ -2,8 +2,6 @@
 
 from typing import Any
 
-from msgspec.structs import asdict
-
 from skerry.api.compute.ages import AGE_PARAMETERS
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query, unsupported
@@ -83,7 +81,7 @@ async def show_class(call: Call) -> Response:
 async def update_class(call: Call) -> Response:
     request, default, fixed = call.request, _default_class(call), _fixed_in_class(call)
     changes = _changes(request.json(_ClassUpdate).quota_class_set, fixed)
-    change = LimitChange(request.caller.token, "", **changes)
+    change = LimitChange(request.caller.token, "", **changes, takes_default=False)
     limit = await default.change(request.caller, change.applied_to, list(changes))
     return json_response({"quota_class_set": _amounts(shown(limit)) | fixed})
 
@@ -107,12 +105,15 @@ async def update(call: Call) -> Response:
     changes = _changes(sent, _fixed_limits(call))
     if changes and not is_forced:
         await _check_use_fits(call, changes)
-    limits = await _set(call, changes)
+    request = call.request
+    limits = await call.services.quota.set_limits(
+        request.caller, request.params["project"], **changes
+    )
     return _reply(_quota_set(call, limits.in_force), limits)
 
 
 async def reset(call: Call) -> Response:
-    await _set(call, asdict(shown(await call.services.directory.accounts.default_limit.get())))
+    await call.services.quota.reset_limits(call.request.caller, call.request.params["project"])
     return Response(202)
 
 
@@ -192,13 +193,6 @@ async def _check_use_fits(call: Call, changes: dict[str, int]) -> None:
                 f"The project's use cannot be counted without {', '.join(usage.unavailable)}. "
                 f"Nothing was changed. Send force: true to lower {name} anyway."
             )
-
-
-async def _set(call: Call, changes: dict[str, int]) -> Limits:
-    request = call.request
-    return await call.services.quota.set_limits(
-        request.caller, request.params["project"], **changes
-    )
 
 
 async def _usage(call: Call, project_id: str) -> tuple[KnownUse, dict[str, int]]:

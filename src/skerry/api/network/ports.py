@@ -13,7 +13,7 @@ from skerry.api.compute.ages import aged_response, fleet_for, wants_ages, wants_
 from skerry.api.compute.fields import Fields, Key, unsupported
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import model
-from skerry.api.network.fixed_ips import FixedIps
+from skerry.api.network.addresses import FixedIps, is_mac, pattern_of_macs
 from skerry.api.network.selection import (
     TAG_FILTERS,
     Row,
@@ -123,7 +123,7 @@ class _Search:
         if unknown := [name for name in self._filters if name not in _FILTERS]:
             raise Invalid(f"Skerry cannot filter this list by {unknown[0][:60]!r}.")
         if macs := self._filters.get("mac_address"):
-            self._filters["mac_address"] = [mac.lower() for mac in macs]
+            self._filters["mac_address"] = list(filter(is_mac, map(str.lower, macs)))
         self._fixed_ips = FixedIps.parse(self._filters.pop("fixed_ips", []))
         self._is_descending = _is_descending(request)
         self._limit, marker = page_size(request), request.args.get("marker")
@@ -134,7 +134,7 @@ class _Search:
     async def page(self, fleet: FleetReader) -> tuple[list[tuple[Row, int]], str | None]:
         """Each port with its age, and the server after which the next page starts."""
         may_match = self._allows(model.SAME_FOR_ALL_PORTS) and has_tags((), self._filters)
-        if not may_match or self._fixed_ips.allows_none:
+        if not may_match or self._fixed_ips.allows_none or [] in self._filters.values():
             return [], None
         if "id" in self._filters or "device_id" in self._filters:
             found, marker = await self._named(fleet)
@@ -185,7 +185,8 @@ class _Search:
         caller, filters = self._request.caller, self._filters
         statuses = tuple(s for s in ("ACTIVE", "DOWN") if self._allows({"status": s}))
         query = fleet.query(Server).order_by("-" * self._is_descending + "created_at")
-        query = query.where(port_status__in=statuses, address__matches=self._fixed_ips.pattern)
+        pattern = self._fixed_ips.pattern or pattern_of_macs(filters.get("mac_address", []))
+        query = query.where(port_status__in=statuses, address__matches=pattern)
         query = query.keep(self._has_match)
         if not statuses:
             return query.where(project_id__in=[])
@@ -210,8 +211,6 @@ class _Search:
             return False
         if not (self._filters or self._fixed_ips.subnet_id):
             return True
-        if not self._allows({"mac_address": server.mac}):
-            return False  # No index knows it, so most rows end here, before a port is made of them.
         port = model.port_of(self._services.homes, server)
         return self._fixed_ips.allows_subnet(port["fixed_ips"][0]["subnet_id"]) and self._allows(
             port

@@ -1,15 +1,19 @@
-"""The `fixed_ips` filter of ports. A port must match one value of each key that it names."""
+"""The filters on a port's addresses, and the patterns by which an index finds its server."""
 
 import re
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from skerry.mapper.conditions import MAX_PATTERN_CHARS
 from skerry.runtime.errors import Invalid
 
 _PART_OF_AN_ADDRESS = re.compile(r"[0-9.]*")
+_MAC = re.compile(r"(?:[0-9a-f]{2}:){4}([0-9a-f]{2}):([0-9a-f]{2})")
 
 
 class FixedIps(NamedTuple):
+    """A port must match one value of each key that is named."""
+
     ip_address: list[str]
     ip_address_substr: list[str]
     subnet_id: list[str]
@@ -42,8 +46,22 @@ class FixedIps(NamedTuple):
     def pattern(self) -> str | None:
         """It matches every address that is allowed, so that an index need not send the others."""
         wholes = [f"^{re.escape(text)}$" for text in _possible(self.ip_address)]
-        pattern = "|".join(wholes or map(re.escape, _possible(self.ip_address_substr)))
-        return pattern if 0 < len(pattern) <= MAX_PATTERN_CHARS else None
+        return _any_of(wholes or map(re.escape, _possible(self.ip_address_substr)))
+
+
+def is_mac(text: str) -> bool:
+    return bool(_MAC.fullmatch(text))
+
+
+def pattern_of_macs(macs: list[str]) -> str | None:
+    """A MAC address ends in the same two bytes as its server's address."""
+    found = filter(None, map(_MAC.fullmatch, macs))
+    return _any_of(rf"\.{int(mac[1], 16)}\.{int(mac[2], 16)}$" for mac in found)
+
+
+def _any_of(patterns: Iterable[str]) -> str | None:
+    pattern = "|".join(patterns)
+    return pattern if 0 < len(pattern) <= MAX_PATTERN_CHARS else None
 
 
 def _possible(texts: list[str]) -> list[str]:
